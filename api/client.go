@@ -1,0 +1,106 @@
+// Package api holds the wire types of the HTTP API. openapi.yaml describes the endpoints.
+package api
+
+import "encoding/json"
+
+// HTTP headers of the client protocol.
+const (
+	HeaderTask         = "Acfl-Task"
+	HeaderHave         = "Acfl-Have"
+	HeaderEncoding     = "Acfl-Encoding"
+	HeaderGroup        = "Acfl-Group"
+	HeaderVersion      = "Acfl-Version"
+	HeaderTicket       = "Acfl-Ticket"
+	HeaderLastSequence = "Acfl-Last-Sequence"
+	HeaderExampleCount = "Acfl-Example-Count"
+	// HeaderSettingsVersion changes when the client_config of GET /v1/task may have changed.
+	HeaderSettingsVersion = "Acfl-Settings-Version"
+)
+
+// Reserved tensor names and prefixes in safetensors bodies.
+const (
+	SignatureTensor      = "__signature__"
+	ScalePrefix          = "__scale__."
+	BucketPrefix         = "__bucket__."
+	WeightPrefix         = "__weight__."
+	SignatureScalePrefix = "__signature_scale__."
+)
+
+// Keys of the safetensors __metadata__ object.
+const (
+	// MetadataServedLoss is an update's held-out loss under the model that the client was served.
+	MetadataServedLoss = "served_loss"
+	// MetadataLocalLoss is an update's held-out loss under a model trained on the client's data alone.
+	MetadataLocalLoss = "local_loss"
+	// MetadataTaskOptions is a JSON TaskOptions object in the body of PUT /v1/task.
+	MetadataTaskOptions = "acfl"
+)
+
+// Limits of the client protocol.
+const (
+	MaxSequence       = 1<<53 - 1
+	MaxClientIDLength = 128
+)
+
+// Encoding is the element type of trainable tensors on the wire.
+type Encoding string
+
+// The encodings. Each I8 tensor NAME comes with an F32 tensor ScalePrefix+NAME,
+// which has one element, or one element for each index of the first dimension.
+const (
+	EncodingF32  Encoding = "f32"
+	EncodingF16  Encoding = "f16"
+	EncodingBF16 Encoding = "bf16"
+	EncodingI8   Encoding = "i8"
+)
+
+// TaskOptions are the optional settings of a new task.
+type TaskOptions struct {
+	// Frozen names tensors that are served verbatim. Tensors that are not floating point,
+	// or that hold a non-finite value, are frozen without being named.
+	Frozen []string `json:"frozen,omitempty"`
+	// Aliases maps the name of a tied weight to the name of the tensor that stores it.
+	Aliases       map[string]string `json:"aliases,omitempty"`
+	SignatureSize int               `json:"signature_size,omitempty"`
+	ClientConfig  json.RawMessage   `json:"client_config,omitempty"`
+}
+
+// Task is the reply to GET /v1/task.
+type Task struct {
+	TaskID          string          `json:"task_id"`
+	Tensors         []TensorSchema  `json:"tensors"`
+	ParameterCount  int             `json:"parameter_count"`
+	SignatureSize   int             `json:"signature_size"`
+	Limits          Limits          `json:"limits"`
+	ClientConfig    json.RawMessage `json:"client_config"`
+	SettingsVersion uint64          `json:"settings_version"`
+}
+
+// TensorSchema describes one tensor of the model.
+type TensorSchema struct {
+	Name      string   `json:"name"`
+	DType     string   `json:"dtype"`
+	Shape     []int    `json:"shape"`
+	Trainable bool     `json:"trainable"`
+	Aliases   []string `json:"aliases,omitempty"`
+}
+
+// Limits are the bounds beyond which an update is refused.
+type Limits struct {
+	MaxUpdateBytes        int64   `json:"max_update_bytes"`
+	MaxAbsoluteValue      float64 `json:"max_absolute_value"`
+	TicketLifetimeSeconds float64 `json:"ticket_lifetime_s"`
+}
+
+// Receipt acknowledges a durable update.
+type Receipt struct {
+	Sequence uint64 `json:"sequence"`
+	Group    uint64 `json:"group"`
+	// Epoch is the epoch that applies the update. Models of version Epoch or later follow that step.
+	Epoch uint64 `json:"epoch"`
+	// Index is the update's position among all accepted updates, from 1.
+	Index uint64 `json:"index"`
+	// Balance is the weight in (0, 1] that offsets frequent reporting.
+	Balance   float64 `json:"balance"`
+	Duplicate bool    `json:"duplicate"`
+}

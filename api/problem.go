@@ -1,0 +1,108 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// Code is the stable identifier of an error in a problem document.
+type Code string
+
+// The error codes. docs/api.md lists what a client does on each.
+const (
+	CodeInvalidRequest      Code = "invalid_request"
+	CodeMalformedBody       Code = "malformed_body"
+	CodeTruncatedBody       Code = "truncated_body"
+	CodeUnauthenticated     Code = "unauthenticated"
+	CodeForbidden           Code = "forbidden"
+	CodeClientBlocked       Code = "client_blocked"
+	CodeInvalidTicket       Code = "invalid_ticket"
+	CodeNotFound            Code = "not_found"
+	CodeTaskNotFound        Code = "task_not_found"
+	CodeGroupNotFound       Code = "group_not_found"
+	CodeReceiptNotFound     Code = "receipt_not_found"
+	CodeMethodNotAllowed    Code = "method_not_allowed"
+	CodeBodyTimeout         Code = "body_timeout"
+	CodeTaskMismatch        Code = "task_mismatch"
+	CodeTaskConflict        Code = "task_conflict"
+	CodeSequenceConflict    Code = "sequence_conflict"
+	CodeSequenceSuperseded  Code = "sequence_superseded"
+	CodeOperationRejected   Code = "operation_rejected"
+	CodeTicketExpired       Code = "ticket_expired"
+	CodeBodyTooLarge        Code = "body_too_large"
+	CodeMissingTensor       Code = "missing_tensor"
+	CodeUnknownTensor       Code = "unknown_tensor"
+	CodeShapeMismatch       Code = "shape_mismatch"
+	CodeUnsupportedDType    Code = "unsupported_dtype"
+	CodeNaNValue            Code = "nan_value"
+	CodeInfiniteValue       Code = "infinite_value"
+	CodeValueTooLarge       Code = "value_too_large"
+	CodeInvalidExampleCount Code = "invalid_example_count"
+	CodeInvalidMetadata     Code = "invalid_metadata"
+	CodeInvalidSettings     Code = "invalid_settings"
+	CodeRateLimited         Code = "rate_limited"
+	CodeInternal            Code = "internal"
+	CodeOverloaded          Code = "overloaded"
+	CodeUnavailable         Code = "unavailable"
+)
+
+// StatusByCode maps every error code to its HTTP status.
+var StatusByCode = map[Code]int{
+	CodeInvalidRequest:      http.StatusBadRequest,
+	CodeMalformedBody:       http.StatusBadRequest,
+	CodeTruncatedBody:       http.StatusBadRequest,
+	CodeUnauthenticated:     http.StatusUnauthorized,
+	CodeForbidden:           http.StatusForbidden,
+	CodeClientBlocked:       http.StatusForbidden,
+	CodeInvalidTicket:       http.StatusForbidden,
+	CodeNotFound:            http.StatusNotFound,
+	CodeTaskNotFound:        http.StatusNotFound,
+	CodeGroupNotFound:       http.StatusNotFound,
+	CodeReceiptNotFound:     http.StatusNotFound,
+	CodeMethodNotAllowed:    http.StatusMethodNotAllowed,
+	CodeBodyTimeout:         http.StatusRequestTimeout,
+	CodeTaskMismatch:        http.StatusConflict,
+	CodeTaskConflict:        http.StatusConflict,
+	CodeSequenceConflict:    http.StatusConflict,
+	CodeSequenceSuperseded:  http.StatusConflict,
+	CodeOperationRejected:   http.StatusConflict,
+	CodeTicketExpired:       http.StatusGone,
+	CodeBodyTooLarge:        http.StatusRequestEntityTooLarge,
+	CodeMissingTensor:       http.StatusUnprocessableEntity,
+	CodeUnknownTensor:       http.StatusUnprocessableEntity,
+	CodeShapeMismatch:       http.StatusUnprocessableEntity,
+	CodeUnsupportedDType:    http.StatusUnprocessableEntity,
+	CodeNaNValue:            http.StatusUnprocessableEntity,
+	CodeInfiniteValue:       http.StatusUnprocessableEntity,
+	CodeValueTooLarge:       http.StatusUnprocessableEntity,
+	CodeInvalidExampleCount: http.StatusUnprocessableEntity,
+	CodeInvalidMetadata:     http.StatusUnprocessableEntity,
+	CodeInvalidSettings:     http.StatusUnprocessableEntity,
+	CodeRateLimited:         http.StatusTooManyRequests,
+	CodeInternal:            http.StatusInternalServerError,
+	CodeOverloaded:          http.StatusServiceUnavailable,
+	CodeUnavailable:         http.StatusServiceUnavailable,
+}
+
+// Problem is an RFC 9457 problem document. Its Detail is shown to the caller.
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   Code   `json:"code"`
+	Detail string `json:"detail"`
+}
+
+// NewProblem returns the problem for code, with a formatted detail message.
+func NewProblem(code Code, format string, arguments ...any) *Problem {
+	status := StatusByCode[code]
+	return &Problem{
+		Title:  http.StatusText(status),
+		Status: status,
+		Code:   code,
+		Detail: fmt.Sprintf(format, arguments...),
+	}
+}
+
+func (p *Problem) Error() string {
+	return string(p.Code) + ": " + p.Detail
+}
