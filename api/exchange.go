@@ -1,0 +1,37 @@
+package api
+
+// Model is a safetensors model with the values of its reply headers.
+type Model struct {
+	Group   uint64
+	Version uint64
+	// ETag is a quoted strong validator of Body.
+	ETag string
+	// Body is shared between replies and must not be modified.
+	Body []byte
+}
+
+// CheckInRequest is POST /v1/clients/{client_id}/checkins.
+type CheckInRequest struct {
+	ClientID string
+	TaskID   string
+	Encoding Encoding
+	Body     []byte
+}
+
+// CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
+type CheckInReply struct {
+	Model
+	Ticket          string
+	LastSequence    uint64
+	SettingsVersion uint64
+}
+
+// UploadRequest is PUT /v1/clients/{client_id}/updates/{sequence}.
+type UploadRequest struct {
+	ClientID string
+	Sequence uint64
+	Ticket   string
+	// ExampleCount is 0 if its header is absent or is not a positive 32-bit integer.
+	ExampleCount uint32
+	Body         []byte
+}
