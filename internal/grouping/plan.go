@@ -1,0 +1,234 @@
+package grouping
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const (
+	// maxRateMultiple bounds an update's step rate relative to its group's median in the epoch.
+	maxRateMultiple = 4
+	// minModelCoefficient keeps every accepted update's weight above zero in float32.
+	minModelCoefficient = 1e-30
+)
+
+// Step holds the coefficients of one update. The caller computes
+//
+//	model[Group]        += Model * delta
+//	centroidSum[Winner] += Pull * signature
+//	centroidSum[Rival]  += Push * signature
+//
+// Winner and Rival are live or 0.
+type Step struct {
+	Group, Winner, Rival uint64
+	Model, Pull, Push    float32
+}
+
+// Plan is one epoch's step. It depends on no vector, so every node derives it from the ledger.
+type Plan struct {
+	// Steps[i] belongs to the i-th update.
+	Steps []Step
+
+	config  Config
+	updates []Update
+	now     float64
+	seeds   map[uint64]*seedPlan
+}
+
+// seedPlan is the part of a Plan that concerns one seed.
+type seedPlan struct {
+	next *Seed
+	// served, won and rivalled are the indexes of the updates with this seed as Group, Winner and Rival.
+	served, won, rivalled []int
+	// retention multiplies the old centroid, before centroidSum is added.
+	retention float64
+	release   bool
+}
+
+// PlanEpoch computes the step of every update against the frozen pool. Each update's Group must be
+// a live group; its Winner, Rival and BaseGroup may be gone.
+func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
+	plan := &Plan{
+		Steps: make([]Step, len(updates)), config: p.config, updates: updates, now: now,
+		seeds: make(map[uint64]*seedPlan, len(p.seeds)),
+	}
+	for _, seed := range p.seeds {
+		plan.seeds[seed.ID] = &seedPlan{next: seed.clone(), retention: 1}
+	}
+	for index := range updates {
+		update, step := &updates[index], &plan.Steps[index]
+		step.Group = update.Group
+		if group := plan.seeds[update.Group]; group != nil {
+			group.served = append(group.served, index)
+		}
+		if winner := plan.seeds[update.Winner]; winner != nil {
+			step.Winner, winner.won = update.Winner, append(winner.won, index)
+		}
+		if rival := plan.seeds[update.Rival]; rival != nil && update.Rival != update.Group {
+			rival.rivalled = append(rival.rivalled, index)
+		}
+	}
+	for _, seed := range plan.seeds {
+		plan.planPull(seed)
+		plan.planPush(seed)
+		plan.planModelStep(seed)
+		plan.recordActivity(seed)
+		plan.recordReports(seed)
+	}
+	return plan
+}
+
+// AdvanceSeed returns the seed after the epoch, and whether its served model advances to its working
+// model. centroidSum is nil if no step named the seed as Winner or Rival; Centroid is then unchanged.
+// It returns nil for a seed that was not in the pool.
+func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) (next *Seed, release bool) {
+	seed := p.seeds[id]
+	if seed == nil {
+		return nil, false
+	}
+	next = new(*seed.next)
+	if centroidSum != nil {
+		centroid := slices.Clone(centroidSum)
+		tensor.Axpy(float32(seed.retention), next.Centroid, centroid)
+		if tensor.IsFinite(centroid) {
+			next.Centroid = centroid
+		}
+	}
+	return next, seed.release
+}
+
+// computePullWeight is the balance weight times the signature's precision relative to the seed's
+// median, so that noisy and outlying signatures count for less.
+func computePullWeight(update *Update, medianSquaredRadius float64) float64 {
+	squaredDistance := clampStatistic(update.SquaredDistance, minDivisor)
+	return update.GetWeight() * min(max(medianSquaredRadius, minDivisor)/squaredDistance, 2)
+}
+
+// planPull makes the centroid a running weighted mean of the signatures that it wins.
+func (p *Plan) planPull(seed *seedPlan) {
+	if len(seed.won) == 0 {
+		return
+	}
+	state := seed.next.state
+	distances := make([]float64, len(seed.won))
+	for position, index := range seed.won {
+		distances[position] = clampStatistic(p.updates[index].SquaredDistance, minDivisor)
+	}
+	state.SquaredRadius = state.SquaredRadius.addValues(distances)
+	mass := state.CentroidMass
+	for _, index := range seed.won {
+		mass += computePullWeight(&p.updates[index], state.SquaredRadius.Value)
+	}
+	seed.retention = state.CentroidMass / mass
+	noise := seed.retention * seed.retention * state.CentroidNoise
+	for position, index := range seed.won {
+		share := computePullWeight(&p.updates[index], state.SquaredRadius.Value) / mass
+		p.Steps[index].Pull = float32(share)
+		noise += share * share * max(distances[position]-state.CentroidNoise, 0)
+	}
+	state.CentroidMass, state.CentroidNoise = min(mass, p.config.CentroidMemory), noise
+}
+
+// planPush moves the centroid away from the signatures for which it was the runner-up.
+func (p *Plan) planPush(seed *seedPlan) {
+	state := seed.next.state
+	if p.config.RivalPush == 0 || state.CentroidMass == 0 {
+		return
+	}
+	mass := state.CentroidMass
+	for _, index := range seed.rivalled {
+		mass += computePullWeight(&p.updates[index], state.SquaredRadius.GetValue())
+	}
+	for _, index := range seed.rivalled {
+		share := p.config.RivalPush * computePullWeight(&p.updates[index], state.SquaredRadius.GetValue()) / mass
+		p.Steps[index].Rival, p.Steps[index].Push = seed.next.ID, float32(-share)
+		seed.retention += share
+	}
+}
+
+// planModelStep gives each delta the coefficient StepSize * b / (StepDamping + s), where s is the
+// mass that the group has absorbed since the client's base model, this epoch's included.
+func (p *Plan) planModelStep(seed *seedPlan) {
+	if len(seed.served) == 0 {
+		return
+	}
+	state := seed.next.state
+	norms := make([]float64, len(seed.served))
+	for position, index := range seed.served {
+		state.AbsorbedMass += p.updates[index].GetWeight()
+		norms[position] = clampStatistic(p.updates[index].DeltaNorm, minDivisor)
+	}
+	state.DeltaNorm = state.DeltaNorm.addValues(norms)
+	rates := make([]float64, len(seed.served))
+	for position, index := range seed.served {
+		update := &p.updates[index]
+		// An update that was trained from another group's model is maximally stale.
+		staleness := state.AbsorbedMass - update.GetWeight()
+		if update.BaseGroup == seed.next.ID {
+			staleness = max(staleness-clampStatistic(update.BaseMass, 0), 0)
+		}
+		rates[position] = p.config.StepSize / (p.config.StepDamping + staleness)
+	}
+	maxRate := maxRateMultiple * ComputeMedian(rates)
+	for position, index := range seed.served {
+		// Squaring the factor makes a delta count for less the further it exceeds the limit.
+		clip := min(p.config.ClipMultiple*state.DeltaNorm.Value/norms[position], 1)
+		coefficient := p.updates[index].GetWeight() * min(rates[position], maxRate) * clip * clip
+		p.Steps[index].Model = float32(max(coefficient, minModelCoefficient))
+	}
+}
+
+// recordActivity fades the support and adds the epoch's mass to it.
+func (p *Plan) recordActivity(seed *seedPlan) {
+	state := seed.next.state
+	decay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.SupportHalfLifeSeconds)
+	state.Support *= decay
+	state.FadedAt = p.now
+	indexes := seed.served
+	if seed.next.Spare {
+		indexes = seed.won
+	}
+	for _, index := range indexes {
+		state.Support += p.updates[index].GetWeight()
+	}
+	if len(indexes) > 0 {
+		gap := clampStatistic(p.now-state.ActiveAt, 0)
+		state.LongestGap = max(state.LongestGap*math.Exp2(-gap/p.config.RetireAfterSeconds), gap)
+		state.ActiveAt = p.now
+	}
+}
+
+// recordReports updates the operator's statistics and decides the release.
+func (p *Plan) recordReports(seed *seedPlan) {
+	state := seed.next.state
+	for _, index := range seed.served {
+		update := &p.updates[index]
+		weight := update.GetWeight()
+		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), weight)
+		if contributor := binary.LittleEndian.Uint64(update.Client[:]) ^ binary.LittleEndian.Uint64(update.Client[8:]); len(state.Contributors) < p.config.MinReleaseClients && !slices.Contains(state.Contributors, contributor) {
+			state.Contributors = append(state.Contributors, contributor)
+		}
+		if update.BaseGroup != seed.next.ID {
+			continue // ServedLoss describes another group's model.
+		}
+		if update.ServedLoss != nil {
+			state.ServedLoss = state.ServedLoss.addValue(clampStatistic(*update.ServedLoss, -maxStatistic), weight)
+		}
+		if update.LocalLoss != nil {
+			state.LocalLoss = state.LocalLoss.addValue(clampStatistic(*update.LocalLoss, -maxStatistic), weight)
+		}
+		if update.ServedLoss != nil && update.LocalLoss != nil {
+			isWorse := 0.0
+			if *update.ServedLoss > *update.LocalLoss {
+				isWorse = 1
+			}
+			state.WorseThanLocal = state.WorseThanLocal.addValue(isWorse, weight)
+		}
+	}
+	if len(state.Contributors) >= p.config.MinReleaseClients {
+		seed.release, state.Contributors = true, nil
+	}
+}

@@ -1,0 +1,111 @@
+package grouping
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+)
+
+// ClientKey is the fixed-size hash of a client ID.
+type ClientKey [16]byte
+
+// BalanceOne is the fixed-point balance weight 1.
+const BalanceOne = 1 << 16
+
+// balanceHorizon is the gap between a client's updates that earns full weight, in updates for
+// each known client.
+const balanceHorizon = 5
+
+// ComputeBalance returns the weight, in [1, BalanceOne], that offsets frequent reporting. It is
+// proportional to the gap since the client's last update, so all clients gain weight at the same
+// rate. It uses integers only, because the ledger calls it.
+func ComputeBalance(updatesSinceLast, clientCount uint64, isFirst bool) uint32 {
+	horizon := balanceHorizon * min(clientCount, math.MaxUint64/balanceHorizon)
+	if isFirst || updatesSinceLast >= horizon {
+		return BalanceOne
+	}
+	high, low := bits.Mul64(updatesSinceLast, BalanceOne)
+	balance, _ := bits.Div64(high, low, horizon)
+	return uint32(max(balance, 1))
+}
+
+// Update is all that the rules need to know of an accepted update, apart from its vectors.
+type Update struct {
+	Client ClientKey
+	Outcome
+	Balance uint32
+	// BaseGroup is the group whose model the client trained from, and BaseMass is that group's
+	// absorbed mass at the check-in.
+	BaseGroup        uint64
+	BaseMass         float64
+	StalenessSeconds float32
+	DeltaNorm        float32
+	ExampleCount     uint32
+	// ServedLoss and LocalLoss are nil unless the client reported them.
+	ServedLoss, LocalLoss *float32
+}
+
+// GetWeight returns Balance as a number in (0, 1].
+func (u *Update) GetWeight() float64 {
+	return float64(min(max(u.Balance, 1), BalanceOne)) / BalanceOne
+}
+
+// Statistics layout, little-endian. An absent loss is NaN.
+//
+//	offset  0        1       9      17    25        33        37         41    45        49      53
+//	        version  winner  rival  base  BaseMass  Distance  staleness  norm  examples  served  local
+//	        u8       u64     u64    u64   f64       f32       f32        f32   u32       f32     f32
+const (
+	statisticsVersion = 1
+	statisticsSize    = 57
+)
+
+// MarshalStatistics encodes every field but Client, Group and Balance.
+func (u *Update) MarshalStatistics() []byte {
+	data := append(make([]byte, 0, statisticsSize), statisticsVersion)
+	for _, word := range [...]uint64{u.Winner, u.Rival, u.BaseGroup, math.Float64bits(u.BaseMass)} {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	for _, word := range [...]uint32{
+		math.Float32bits(u.SquaredDistance), math.Float32bits(u.StalenessSeconds), math.Float32bits(u.DeltaNorm),
+		u.ExampleCount, encodeLoss(u.ServedLoss), encodeLoss(u.LocalLoss),
+	} {
+		data = binary.LittleEndian.AppendUint32(data, word)
+	}
+	return data
+}
+
+// UnmarshalStatistics sets the fields that MarshalStatistics encodes.
+func (u *Update) UnmarshalStatistics(data []byte) error {
+	if len(data) != statisticsSize {
+		return fmt.Errorf("update statistics have %d bytes; expected %d", len(data), statisticsSize)
+	}
+	if data[0] != statisticsVersion {
+		return fmt.Errorf("update statistics have version %d; expected %d", data[0], statisticsVersion)
+	}
+	order := binary.LittleEndian
+	u.Winner, u.Rival, u.BaseGroup = order.Uint64(data[1:]), order.Uint64(data[9:]), order.Uint64(data[17:])
+	u.BaseMass = math.Float64frombits(order.Uint64(data[25:]))
+	u.SquaredDistance = math.Float32frombits(order.Uint32(data[33:]))
+	u.StalenessSeconds = math.Float32frombits(order.Uint32(data[37:]))
+	u.DeltaNorm = math.Float32frombits(order.Uint32(data[41:]))
+	u.ExampleCount = order.Uint32(data[45:])
+	u.ServedLoss, u.LocalLoss = decodeLoss(order.Uint32(data[49:])), decodeLoss(order.Uint32(data[53:]))
+	return nil
+}
+
+func encodeLoss(loss *float32) uint32 {
+	if loss == nil {
+		return math.Float32bits(float32(math.NaN()))
+	}
+	return math.Float32bits(*loss)
+}
+
+func decodeLoss(word uint32) *float32 {
+	loss := math.Float32frombits(word)
+	if math.IsNaN(float64(loss)) {
+		return nil
+	}
+	return &loss
+}
