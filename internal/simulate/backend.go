@@ -1,0 +1,60 @@
+// Package simulate replays a workload's trace with clients that really train, and scores the result.
+package simulate
+
+import (
+	"context"
+
+	"github.com/acfl/acfl/api"
+)
+
+// Backend is the coordinator that simulated clients talk to: a real cluster or an in-process one.
+//
+// Replay works in epochs. CheckIn and Upload are called concurrently for distinct clients and in
+// trace order for one client; the other methods are called between epochs, with no concurrent call.
+type Backend interface {
+	// CheckIn returns the model that the client is served. It must not change the groups.
+	CheckIn(ctx context.Context, checkIn CheckIn) (Assignment, error)
+	// Upload returns once the update is acknowledged.
+	Upload(ctx context.Context, upload Upload) error
+	// Flush adds advanceSeconds to the task time and applies every acknowledged update.
+	Flush(ctx context.Context, advanceSeconds float64) error
+	ListGroups(ctx context.Context) (api.GroupList, error)
+	// ListEvents returns all events so far, in order.
+	ListEvents(ctx context.Context) ([]api.Event, error)
+}
+
+// CheckIn is a client's request for its group's model.
+type CheckIn struct {
+	// Client is an index into the workload's clients.
+	Client    int
+	AtSeconds float64
+	// Signature is cached by the client and must not be modified. It may be kept.
+	Signature []float32
+}
+
+// Assignment is the reply to a CheckIn.
+type Assignment struct {
+	Group uint64
+	// Parameters are flattened in tensor name order. Waiting clients share and keep the slice,
+	// so the backend must never modify it afterwards.
+	Parameters []float32
+	// Ticket is the backend's own state, handed back in the Upload.
+	Ticket any
+}
+
+// Upload is a trained update for an earlier check-in.
+type Upload struct {
+	CheckIn
+	Assignment
+	// UploadSeconds is the simulated time of the upload; CheckIn.AtSeconds is that of the fetch.
+	UploadSeconds float64
+	// Order is the update's index among all uploads of the trace. A backend that sorts an epoch's
+	// updates by it is deterministic.
+	Order int
+	// Delta is trained minus served. Its memory is reused after the next Flush returns.
+	Delta        []float32
+	ExampleCount int
+	// ServedLoss and LocalLoss are measured on the held-out part of the client's training data.
+	// Both are nil if the client has too little data to hold any out.
+	ServedLoss, LocalLoss *float32
+}
