@@ -29,6 +29,7 @@ type CheckIn struct {
 	Client    int
 	AtSeconds float64
 	// Signature is cached by the client and must not be modified. It may be kept.
+	// It is nil for a client without data, which gets the default group and never uploads.
 	Signature []float32
 }
 

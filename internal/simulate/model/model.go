@@ -76,6 +76,8 @@ type target struct{ column, class uint16 }
 
 var rowOfOnes = kernel.Row{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
 
+func newBlock(rowCount int) []float32 { return make([]float32, rowCount*kernel.Lanes) }
+
 // computeAffine sets the block output to weight input + bias.
 func computeAffine(output, weight, bias, input []float32) {
 	clear(output)

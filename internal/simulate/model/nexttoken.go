@@ -23,11 +23,7 @@ func NewNextToken(vocabularySize int) *NextToken {
 	laneGroupCount := math.Round(targetParameterCount / float64(2*vocabularySize*kernel.Lanes))
 	m := &NextToken{vocabularySize: vocabularySize, width: int(laneGroupCount) * kernel.Lanes}
 	m.workspaces.New = func() any {
-		return &textWorkspace{
-			hidden:     make([]float32, m.width*kernel.Lanes),
-			hiddenRows: make([]float32, m.width*kernel.Lanes),
-			logits:     make([]float32, vocabularySize*kernel.Lanes),
-		}
+		return &textWorkspace{hidden: newBlock(m.width), hiddenRows: newBlock(m.width), logits: newBlock(vocabularySize)}
 	}
 	return m
 }
