@@ -1,0 +1,267 @@
+"""The client protocol: check-ins, the outbox and the version floor."""
+
+import logging
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field, fields
+from typing import TypeVar, get_args
+from urllib.parse import quote
+
+import httpx
+import numpy as np
+
+from acfl._cluster import Cluster
+from acfl._encoding import Encoding, Parameters
+from acfl._errors import AcflError, RefusedError
+from acfl._safetensors import decode_tensors, encode_tensors
+from acfl._signature import Signature
+from acfl._state import State
+from acfl._task import SIGNATURE_TENSOR, Task
+
+_Self = TypeVar("_Self", bound="Client")
+_ModelType = TypeVar("_ModelType", bound="Model")
+_logger = logging.getLogger("acfl")
+
+_OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
+_TASK_KEYS = (*_OUTBOX_KEYS, "min_version", "local_tensors")
+# These refusals concern the credentials or the cluster, not the update, so the outbox keeps it.
+_OUTBOX_PRESERVING_CODES = frozenset({"forbidden", "task_not_found", "unauthenticated"})
+_MAX_RENUMBERING_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Model:
+    """A group's model. parameters is read-only."""
+
+    group: int
+    version: int
+    etag: str
+    parameters: Parameters = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Assignment(Model):
+    """The reply to a check-in. ticket is None if the check-in had no signature."""
+
+    ticket: str | None = field(repr=False)
+    signature: Signature | None = field(repr=False)
+    last_sequence: int
+    task: Task = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The acknowledgment that an update is durable and is applied exactly once."""
+
+    sequence: int
+    group: int
+    epoch: int
+    index: int
+    duplicate: bool
+
+
+class Client:
+    """One device's identity and state. It is not thread-safe.
+
+    Args:
+        cluster: The connection. On a secure cluster its token's subject must be client_id.
+        client_id: The identifier of this device.
+        state_file: The file that holds the outbox, the version floor and local tensors across
+            restarts. None keeps them in memory, which suits only simulations.
+        upload_encoding: The element type of updates.
+        download_encoding: The element type in which the trainable tensors of models arrive.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        client_id: str,
+        state_file: str | os.PathLike[str] | None,
+        *,
+        upload_encoding: Encoding = "i8",
+        download_encoding: Encoding = "f16",
+    ) -> None:
+        for encoding in (upload_encoding, download_encoding):
+            if encoding not in get_args(Encoding):
+                raise ValueError(f"encoding {encoding!r} is not one of {get_args(Encoding)}")
+        if client_id in ("", ".", ".."):
+            raise ValueError(f"client_id {client_id!r} is not a valid URL path segment")
+        self.cluster = cluster
+        self._path = "/v1/clients/" + quote(client_id, safe="")
+        self._upload_encoding = upload_encoding
+        self._download_encoding = download_encoding
+        self._last_model: Model | None = None
+        task_id = cluster.get_task().task_id
+        self._state = State(state_file)
+        try:
+            self._claim_state(client_id, task_id)
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self: _Self) -> _Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release state_file."""
+        self._state.close()
+
+    def check_in(self, signature: Signature | None) -> Assignment:
+        """Return the nearest group's model, or a default model if signature is None."""
+        task = self.cluster.get_task()
+        headers = {"Acfl-Task": task.task_id, "Acfl-Encoding": self._download_encoding}
+        if self._last_model is not None:
+            headers["Acfl-Have"] = self._last_model.etag
+        body = b""
+        if signature is not None:
+            signature = np.array(signature, dtype=np.float32)
+            body = encode_tensors({SIGNATURE_TENSOR: signature})
+
+        def parse_assignment(reply: httpx.Response) -> Assignment:
+            model = self._parse_model(reply)
+            return Assignment(
+                **vars(model),
+                ticket=reply.headers.get("Acfl-Ticket") or None,
+                signature=signature,
+                last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
+                task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
+            )
+
+        return self._request_model(
+            "POST", self._path + "/checkins", parse_assignment, headers, body
+        )
+
+    def get_group_model(self, group: int) -> Model:
+        """Return the model of group, or of its successor if it was merged away or retired."""
+        headers = {"Acfl-Encoding": str(self._download_encoding)}
+        return self._request_model("GET", f"/v1/groups/{group}/model", self._parse_model, headers)
+
+    def upload(
+        self,
+        assignment: Assignment,
+        trained: Parameters,
+        example_count: int,
+        *,
+        served_loss: float | None = None,
+        local_loss: float | None = None,
+    ) -> Receipt:
+        """Store trained minus assignment.parameters in the outbox, then send it.
+
+        After an UnavailableError or a crash, call resume_upload, not upload again.
+
+        Args:
+            assignment: The check-in whose model was trained.
+            trained: The parameters after training. Frozen tensors are ignored.
+            example_count: The number of training examples.
+            served_loss: The held-out loss of assignment.parameters.
+            local_loss: The held-out loss of a model trained on this client's data alone.
+        """
+        if self.has_pending_upload():
+            raise AcflError("the outbox holds an unacknowledged update; call resume_upload first")
+        if assignment.ticket is None or assignment.signature is None:
+            raise ValueError("assignment has no ticket, because its check-in had no signature")
+        if example_count < 1:
+            raise ValueError(f"example_count is {example_count}, expected at least 1")
+        body = assignment.task.encode_update(
+            assignment.parameters,
+            trained,
+            assignment.signature,
+            {"served_loss": served_loss, "local_loss": local_loss},
+            self._upload_encoding,
+        )
+        # The cluster's last_sequence restores the counter of a client that lost its state.
+        sequence = max(self._state.get_value("last_sequence", 0), assignment.last_sequence) + 1
+        update = (sequence, assignment.ticket, int(example_count), body)
+        self._state.set_values(
+            {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
+        )
+        return self._send_outbox(*update)
+
+    def has_pending_upload(self) -> bool:
+        """Report whether the outbox holds an update that is neither acknowledged nor refused."""
+        return self._state.get_value("outbox.sequence") is not None
+
+    def resume_upload(self) -> Receipt | None:
+        """Resend the update in the outbox unchanged. Return None if the outbox is empty."""
+        if not self.has_pending_upload():
+            return None
+        return self._send_outbox(*(self._state.get_value(key) for key in _OUTBOX_KEYS))
+
+    def load_local_tensors(self) -> Parameters:
+        """Return the tensors of the last save_local_tensors call for this task."""
+        body = self._state.get_value("local_tensors")
+        return {} if body is None else decode_tensors(body)[0]
+
+    def save_local_tensors(self, tensors: Parameters) -> None:
+        """Store tensors that never leave the device."""
+        self._state.set_values({"local_tensors": encode_tensors(tensors)})
+
+    def _claim_state(self, client_id: str, task_id: str) -> None:
+        stored_client_id = self._state.get_value("client_id", client_id)
+        if stored_client_id != client_id:
+            raise AcflError(f"state_file belongs to client {stored_client_id!r}, not {client_id!r}")
+        stored_task_id = self._state.get_value("task_id")
+        if stored_task_id == task_id:
+            return
+        if stored_task_id is not None:
+            _logger.warning("discarding the state of task %s for task %s", stored_task_id, task_id)
+        self._state.set_values(
+            {**dict.fromkeys(_TASK_KEYS), "client_id": client_id, "task_id": task_id}
+        )
+
+    def _request_model(
+        self,
+        method: str,
+        path: str,
+        parse_reply: Callable[[httpx.Response], _ModelType],
+        headers: dict[str, str],
+        body: bytes | None = None,
+    ) -> _ModelType:
+        model = self.cluster.connection.send_request(method, path, parse_reply, headers, body)
+        if model.version > self._state.get_value("min_version", 0):
+            self._state.set_values({"min_version": model.version})
+        self._last_model = model
+        return model
+
+    def _parse_model(self, reply: httpx.Response) -> Model:
+        version = int(reply.headers["Acfl-Version"])
+        min_version = self._state.get_value("min_version", 0)
+        if version < min_version:
+            raise ValueError(
+                f"model version {version} is older than version {min_version}, which this client "
+                "has received; delete state_file if the cluster was created anew"
+            )
+        if reply.status_code == httpx.codes.NO_CONTENT and self._last_model is not None:
+            parameters = self._last_model.parameters
+        else:
+            parameters = self.cluster.get_task().decode_model(decode_tensors(reply.content)[0])
+        return Model(int(reply.headers["Acfl-Group"]), version, reply.headers["ETag"], parameters)
+
+    def _send_outbox(self, sequence: int, ticket: str, example_count: int, body: bytes) -> Receipt:
+        headers = {"Acfl-Ticket": ticket, "Acfl-Example-Count": str(example_count)}
+        max_sequence = sequence + _MAX_RENUMBERING_COUNT
+        while True:
+            try:
+                receipt = self.cluster.connection.send_request(
+                    "PUT", f"{self._path}/updates/{sequence}", _parse_receipt, headers, body
+                )
+            except RefusedError as refusal:
+                # A conflict proves that another body, such as an earlier installation's, holds
+                # this sequence, so this body was never applied. sequence_superseded does not.
+                if refusal.code == "sequence_conflict" and sequence < max_sequence:
+                    sequence += 1
+                    self._state.set_values({"outbox.sequence": sequence, "last_sequence": sequence})
+                    continue
+                if refusal.code not in _OUTBOX_PRESERVING_CODES:
+                    self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
+                raise
+            self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
+            return receipt
+
+
+def _parse_receipt(reply: httpx.Response) -> Receipt:
+    document = reply.json()
+    return Receipt(*(document[receipt_field.name] for receipt_field in fields(Receipt)))

@@ -1,0 +1,87 @@
+"""The cluster: its nodes, its task and the operator's calls."""
+
+import os
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
+from acfl._connection import Connection, Token
+from acfl._signature import Reference
+from acfl._task import Task
+
+_Self = TypeVar("_Self", bound="Cluster")
+
+
+class Cluster:
+    """A connection to a cluster, which several clients and threads can share.
+
+    Args:
+        endpoints: The base URLs of the nodes or load balancers, as a sequence or comma-separated.
+        token: A bearer token, or a function that returns a current one before each request.
+        ca_file: A PEM file of the certificates to trust. The default is the system's.
+        request_timeout: Seconds without progress after which a request moves to the next node.
+        retry_timeout: Seconds after which a call stops retrying and raises UnavailableError.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        token: Token | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        request_timeout: float = 15.0,
+        retry_timeout: float = 120.0,
+    ) -> None:
+        if isinstance(endpoints, str):
+            endpoints = endpoints.split(",")
+        self.connection = Connection(endpoints, token, ca_file, request_timeout, retry_timeout)
+        self._task: Task | None = None
+        self._reference: Reference | None = None
+
+    def __enter__(self: _Self) -> _Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the network connections."""
+        self.connection.close()
+
+    def get_task(self, min_settings_version: int = 0) -> Task:
+        """Return the task, from memory unless its settings predate min_settings_version."""
+        if self._task is None or self._task.settings_version < min_settings_version:
+            self._task = self.connection.send_request(
+                "GET", "/v1/task", lambda reply: Task.from_json(reply.json())
+            )
+        return self._task
+
+    def get_reference(self) -> Reference:
+        """Return the reference model and the sketch, which are downloaded once."""
+        if self._reference is None:
+            task = self.get_task()
+            self._reference = self.connection.send_request(
+                "GET", "/v1/task/reference", lambda reply: Reference(task, reply.content)
+            )
+        return self._reference
+
+    def create_task(self, task_file: bytes) -> Task:
+        """Create the task from the result of an encode_task function. Needs the admin token."""
+        self._request_json("PUT", "/v1/task", task_file)
+        return self.get_task()
+
+    def flush(self) -> None:
+        """Wait until every acknowledged update is applied. Needs the admin token."""
+        self._request_json("POST", "/v1/flush", b"{}")
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the reply to GET /v1/status. Needs the admin token."""
+        return self._request_json("GET", "/v1/status")
+
+    def list_groups(self) -> list[dict[str, Any]]:
+        """Return the groups of GET /v1/groups. Needs the admin token."""
+        return list(self._request_json("GET", "/v1/groups")["groups"])
+
+    def _request_json(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
+        return self.connection.send_request(
+            method, path, lambda reply: dict(reply.json()), body=body
+        )

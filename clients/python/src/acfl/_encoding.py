@@ -1,0 +1,51 @@
+"""The wire encodings of trainable tensors."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from acfl._safetensors import Array, BFloat16
+
+Encoding = Literal["f32", "f16", "bf16", "i8"]
+Parameters = Mapping[str, Array]
+"""A model's tensors by name."""
+
+_SCALE_PREFIX = "__scale__."
+_MAX_INT8 = 127
+# A shorter row does not repay the four bytes of its own scale.
+_MIN_SCALED_ROW_LENGTH = 16
+
+
+def encode_values(
+    name: str, values: NDArray[np.float32], encoding: Encoding
+) -> dict[str, Array | BFloat16]:
+    """Return the wire tensors that represent the finite tensor values."""
+    if encoding == "f32":
+        return {name: values}
+    if encoding == "f16":
+        limit = np.finfo(np.float16).max
+        return {name: np.clip(values, -limit, limit).astype(np.float16)}
+    if encoding == "bf16":
+        return {name: BFloat16.from_float32(values)}
+    has_row_scales = values.ndim > 1 and values.size >= _MIN_SCALED_ROW_LENGTH * len(values) > 0
+    rows = values.reshape(len(values) if has_row_scales else 1, -1)
+    scales = np.abs(rows).max(axis=1, initial=0) / np.float32(_MAX_INT8)
+    # The floor keeps the reciprocal finite for a row of zeros or subnormal values.
+    scales = np.maximum(scales, np.finfo(np.float32).tiny)
+    quantized = rows * (1 / scales)[:, None]
+    np.rint(quantized, out=quantized)
+    return {name: quantized.astype(np.int8).reshape(values.shape), _SCALE_PREFIX + name: scales}
+
+
+def decode_values(name: str, tensors: Parameters) -> NDArray[np.float32]:
+    """Return the float32 values of the trainable tensor name, in any encoding."""
+    values = tensors[name]
+    if values.dtype != np.int8:
+        return values.astype(np.float32, copy=False)
+    scales = tensors[_SCALE_PREFIX + name].reshape(-1, 1)
+    rows: NDArray[np.float32] = np.multiply(
+        values.reshape(len(scales), -1), scales, dtype=np.float32
+    )
+    return rows.reshape(values.shape)

@@ -1,0 +1,142 @@
+"""One round of federated learning on a device."""
+
+import logging
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
+from typing import Any, Literal
+
+from acfl._client import Client, Receipt
+from acfl._encoding import Parameters
+from acfl._errors import RefusedError
+from acfl._signature import Reference, Signature
+from acfl._task import Task
+
+ModelSource = Literal["served", "fine_tuned", "local"]
+
+_logger = logging.getLogger("acfl")
+
+
+class Learner(ABC):
+    """A model, a loss and one device's data. config is the task's current client_config.
+
+    Methods must not modify the arrays that they receive, nor those that they have returned.
+    """
+
+    @abstractmethod
+    def compute_signature(self, reference: Reference, config: Any) -> Signature | None:
+        """Return the signature of the device's data, or None if it has no data yet."""
+
+    @abstractmethod
+    def train(self, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
+        """Train from parameters. Return all tensors and the number of training examples."""
+
+    def evaluate(self, parameters: Parameters, config: Any) -> float | None:
+        """Return the mean loss on held-out data, or None if the device has none."""
+        return None
+
+    def load_model(self, parameters: Parameters) -> None:  # noqa: B027
+        """Receive the model that the device should use until the next round."""
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """The outcome of run_round.
+
+    Attributes:
+        group: The group that served the client.
+        version: The version of the served model.
+        receipt: The acknowledgment, or None if the client has no data.
+        losses: The held-out loss of the "served" model, of that model "fine_tuned" on the device,
+            and of the initial model trained on "local" data alone. Empty without held-out data.
+        best_source: The model with the lowest held-out loss, or "served" without held-out data.
+        parameters: The tensors of that model.
+    """
+
+    group: int
+    version: int
+    receipt: Receipt | None
+    losses: dict[ModelSource, float]
+    best_source: ModelSource
+    parameters: Parameters = field(repr=False)
+
+
+def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
+    """Check in, train, upload one update, and give learner the best model.
+
+    If the outbox holds the update of an interrupted round, that update is this round's upload.
+
+    Args:
+        client: The device's identity and state.
+        learner: The device's model and data.
+        local_tensors: Glob patterns of tensors that are frozen in the task but trained on the
+            device. Their values stay in the client's state file and replace the served ones.
+    """
+    task = client.cluster.get_task()
+    local_names = _get_local_names(task, local_tensors)
+    receipt = _resume_interrupted_upload(client)
+    reference = client.cluster.get_reference()
+    assignment = client.check_in(learner.compute_signature(reference, task.client_config))
+    config = assignment.task.client_config
+
+    stored_tensors = client.load_local_tensors()
+    local_values = {name: stored_tensors[name] for name in local_names & stored_tensors.keys()}
+    models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local_values}}
+    losses: dict[ModelSource, float] = {}
+    if assignment.ticket is not None:
+        models["fine_tuned"], example_count = learner.train(models["served"], config)
+        if (served_loss := learner.evaluate(models["served"], config)) is not None:
+            models["local"], _ = learner.train({**reference.parameters, **local_values}, config)
+            losses["served"] = served_loss
+            for source in ("fine_tuned", "local"):
+                if (loss := learner.evaluate(models[source], config)) is not None:
+                    losses[source] = loss
+        receipt = receipt or client.upload(
+            assignment,
+            models["fine_tuned"],
+            example_count,
+            served_loss=served_loss,
+            local_loss=losses.get("local"),
+        )
+        if local_names:
+            client.save_local_tensors({name: models["fine_tuned"][name] for name in local_names})
+
+    finite_sources = [source for source, loss in losses.items() if math.isfinite(loss)]
+    best_source: ModelSource = min(finite_sources, key=losses.__getitem__, default="served")
+    learner.load_model(models[best_source])
+    return RoundResult(
+        assignment.group, assignment.version, receipt, losses, best_source, models[best_source]
+    )
+
+
+def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:
+    """Return the names that match a glob pattern. A pattern that matches none is an error."""
+    matches: set[str] = set()
+    for pattern in [patterns] if isinstance(patterns, str) else patterns:
+        pattern_matches = {name for name in names if fnmatchcase(name, pattern)}
+        if not pattern_matches:
+            raise ValueError(f"pattern {pattern!r} matches none of the tensors {sorted(names)}")
+        matches |= pattern_matches
+    return matches
+
+
+def _get_local_names(task: Task, patterns: Collection[str]) -> set[str]:
+    schemas = {name: schema for schema in task.tensors for name in (schema.name, *schema.aliases)}
+    names: set[str] = set()
+    for name in match_names(schemas, patterns):
+        if schemas[name].trainable:
+            raise ValueError(f"local tensor {name!r} is trainable in the task, so it is uploaded")
+        names.update((schemas[name].name, *schemas[name].aliases))
+    return names
+
+
+def _resume_interrupted_upload(client: Client) -> Receipt | None:
+    try:
+        return client.resume_upload()
+    except RefusedError as refusal:
+        if client.has_pending_upload():
+            raise
+        _logger.warning("the update of an interrupted round was refused: %s", refusal)
+        return None

@@ -1,0 +1,78 @@
+"""Signatures: count sketches of a client's mean gradient at the reference model."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from acfl._encoding import Parameters
+from acfl._safetensors import Array, decode_tensors
+from acfl._task import Task
+
+Signature = NDArray[np.float32]
+
+_BUCKET_PREFIX = "__bucket__."
+_WEIGHT_PREFIX = "__weight__."
+
+
+class Reference:
+    """The frozen reference model of a task, and the sketch that defines its signatures.
+
+    Attributes:
+        parameters: The reference model.
+        buckets: For each trainable tensor, the signature index of each element.
+        weights: For each trainable tensor, the sign times the scale of each element.
+    """
+
+    def __init__(self, task: Task, body: bytes) -> None:
+        tensors, _ = decode_tensors(body)
+        names = [schema.name for schema in task.tensors if schema.trainable]
+        self._task = task
+        self.signature_size = task.signature_size
+        self.parameters = task.decode_model(tensors)
+        self.buckets: Parameters = {name: tensors[_BUCKET_PREFIX + name] for name in names}
+        self.weights: Parameters = {name: tensors[_WEIGHT_PREFIX + name] for name in names}
+
+    def compute_signature(self, mean_gradient: Parameters) -> Signature:
+        """Sketch the gradient, at self.parameters, of the mean loss over the client's examples.
+
+        A sum over examples would group clients by their amount of data. The gradient of a tied
+        weight is its total, under the name that stores it; aliases and frozen tensors are ignored.
+        """
+        signature = np.zeros(self.signature_size)
+        for name, gradient in self._task.select_trainable(mean_gradient):
+            products = gradient.reshape(-1) * self.weights[name].reshape(-1)
+            signature += np.bincount(self.buckets[name].reshape(-1), products, len(signature))
+        return signature.astype(np.float32)
+
+
+def compute_signature_scales(gradients: Iterable[Parameters]) -> dict[str, Array]:
+    """Return 1 / sqrt(v + mean(v)), where v is each parameter's variance across gradients.
+
+    Each gradient is the mean gradient, at the initial model, of one chunk of public data. The
+    scales keep the parameters with the noisiest gradients from dominating a signature.
+    """
+    sums: dict[str, Array] = {}
+    square_sums: dict[str, Array] = {}
+    chunk_count = 0
+    for gradient in gradients:
+        chunk_count += 1
+        for name, tensor in gradient.items():
+            values = np.asarray(tensor, dtype=np.float64)
+            sums[name] = sums.get(name, 0) + values
+            square_sums[name] = square_sums.get(name, 0) + values * values
+    if chunk_count < 2:
+        raise ValueError(f"signature scales need at least 2 chunks of data, got {chunk_count}")
+    variances = {
+        name: np.maximum(square_sums[name] / chunk_count - (total / chunk_count) ** 2, 0)
+        for name, total in sums.items()
+    }
+    mean_variance = np.concatenate([np.ravel(v) for v in variances.values()]).mean()
+    if not 0 < mean_variance < np.inf:
+        raise ValueError(
+            f"the mean gradient variance is {mean_variance}, expected a positive value"
+        )
+    return {
+        name: np.asarray(1 / np.sqrt(variance + mean_variance), dtype=np.float32)
+        for name, variance in variances.items()
+    }

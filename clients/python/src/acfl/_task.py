@@ -1,0 +1,155 @@
+"""A task's schema, and the bodies that depend on it."""
+
+import json
+import math
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from acfl._encoding import Encoding, Parameters, decode_values, encode_values
+from acfl._safetensors import Array, BFloat16, encode_tensors
+
+SIGNATURE_TENSOR = "__signature__"
+_SIGNATURE_SCALE_PREFIX = "__signature_scale__."
+
+
+@dataclass(frozen=True)
+class TensorSchema:
+    """One tensor of the model. aliases are the other names of a tied weight."""
+
+    name: str
+    shape: tuple[int, ...]
+    trainable: bool
+    aliases: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Task:
+    """The reply to GET /v1/task."""
+
+    task_id: str
+    tensors: tuple[TensorSchema, ...]
+    signature_size: int
+    max_absolute_value: float
+    client_config: Any
+    settings_version: int
+
+    @classmethod
+    def from_json(cls, document: Mapping[str, Any]) -> "Task":
+        """Convert the parsed JSON reply."""
+        tensors = tuple(
+            TensorSchema(
+                tensor["name"],
+                tuple(tensor["shape"]),
+                tensor["trainable"],
+                tuple(tensor.get("aliases", ())),
+            )
+            for tensor in document["tensors"]
+        )
+        client_config = document["client_config"]
+        return cls(
+            task_id=document["task_id"],
+            tensors=tensors,
+            signature_size=document["signature_size"],
+            max_absolute_value=document["limits"]["max_absolute_value"],
+            client_config={} if client_config is None else client_config,
+            settings_version=document["settings_version"],
+        )
+
+    def select_trainable(self, tensors: Parameters) -> Iterator[tuple[str, NDArray[np.float32]]]:
+        """Yield each trainable tensor of tensors as float32, after checking its shape."""
+        for schema in self.tensors:
+            if not schema.trainable:
+                continue
+            if schema.name not in tensors:
+                raise ValueError(f"the trainable tensor {schema.name!r} is missing")
+            values = np.asarray(tensors[schema.name], dtype=np.float32)
+            if values.shape != schema.shape:
+                raise ValueError(
+                    f"tensor {schema.name!r} has shape {values.shape}, expected {schema.shape}"
+                )
+            yield schema.name, values
+
+    def decode_model(self, tensors: Parameters) -> Parameters:
+        """Convert wire tensors to read-only parameters, with an entry for each alias too."""
+        parameters = {}
+        for schema in self.tensors:
+            values = (
+                decode_values(schema.name, tensors) if schema.trainable else tensors[schema.name]
+            )
+            values.flags.writeable = False
+            for name in (schema.name, *schema.aliases):
+                parameters[name] = values
+        return parameters
+
+    def encode_update(
+        self,
+        served: Parameters,
+        trained: Parameters,
+        signature: NDArray[np.float32],
+        losses: Mapping[str, float | None],
+        encoding: Encoding,
+    ) -> bytes:
+        """Return the body of an upload. Losses that are None or not finite are left out."""
+        tensors: dict[str, Array | BFloat16] = {SIGNATURE_TENSOR: signature}
+        for name, values in self.select_trainable(trained):
+            delta = np.asarray(values - served[name])
+            magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
+            # Checked here because quantization would hide a NaN from the cluster's validation.
+            if not magnitude <= self.max_absolute_value:
+                raise ValueError(
+                    f"training diverged: tensor {name!r} changed by {magnitude}, "
+                    f"and the limit is {self.max_absolute_value}"
+                )
+            tensors.update(encode_values(name, delta, encoding))
+        metadata = {
+            key: repr(float(loss))
+            for key, loss in losses.items()
+            if loss is not None and math.isfinite(loss)
+        }
+        return encode_tensors(tensors, metadata)
+
+
+def encode_task(
+    parameters: Parameters,
+    *,
+    frozen: Collection[str] = (),
+    aliases: Mapping[str, str] | None = None,
+    signature_scales: Parameters | None = None,
+    signature_size: int | None = None,
+    client_config: Any = None,
+) -> bytes:
+    """Return the task file for Cluster.create_task or the command `acfl task create`.
+
+    Args:
+        parameters: The initial model, which is also the reference model of the signatures.
+        frozen: Names of tensors that are served verbatim and left out of updates. A tensor that
+            is not floating point, or holds a non-finite value, is frozen without being named.
+        aliases: Maps the name of a tied weight to the name of the tensor that stores it.
+        signature_scales: The result of compute_signature_scales. The default is all ones.
+        signature_size: The number of elements in a signature. The default is the cluster's.
+        client_config: Any JSON value. Operators can change it while the task runs.
+    """
+    aliases = dict(aliases or {})
+    tensors = {}
+    for name, tensor in parameters.items():
+        if name in aliases:
+            continue
+        values = np.asarray(tensor)
+        if name not in frozen and values.dtype.kind == "f" and np.isfinite(values).all():
+            values = values.astype(np.float32, copy=False)
+            if signature_scales is not None and name in signature_scales:
+                scales = signature_scales[name]
+                tensors[_SIGNATURE_SCALE_PREFIX + name] = np.asarray(scales, dtype=np.float32)
+        tensors[name] = values
+    options = {
+        "frozen": sorted(set(frozen) - aliases.keys()),
+        "aliases": aliases,
+        "signature_size": signature_size,
+        "client_config": client_config,
+    }
+    options = {key: value for key, value in options.items() if value is not None}
+    return encode_tensors(tensors, {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)})
