@@ -1,0 +1,103 @@
+package verify
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/acfl/acfl/api"
+)
+
+// The names of the checks.
+const (
+	CheckReceipts    = "receipts"
+	CheckCounters    = "counters"
+	CheckMarks       = "marks"
+	CheckMarkWeights = "mark_weights"
+	CheckEvents      = "events"
+	CheckStateHashes = "state_hashes"
+	CheckReads       = "reads"
+	CheckRedirects   = "redirects"
+	CheckCommunities = "communities"
+	CheckRefusals    = "refusals"
+	CheckRecovery    = "recovery"
+)
+
+const maxReportedViolations = 10
+
+// CheckResult is the outcome of one checker.
+type CheckResult struct {
+	Name    string `json:"name"`
+	Promise string `json:"promise"`
+	// ObservationCount counts the facts that were tested. A check with none has shown nothing.
+	ObservationCount int `json:"observation_count"`
+	ViolationCount   int `json:"violation_count"`
+	// Violations describes the first few.
+	Violations []string `json:"violations,omitempty"`
+}
+
+func (r *CheckResult) addViolation(format string, arguments ...any) {
+	r.ViolationCount++
+	if len(r.Violations) < maxReportedViolations {
+		r.Violations = append(r.Violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// CheckHistory runs every checker.
+func CheckHistory(history *History) []CheckResult {
+	checkers := []struct {
+		name, promise string
+		check         func(*History, *CheckResult)
+	}{
+		{CheckReceipts, "P1: all attempts of an update get the same receipt", checkReceipts},
+		{CheckCounters, "P1: each group counts exactly its acknowledged updates", checkCounters},
+		{CheckMarks, "P1: a marked update enters its group's parameters once, and stays", checkMarks},
+		{CheckMarkWeights, "P1: like updates of an epoch have like weights", checkMarkWeights},
+		{CheckEvents, "P2: all nodes have one event history, which explains the groups", checkEvents},
+		{CheckStateHashes, "P2: replicas have the same state at the same index", checkStateHashes},
+		{CheckReads, "P3: no reply is older than an earlier one", checkReads},
+		{CheckRedirects, "P3: every redirect ends at the live successor", checkRedirects},
+		{CheckCommunities, "no community loses its group", checkCommunities},
+		{CheckRefusals, "P4: every refusal of a valid request has a Retry-After", checkRefusals},
+		{CheckRecovery, "the cluster serves again once the faults end", checkRecovery},
+	}
+	results := make([]CheckResult, len(checkers))
+	for index, checker := range checkers {
+		results[index] = CheckResult{Name: checker.name, Promise: checker.promise}
+		checker.check(history, &results[index])
+	}
+	return results
+}
+
+// isPermitted reports whether a valid request may get this reply.
+func (r Refusal) isPermitted() bool {
+	switch {
+	case r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable:
+		return r.HasRetryAfter
+	case r.Code == api.CodeOperationRejected:
+		// The reviewer may remove a group before the operation that names it is carried out.
+		return r.Request == RequestOperation
+	default:
+		// A node that was paused in mid-body finds its read deadline expired. The client resends.
+		return r.Code == api.CodeBodyTimeout
+	}
+}
+
+func checkRefusals(history *History, result *CheckResult) {
+	for refusal, count := range history.Refusals {
+		result.ObservationCount += count
+		if !refusal.isPermitted() {
+			result.addViolation("%d valid requests got %+v", count, refusal)
+		}
+	}
+}
+
+func checkRecovery(history *History, result *CheckResult) {
+	result.ObservationCount = len(history.FinalStatuses)
+	for _, failure := range history.RecoveryFailures {
+		result.addViolation("%s", failure)
+	}
+	acknowledgedCount := len(history.listAcknowledged())
+	if acknowledgedCount == 0 || acknowledgedCount < len(history.Updates) {
+		result.addViolation("%d of %d uploaded updates were acknowledged", acknowledgedCount, len(history.Updates))
+	}
+}

@@ -1,0 +1,102 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+)
+
+// visitRegressions calls visit for each item whose value is below that of an item that precedes it.
+// For a value that only grows, that is exactly a violation of linearizability between reads.
+func visitRegressions[Item any](items []Item, describe func(Item) (Interval, uint64), visit func(earlier, later Item)) {
+	type entry struct {
+		Interval
+		value uint64
+		index int
+	}
+	byStart := make([]entry, len(items))
+	for index, item := range items {
+		interval, value := describe(item)
+		byStart[index] = entry{interval, value, index}
+	}
+	byEnd := slices.Clone(byStart)
+	slices.SortFunc(byStart, func(a, b entry) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(byEnd, func(a, b entry) int { return cmp.Compare(a.End, b.End) })
+	var highest entry
+	for _, later := range byStart {
+		for ; len(byEnd) > 0 && byEnd[0].End < later.Start; byEnd = byEnd[1:] {
+			if byEnd[0].value > highest.value {
+				highest = byEnd[0]
+			}
+		}
+		if later.value < highest.value {
+			visit(items[highest.index], items[later.index])
+		}
+	}
+}
+
+// checkReads orders the replies of all clients, which is stricter than P3's order for one client.
+func checkReads(history *History, result *CheckResult) {
+	result.ObservationCount = len(history.Reads)
+	visitRegressions(history.Reads,
+		func(read Read) (Interval, uint64) { return read.Interval, read.Version },
+		func(earlier, later Read) {
+			result.addViolation("endpoint %d served version %d after endpoint %d had served version %d",
+				later.EndpointIndex, later.Version, earlier.EndpointIndex, earlier.Version)
+		})
+	for _, read := range history.Reads {
+		if read.LastSequence < read.AcknowledgedSequence {
+			result.addViolation("endpoint %d reported last sequence %d after %d was acknowledged",
+				read.EndpointIndex, read.LastSequence, read.AcknowledgedSequence)
+		}
+	}
+	checkModelBodies(history, result)
+}
+
+// checkModelBodies detects old bytes under a new version number: a group has one body at each version,
+// and a body that was replaced never returns, because the load requests no rollback.
+func checkModelBodies(history *History, result *CheckResult) {
+	type model struct {
+		group     uint64
+		isWorking bool
+	}
+	type modelBody struct {
+		model
+		digest uint64
+	}
+	latest := map[model]Read{}
+	isReplaced := map[modelBody]bool{}
+	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
+	for _, read := range byVersion {
+		key := model{read.Group, read.IsWorkingModel}
+		previous, found := latest[key]
+		switch {
+		case !found || read.BodyDigest == previous.BodyDigest:
+			latest[key] = read
+		case read.Version == previous.Version:
+			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
+				previous.EndpointIndex, read.EndpointIndex, read.Group, read.Version)
+		case isReplaced[modelBody{key, read.BodyDigest}]:
+			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, read.Group, read.Version)
+		default:
+			isReplaced[modelBody{key, previous.BodyDigest}] = true
+			latest[key] = read
+		}
+	}
+}
+
+func checkRedirects(history *History, result *CheckResult) {
+	groups := history.buildLineage()
+	for _, read := range history.Reads {
+		if read.Group == 0 {
+			continue
+		}
+		requested := cmp.Or(read.RequestedGroup, read.Group)
+		if requested != read.Group {
+			result.ObservationCount++
+		}
+		if expected := groups.resolveGroup(requested, read.Version); read.Group != expected {
+			result.addViolation("endpoint %d served group %d for group %d at version %d, expected %d",
+				read.EndpointIndex, read.Group, requested, read.Version, expected)
+		}
+	}
+}

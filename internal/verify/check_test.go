@@ -1,0 +1,218 @@
+package verify
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+)
+
+const (
+	testEpochCount = 4
+	// Community c starts in group c+1. The operator merges group 3 into 2 at mergeVersion, and splits 2 a version later.
+	mergeVersion = 2
+	childGroup   = communityCount + 1
+)
+
+func computeTestGroup(community int, epoch uint64) uint64 {
+	switch {
+	case community != 2 || epoch <= mergeVersion:
+		return uint64(community + 1)
+	case epoch == mergeVersion+1:
+		return 2
+	default:
+		return childGroup
+	}
+}
+
+// historyBuilder plays a correct cluster. Its hooks make the cluster misbehave.
+type historyBuilder struct {
+	// countApplications returns how often a mark is added in an epoch, given how often it should be.
+	countApplications func(mark int, epoch uint64, expected float32) float32
+	chooseGroup       func(community int, epoch uint64) uint64
+}
+
+func newHistoryBuilder() historyBuilder {
+	return historyBuilder{func(_ int, _ uint64, expected float32) float32 { return expected }, computeTestGroup}
+}
+
+func (b historyBuilder) buildHistory() *History {
+	const parameterCount = 1 + testEpochCount*communityWindowSize
+	h := &History{
+		Events: []api.Event{
+			{Sequence: 1, Type: api.EventMerge, Version: mergeVersion, Source: operatorSource, Group: 3, Successor: 2},
+			{Sequence: 2, Type: api.EventSplit, Version: mergeVersion + 1, Source: operatorSource, Group: 2, Child: childGroup},
+		},
+		OperationCount: 2,
+		FinalModels:    map[uint64][]float32{},
+		Refusals:       map[Refusal]int{{Request: RequestUpload, Status: http.StatusServiceUnavailable, HasRetryAfter: true}: 1},
+		StateHashes:    []StateHash{{1, 7, "a"}, {2, 7, "a"}, {2, 8, "b"}},
+		FinalStatuses:  []api.Status{{AcceptedUpdateCount: parameterCount - 1, AppliedUpdateCount: parameterCount - 1}},
+		Reads: []Read{
+			{Interval: Interval{1, 2}, Version: 1, Group: 3, BodyDigest: 10},
+			{Interval: Interval{3, 8}, Version: 1, Group: 2, BodyDigest: 20},
+			{Interval: Interval{4, 5}, Version: 2, Group: 2, BodyDigest: 21, RequestedGroup: 3},
+			{Interval: Interval{9, 10}, Version: 3, Group: 2, BodyDigest: 21, AcknowledgedSequence: 1, LastSequence: 1},
+		},
+	}
+	h.OperationEvents = slices.Clone(h.Events)
+	digests := []uint64{computeEventDigest(h.Events[0]), computeEventDigest(h.Events[1])}
+	h.EventReads = []EventRead{{Interval{1, 2}, 0, digests[:1:1]}, {Interval{3, 4}, 1, slices.Clone(digests)}}
+	models, counts, values := h.FinalModels, map[uint64]uint64{}, make([]float32, parameterCount)
+	for community := range communityCount {
+		models[uint64(community+1)] = make([]float32, parameterCount)
+	}
+	for epoch := range uint64(testEpochCount + 1) {
+		b.applyEpoch(h, epoch, counts)
+		switch epoch {
+		case mergeVersion:
+			for index, value := range models[3] {
+				models[2][index] = 0.75*models[2][index] + 0.25*value
+			}
+			counts[2] += counts[3]
+			delete(models, 3)
+		case mergeVersion + 1:
+			models[childGroup] = slices.Clone(models[2])
+		}
+		list := api.GroupList{Version: epoch}
+		for id := range models {
+			list.Groups = append(list.Groups, api.Group{ID: id, AppliedUpdateCount: counts[id]})
+		}
+		values = h.addWorkingModels(list, models, values)
+	}
+	return h
+}
+
+func (b historyBuilder) applyEpoch(h *History, epoch uint64, counts map[uint64]uint64) {
+	for len(h.Updates) < int(epoch)*communityWindowSize {
+		index := len(h.Updates)
+		community := index % communityCount
+		receipt := api.Receipt{Sequence: 1, Group: b.chooseGroup(community, epoch), Epoch: epoch, Index: uint64(index + 1), Balance: 1 / float64(1+index%3)}
+		duplicate := receipt
+		duplicate.Duplicate = true
+		h.Updates = append(h.Updates, &Update{Client: index, Community: community, Sequence: 1, Mark: index + 1, Receipts: []api.Receipt{duplicate, receipt}})
+		counts[receipt.Group]++
+	}
+	for _, update := range h.Updates {
+		var expected float32
+		if update.Receipts[0].Epoch == epoch {
+			expected = 1
+		}
+		// The step is proportional to the balance weight, up to a cap.
+		step := float32(min(update.Receipts[0].Balance, 0.8))
+		h.FinalModels[b.chooseGroup(update.Community, epoch)][update.Mark] += step * b.countApplications(update.Mark, epoch, expected)
+	}
+}
+
+func listFailedChecks(history *History) []string {
+	var names []string
+	for _, result := range CheckHistory(history) {
+		if result.ViolationCount > 0 {
+			names = append(names, result.Name)
+		}
+	}
+	return names
+}
+
+func TestCorrectHistoryPassesEveryCheck(t *testing.T) {
+	for _, result := range CheckHistory(newHistoryBuilder().buildHistory()) {
+		if result.ViolationCount > 0 || result.ObservationCount == 0 {
+			t.Errorf("got %+v, expected observations and no violation", result)
+		}
+	}
+}
+
+func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
+	const mark = 17
+	for _, test := range []struct {
+		name, expected string
+		// counts holds the number of times that mark is added in each epoch.
+		counts [testEpochCount + 1]float32
+	}{
+		{"never applied", CheckMarks, [...]float32{0, 0, 0, 0, 0}},
+		{"applied late", CheckMarks, [...]float32{0, 0, 1, 0, 0}},
+		{"applied in two epochs", CheckMarks, [...]float32{0, 1, 0, 1, 0}},
+		{"overwritten", CheckMarks, [...]float32{0, 1, 0, -1, 0}},
+		{"applied twice in its epoch", CheckMarkWeights, [...]float32{0, 2, 0, 0, 0}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			builder := newHistoryBuilder()
+			builder.countApplications = func(candidate int, epoch uint64, expected float32) float32 {
+				if candidate == mark {
+					return test.counts[epoch]
+				}
+				return expected
+			}
+			if failed := listFailedChecks(builder.buildHistory()); !slices.Equal(failed, []string{test.expected}) {
+				t.Errorf("failed checks are %v, expected %s", failed, test.expected)
+			}
+		})
+	}
+}
+
+func TestSwallowedCommunityIsFound(t *testing.T) {
+	builder := newHistoryBuilder()
+	builder.chooseGroup = func(community int, epoch uint64) uint64 {
+		if community == communityCount-1 && epoch == testEpochCount {
+			return 1
+		}
+		return computeTestGroup(community, epoch)
+	}
+	if failed := listFailedChecks(builder.buildHistory()); !slices.Equal(failed, []string{CheckCommunities}) {
+		t.Errorf("failed checks are %v, expected %s", failed, CheckCommunities)
+	}
+}
+
+func TestBadHistoryFailsItsCheck(t *testing.T) {
+	for _, test := range []struct {
+		name, expected string
+		modify         func(*History)
+	}{
+		{"differing receipts", CheckReceipts, func(h *History) { h.Updates[0].Receipts[1].Epoch++ }},
+		{"two original receipts", CheckReceipts, func(h *History) { h.Updates[0].Receipts[0].Duplicate = false }},
+		{"shared index", CheckReceipts, func(h *History) { h.Updates[1].Receipts = h.Updates[0].Receipts }},
+		{"group count too low", CheckCounters, func(h *History) { h.GroupLists[2].Groups[0].AppliedUpdateCount-- }},
+		{"accepted count too high", CheckCounters, func(h *History) { h.FinalStatuses[0].AcceptedUpdateCount++ }},
+		{"mark in another group", CheckMarks, func(h *History) { h.FinalModels[1], h.FinalModels[4] = h.FinalModels[4], h.FinalModels[1] }},
+		{"mark without update", CheckMarks, func(h *History) { h.Updates[0].Mark = noMark }},
+		{"diverged events", CheckEvents, func(h *History) { h.EventReads[1].Digests[0]++ }},
+		{"shrinking events", CheckEvents, func(h *History) { h.EventReads[0].Interval = Interval{5, 6} }},
+		{"lost operation", CheckEvents, func(h *History) { h.OperationEvents[0].Version++ }},
+		{"repeated operation", CheckEvents, func(h *History) { h.OperationCount-- }},
+		{"group removed without event", CheckEvents, func(h *History) { h.GroupLists[1].Groups = h.GroupLists[1].Groups[1:] }},
+		{"gap in sequence", CheckEvents, func(h *History) { h.Events = append(h.Events, api.Event{Sequence: 4, Version: 9}) }},
+		{"merge into ended group", CheckEvents, func(h *History) {
+			h.Events = append(h.Events, api.Event{Sequence: 3, Version: 9, Group: 1, Successor: 3})
+		}},
+		{"reused ID", CheckEvents, func(h *History) { h.Events = append(h.Events, api.Event{Sequence: 3, Version: 9, Group: 1, Child: 3}) }},
+		{"diverged state", CheckStateHashes, func(h *History) { h.StateHashes[1].Hash = "c" }},
+		{"older version", CheckReads, func(h *History) { h.Reads[1].Start = 6 }},
+		{"older last sequence", CheckReads, func(h *History) { h.Reads[3].LastSequence = 0 }},
+		{"older body", CheckReads, func(h *History) { h.Reads[3].BodyDigest = 20 }},
+		{"two bodies at one version", CheckReads, func(h *History) { h.Reads[1].Version = 2 }},
+		{"merged group served", CheckRedirects, func(h *History) { h.Reads[2].Group = 3 }},
+		{"redirect to another group", CheckRedirects, func(h *History) { h.Reads[2].Group = 1 }},
+		{"no Retry-After", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusServiceUnavailable}]++ }},
+		{"definite refusal", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusForbidden, Code: api.CodeInvalidTicket}]++ }},
+		{"unacknowledged update", CheckRecovery, func(h *History) { h.Updates[0].Receipts = nil }},
+		{"failed final step", CheckRecovery, func(h *History) { h.RecoveryFailures = []string{"timeout"} }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			history := newHistoryBuilder().buildHistory()
+			test.modify(history)
+			if failed := listFailedChecks(history); !slices.Contains(failed, test.expected) {
+				t.Errorf("failed checks are %v, expected %s among them", failed, test.expected)
+			}
+		})
+	}
+}
+
+func TestGapsEndWithTheLoad(t *testing.T) {
+	ackTimes := []time.Duration{250 * time.Millisecond, time.Second, 1250 * time.Millisecond, 9 * time.Second}
+	longest, gaps := findGaps(ackTimes, 4*time.Second)
+	if expected := []Gap{{0.25, 0.75}, {1.25, 2.75}}; longest != expected[1] || !slices.Equal(gaps, expected) {
+		t.Errorf("got longest gap %v and gaps %v, expected gaps %v", longest, gaps, expected)
+	}
+}

@@ -1,0 +1,144 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+)
+
+func checkReceipts(history *History, result *CheckResult) {
+	updatesByIndex := map[uint64]*Update{}
+	for _, update := range history.listAcknowledged() {
+		expected := update.Receipts[0]
+		expected.Sequence, expected.Duplicate = update.Sequence, false
+		originalCount := 0
+		for _, receipt := range update.Receipts {
+			result.ObservationCount++
+			if !receipt.Duplicate {
+				originalCount++
+			}
+			if receipt.Duplicate = false; receipt != expected {
+				result.addViolation("%v has differing receipts", update)
+			}
+		}
+		if originalCount > 1 {
+			result.addViolation("%v has %d receipts that are not duplicates", update, originalCount)
+		}
+		if other, found := updatesByIndex[expected.Index]; found {
+			result.addViolation("%v has the same index as %v", update, other)
+		}
+		updatesByIndex[expected.Index] = update
+	}
+}
+
+// checkCounters compares the cluster's counts with the receipts. An update without a receipt may
+// or may not have been accepted, so each one widens the permitted range by one.
+func checkCounters(history *History, result *CheckResult) {
+	acknowledged := history.listAcknowledged()
+	unknownCount := uint64(len(history.Updates) - len(acknowledged))
+	isInRange := func(actual, minimum uint64) bool {
+		result.ObservationCount++
+		return actual >= minimum && actual <= minimum+unknownCount
+	}
+	type groupEpoch struct{ group, epoch uint64 }
+	counts := map[groupEpoch]uint64{}
+	for _, update := range acknowledged {
+		counts[groupEpoch{update.Receipts[0].Group, update.Receipts[0].Epoch}]++
+	}
+	groups := history.buildLineage()
+	for _, list := range history.GroupLists {
+		expected := map[uint64]uint64{}
+		for key, count := range counts {
+			if key.epoch <= list.Version {
+				expected[groups.resolveGroup(key.group, list.Version)] += count
+			}
+		}
+		for _, group := range list.Groups {
+			if !isInRange(group.AppliedUpdateCount, expected[group.ID]) {
+				result.addViolation("group %d counts %d updates at version %d, but %d were acknowledged",
+					group.ID, group.AppliedUpdateCount, list.Version, expected[group.ID])
+			}
+		}
+	}
+	acknowledgedCount := uint64(len(acknowledged))
+	for _, status := range history.FinalStatuses {
+		if !isInRange(status.AcceptedUpdateCount, acknowledgedCount) || !isInRange(status.AppliedUpdateCount, acknowledgedCount) {
+			result.addViolation("node %d counts %d accepted and %d applied updates, but %d were acknowledged",
+				status.NodeID, status.AcceptedUpdateCount, status.AppliedUpdateCount, acknowledgedCount)
+		}
+	}
+}
+
+// checkMarks follows each marked update through the parameters.
+//
+// A marked update is the only one with a non-zero delta at its parameter, which starts at zero.
+// A split copies that parameter and a merge takes a convex combination. So, whatever the step rule,
+// its largest magnitude over all groups rises exactly once, in the receipt's epoch, and stays above zero.
+func checkMarks(history *History, result *CheckResult) {
+	changes := history.groupMarkChanges()
+	groups := history.buildLineage()
+	finalVersion := history.GroupLists[len(history.GroupLists)-1].Version
+	for _, update := range history.Updates {
+		own := changes[update.Mark]
+		delete(changes, update.Mark)
+		if update.Mark == noMark || len(update.Receipts) == 0 || history.FinalModels == nil {
+			continue
+		}
+		result.ObservationCount++
+		receipt := update.Receipts[0]
+		finalGroup := groups.resolveGroup(receipt.Group, finalVersion)
+		model := history.FinalModels[finalGroup]
+		switch {
+		case len(own) == 0:
+			result.addViolation("%v is lost: it never reached a model", update)
+		case len(own) > 1:
+			result.addViolation("%v was applied again or removed: %+v", update, own)
+		case receipt.Epoch <= own[0].PreviousVersion || receipt.Epoch > own[0].Version:
+			result.addViolation("%v was applied in another epoch: %+v", update, own[0])
+		case model == nil || !(model[update.Mark] > 0):
+			result.addViolation("%v is missing from the final model of group %d", update, finalGroup)
+		}
+	}
+	for mark, unexplained := range changes {
+		result.addViolation("parameter %d changed, but no update marks it: %+v", mark, unexplained)
+	}
+}
+
+func (h *History) groupMarkChanges() map[int][]MarkChange {
+	changes := map[int][]MarkChange{}
+	for _, change := range h.MarkChanges {
+		changes[change.Mark] = append(changes[change.Mark], change)
+	}
+	return changes
+}
+
+// weightTolerance is far above rounding error, and far below the factor 2 of a repeated update.
+const weightTolerance = 1.1
+
+// checkMarkWeights detects an update that was summed twice within its epoch.
+//
+// The load's updates have equal norms and example counts. So those with the same epoch, group and base
+// model differ only in their balance weights b1 <= b2, and their marks v1 and v2 satisfy
+// 1 <= v2/v1 <= b2/b1 under any step rule that is proportional to the balance weight up to a cap.
+func checkMarkWeights(history *History, result *CheckResult) {
+	type cohort struct{ epoch, group, baseGroup, baseVersion uint64 }
+	changes := history.groupMarkChanges()
+	cohorts := map[cohort][]*Update{}
+	for _, update := range history.listAcknowledged() {
+		if len(changes[update.Mark]) > 0 {
+			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion}
+			cohorts[key] = append(cohorts[key], update)
+		}
+	}
+	for _, updates := range cohorts {
+		slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Balance, b.Receipts[0].Balance) })
+		for index := 1; index < len(updates); index++ {
+			result.ObservationCount++
+			lighter, heavier := updates[index-1], updates[index]
+			valueRatio := float64(changes[heavier.Mark][0].Value / changes[lighter.Mark][0].Value)
+			balanceRatio := heavier.Receipts[0].Balance / lighter.Receipts[0].Balance
+			if valueRatio < 1/weightTolerance || valueRatio > balanceRatio*weightTolerance {
+				result.addViolation("%v has %.3f times the weight of %v, expected 1 to %.3f", heavier, valueRatio, lighter, balanceRatio)
+			}
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/acfl/acfl/api"
+)
+
+// Options configure a run.
+type Options struct {
+	// Endpoints are the base URLs of the nodes. The cluster must not have accepted an update.
+	Endpoints  []string
+	HTTPClient *http.Client
+	// AdminToken and MintClientToken are unset for a cluster without authentication.
+	AdminToken      string
+	MintClientToken func(clientID string) (string, error)
+
+	Seed uint64
+	// Rate is the number of check-ins a second, each followed by an upload.
+	Rate                          float64
+	Duration                      time.Duration
+	ParameterCount, SignatureSize int
+	// OperationInterval is the mean time between the operator's merges and splits; 0 disables them.
+	OperationInterval time.Duration
+	// RecoveryTimeout limits the start, and each of the final steps.
+	RecoveryTimeout time.Duration
+	// LostNodeCount is the number of endpoints that need not answer at the end.
+	LostNodeCount int
+}
+
+// Validate returns an error that names the first invalid option. It ignores the connection's options.
+func (o Options) Validate() error {
+	const maxRate, maxArrivalCount, maxParameterCount = 100_000, 20_000_000, 1 << 24
+	switch arrivalCount := o.Rate * o.Duration.Seconds(); {
+	case !(o.Rate > 0 && o.Rate <= maxRate):
+		return fmt.Errorf("rate is %g, expected above 0 and at most %d", o.Rate, maxRate)
+	case arrivalCount < 1 || arrivalCount > maxArrivalCount:
+		return fmt.Errorf("rate times duration is %g check-ins, expected 1 to %d", arrivalCount, maxArrivalCount)
+	case o.ParameterCount < 2 || o.ParameterCount > maxParameterCount:
+		return fmt.Errorf("parameter count is %d, expected 2 to %d", o.ParameterCount, maxParameterCount)
+	case o.SignatureSize < 1 || o.SignatureSize > maxParameterCount:
+		return fmt.Errorf("signature size is %d, expected 1 to %d", o.SignatureSize, maxParameterCount)
+	case o.OperationInterval < 0 || o.RecoveryTimeout <= 0 || o.LostNodeCount < 0:
+		return fmt.Errorf("operation interval %v, recovery timeout %v or lost node count %d is out of range",
+			o.OperationInterval, o.RecoveryTimeout, o.LostNodeCount)
+	}
+	return nil
+}
+
+// Run is a load in progress, with its history.
+type Run struct {
+	options   Options
+	workload  *workload
+	taskID    string
+	startTime time.Time
+
+	runContext          context.Context
+	cancelRun, stopLoad context.CancelFunc
+	loadDone            chan struct{}
+	observers, attempts sync.WaitGroup
+
+	logicalClock atomic.Uint64
+	isReady      []atomic.Bool
+	// latestGroups holds the group of each community's last check-in.
+	latestGroups [communityCount]atomic.Uint64
+
+	mutex      sync.Mutex // Guards the fields below.
+	history    History
+	markValues []float32
+	timeline   timeline
+}
+
+// Start creates the task and starts the load. The caller injects its faults, ends them, and calls Finish.
+func Start(ctx context.Context, options Options) (*Run, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if options.LostNodeCount >= len(options.Endpoints) {
+		return nil, fmt.Errorf("lost node count %d is not below the endpoint count %d", options.LostNodeCount, len(options.Endpoints))
+	}
+	r := &Run{
+		options:    options,
+		workload:   newWorkload(options),
+		startTime:  time.Now(),
+		loadDone:   make(chan struct{}),
+		isReady:    make([]atomic.Bool, len(options.Endpoints)),
+		history:    History{Refusals: map[Refusal]int{}},
+		markValues: make([]float32, options.ParameterCount),
+	}
+	if err := errors.Join(r.mintTokens(), r.createTask(ctx)); err != nil {
+		return nil, err
+	}
+	r.startTime, r.timeline = time.Now(), timeline{}
+	r.runContext, r.cancelRun = context.WithCancel(ctx)
+	loadContext, stopLoad := context.WithCancel(r.runContext)
+	r.stopLoad = stopLoad
+	r.startObservers(loadContext)
+	go func() {
+		r.generateLoad(loadContext)
+		close(r.loadDone)
+	}()
+	return r, nil
+}
+
+func (r *Run) mintTokens() (err error) {
+	for index := 0; r.options.MintClientToken != nil && index < len(r.workload.clients); index++ {
+		client := &r.workload.clients[index]
+		if client.token, err = r.options.MintClientToken(client.id); err != nil {
+			return fmt.Errorf("mint a client token: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *Run) createTask(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
+	defer cancel()
+	var rejection error
+	err := repeatUntilSuccess(ctx, func() error {
+		endpointIndex := r.chooseReadyEndpoint()
+		_, err := r.send(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask()})
+		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
+			rejection = err
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		status, err := r.readStatus(ctx, endpointIndex)
+		if r.taskID = status.TaskID; status.AcceptedUpdateCount > 0 {
+			rejection = fmt.Errorf("the cluster has already accepted %d updates, expected none", status.AcceptedUpdateCount)
+			return nil
+		}
+		if err == nil {
+			_, err = r.readWorkingModels(ctx, endpointIndex)
+		}
+		return err
+	})
+	if err = errors.Join(err, rejection); err != nil {
+		return fmt.Errorf("create the verification task: %w", err)
+	}
+	var probes sync.WaitGroup
+	for endpointIndex := range r.options.Endpoints {
+		probes.Go(func() { r.probeReadiness(ctx, endpointIndex) })
+	}
+	probes.Wait()
+	return nil
+}
+
+// Finish stops the load, waits for the pending updates, reads the final state and checks the history.
+func (r *Run) Finish() *Report {
+	loadDuration := time.Since(r.startTime)
+	r.stopLoad()
+	r.observers.Wait()
+	r.runFinalStep("acknowledge the pending updates", func(ctx context.Context) error {
+		select {
+		case <-r.loadDone:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	r.runFinalStep("publish the accepted updates", func(ctx context.Context) error {
+		_, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), "/v1/flush", api.FlushRequest{}, &api.FlushReply{})
+		return err
+	})
+	r.runFinalStep("read the working models", func(ctx context.Context) (err error) {
+		r.history.FinalModels, err = r.readWorkingModels(ctx, r.chooseReadyEndpoint())
+		return err
+	})
+	finalStatuses := make([]*api.Status, len(r.options.Endpoints))
+	r.runFinalStep("read from every node", func(ctx context.Context) error { return r.readFinalStatuses(ctx, finalStatuses) })
+	r.cancelRun()
+	<-r.loadDone
+	r.attempts.Wait()
+	for _, status := range finalStatuses {
+		if status != nil {
+			r.history.FinalStatuses = append(r.history.FinalStatuses, *status)
+		}
+	}
+	return r.buildReport(loadDuration)
+}
+
+func (r *Run) runFinalStep(description string, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(r.runContext, r.options.RecoveryTimeout)
+	defer cancel()
+	if err := repeatUntilSuccess(ctx, func() error { return step(ctx) }); err != nil {
+		r.recordHistory(func(history *History) {
+			history.RecoveryFailures = append(history.RecoveryFailures, fmt.Sprintf("%s within %v: %v", description, r.options.RecoveryTimeout, err))
+		})
+	}
+}
+
+// readFinalStatuses fills the missing statuses from the nodes that serve a model and the events.
+func (r *Run) readFinalStatuses(ctx context.Context, statuses []*api.Status) error {
+	failures := make(chan error, len(statuses))
+	var readers sync.WaitGroup
+	for endpointIndex, known := range statuses {
+		if known != nil {
+			continue
+		}
+		readers.Go(func() {
+			_, _, modelErr := r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), true)
+			eventsErr := r.readEvents(ctx, endpointIndex)
+			status, statusErr := r.readStatus(ctx, endpointIndex)
+			if err := cmp.Or(modelErr, eventsErr, statusErr); err != nil {
+				failures <- fmt.Errorf("%s in state %q: %w", r.options.Endpoints[endpointIndex], status.State, err)
+				return
+			}
+			statuses[endpointIndex] = &status
+		})
+	}
+	readers.Wait()
+	if len(failures) > r.options.LostNodeCount {
+		return fmt.Errorf("%d nodes fail, among them %w", len(failures), <-failures)
+	}
+	return nil
+}
+
+func (r *Run) recordHistory(modify func(*History)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	modify(&r.history)
+}
+
+func (r *Run) recordRead(read Read) {
+	r.recordHistory(func(history *History) { history.Reads = append(history.Reads, read) })
+}
