@@ -86,6 +86,8 @@ func (w *Workload) ComputeDuration() float64 {
 // Streams of random numbers that derive from one seed.
 const (
 	streamInitialModel = iota + 1
+	streamClients
+	streamTrace
 )
 
 // textSchedule was tuned with the true groups; see journal/simulated-clients.md.
