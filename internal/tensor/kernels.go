@@ -2,72 +2,68 @@
 //
 // Kernel results depend on the CPU in their last bits (summation order, fused multiply-add),
 // so replicated state must never be derived from them on more than one node.
+// Conversions between encodings are bit-identical on every CPU.
 package tensor
 
 import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 )
+
+// Norms summarizes a vector.
+type Norms struct {
+	// MaxMagnitude is the largest absolute value. It is NaN if any value is NaN.
+	MaxMagnitude float32
+	SumOfSquares float32
+}
+
+// Combine returns the norms of the concatenation of two vectors.
+func (n Norms) Combine(other Norms) Norms {
+	return Norms{max(n.MaxMagnitude, other.MaxMagnitude), n.SumOfSquares + other.SumOfSquares}
+}
+
+// Measure returns the norms of x in one pass.
+func Measure(x []float32) Norms {
+	magnitudeBits, sumOfSquares := measure(x)
+	return Norms{math.Float32frombits(magnitudeBits), sumOfSquares}
+}
+
+// IsFinite reports whether x holds neither a NaN nor an infinity.
+func IsFinite(x []float32) bool {
+	return isFiniteValue(Measure(x).MaxMagnitude)
+}
 
 // Dot returns the inner product of a and b, which must have equal lengths.
 func Dot(a, b []float32) float32 {
 	checkLengths(len(a), len(b))
-	var s0, s1, s2, s3 float32
-	for ; len(a) >= 4 && len(b) >= 4; a, b = a[4:], b[4:] {
-		s0 += a[0] * b[0]
-		s1 += a[1] * b[1]
-		s2 += a[2] * b[2]
-		s3 += a[3] * b[3]
-	}
-	for i := range a {
-		s0 += a[i] * b[i]
-	}
-	return s0 + s1 + s2 + s3
+	return dot(a, b)
 }
 
 // SquaredDistance returns the squared Euclidean distance of a and b, which must have equal lengths.
 func SquaredDistance(a, b []float32) float32 {
 	checkLengths(len(a), len(b))
-	var sum float32
-	for i := range a {
-		difference := a[i] - b[i]
-		sum += difference * difference
-	}
-	return sum
+	return squaredDistance(a, b)
 }
 
 // Axpy adds alpha*x to y. x and y must have equal lengths.
 func Axpy(alpha float32, x, y []float32) {
 	checkLengths(len(x), len(y))
-	for i, value := range x {
-		y[i] += alpha * value
-	}
+	axpy(alpha, x, y)
 }
 
 // Scale multiplies x by alpha in place.
 func Scale(alpha float32, x []float32) {
-	for i := range x {
-		x[i] *= alpha
-	}
-}
-
-// IsFinite reports whether x holds neither a NaN nor an infinity.
-func IsFinite(x []float32) bool {
-	for _, value := range x {
-		if value-value != 0 {
-			return false
-		}
-	}
-	return true
+	scale(alpha, x)
 }
 
 // EncodeFloats returns a little-endian copy of x.
 func EncodeFloats(x []float32) []byte {
 	data := make([]byte, 4*len(x))
-	for i, value := range x {
-		binary.LittleEndian.PutUint32(data[4*i:], math.Float32bits(value))
-	}
+	encodeF32(data, x)
 	return data
 }
 
@@ -77,10 +73,32 @@ func DecodeFloats(data []byte) ([]float32, error) {
 		return nil, fmt.Errorf("float32 data length %d is not a multiple of 4", len(data))
 	}
 	x := make([]float32, len(data)/4)
-	for i := range x {
-		x[i] = math.Float32frombits(binary.LittleEndian.Uint32(data[4*i:]))
-	}
+	decodeF32(x, data)
 	return x, nil
+}
+
+func encodeF32(destination []byte, x []float32) {
+	if !cpu.IsBigEndian {
+		copy(destination, viewBytes(x))
+		return
+	}
+	for i, value := range x {
+		binary.LittleEndian.PutUint32(destination[4*i:], math.Float32bits(value))
+	}
+}
+
+func decodeF32(destination []float32, data []byte) {
+	if !cpu.IsBigEndian {
+		copy(viewBytes(destination), data)
+		return
+	}
+	for i := range destination {
+		destination[i] = math.Float32frombits(binary.LittleEndian.Uint32(data[4*i:]))
+	}
+}
+
+func viewBytes(x []float32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(x))), 4*len(x))
 }
 
 func checkLengths(first, second int) {

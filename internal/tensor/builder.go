@@ -1,0 +1,142 @@
+package tensor
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/api"
+)
+
+const (
+	maxF16 = 65504
+	maxI8  = 127
+	// minScaledRowLength is the shortest row that gets an I8 scale of its own. It bounds the
+	// size of the scales to a quarter of the size of the data.
+	minScaledRowLength = 16
+	// minI8Scale keeps the reciprocal of a scale finite.
+	minI8Scale = 1e-30
+)
+
+// GetDType returns the element type of a wire encoding. The empty encoding is F32.
+func GetDType(encoding api.Encoding) (DType, error) {
+	switch encoding {
+	case api.EncodingF32, "":
+		return F32, nil
+	case api.EncodingF16:
+		return F16, nil
+	case api.EncodingBF16:
+		return BF16, nil
+	case api.EncodingI8:
+		return I8, nil
+	}
+	return "", fmt.Errorf("unknown encoding %.20q: expected f32, f16, bf16 or i8", encoding)
+}
+
+// Builder assembles a safetensors body. It retains the added slices until Encode, which converts
+// them directly into the output. Names must be unique. The zero value is ready to use.
+type Builder struct {
+	Metadata map[string]string
+	entries  []builderEntry
+}
+
+type builderEntry struct {
+	headerEntry
+	byteCount int
+	writeData func(destination []byte)
+}
+
+// AddTensor adds t verbatim.
+func (b *Builder) AddTensor(t Tensor) {
+	b.addEntry(t.Name, t.DType, t.Shape, len(t.Data), func(destination []byte) { copy(destination, t.Data) })
+}
+
+// AddFloats adds values as dtype, which is a result of GetDType, rounding to nearest even.
+// Values that dtype cannot represent (beyond the F16 range, or non-finite) keep the tensor in F32,
+// so that an encoding never saturates a value or hides a NaN.
+func (b *Builder) AddFloats(name string, shape []int, values []float32, dtype DType) {
+	checkLengths(CountElements(shape), len(values))
+	if dtype != F32 {
+		if magnitude := Measure(values).MaxMagnitude; !isFiniteValue(magnitude) || (dtype == F16 && magnitude > maxF16) {
+			dtype = F32
+		}
+	}
+	var writeData func([]byte)
+	switch dtype {
+	case F32:
+		writeData = func(destination []byte) { encodeF32(destination, values) }
+	case F16:
+		writeData = func(destination []byte) { encodeF16(destination, values) }
+	case BF16:
+		writeData = func(destination []byte) { encodeBF16(destination, values) }
+	case I8:
+		writeData = b.addScales(name, shape, values)
+	default:
+		panic(fmt.Sprintf("tensor: dtype %q is not a wire encoding", dtype))
+	}
+	b.addEntry(name, dtype, shape, len(values)*bitsByDType[dtype]/8, writeData)
+}
+
+// addScales adds the scale tensor for values and returns the function that quantizes them.
+func (b *Builder) addScales(name string, shape []int, values []float32) func([]byte) {
+	rowCount := 1
+	if len(values) > 0 && len(shape) > 1 && len(values)/shape[0] >= minScaledRowLength {
+		rowCount = shape[0]
+	}
+	rowLength := len(values) / rowCount
+	scales := make([]float32, rowCount)
+	for row := range scales {
+		scales[row] = max(Measure(values[row*rowLength:][:rowLength]).MaxMagnitude/maxI8, minI8Scale)
+	}
+	b.AddFloats(api.ScalePrefix+name, []int{rowCount}, scales, F32)
+	return func(destination []byte) {
+		for row, scale := range scales {
+			encodeI8(destination[row*rowLength:][:rowLength], values[row*rowLength:][:rowLength], 1/scale)
+		}
+	}
+}
+
+func (b *Builder) addEntry(name string, dtype DType, shape []int, byteCount int, writeData func([]byte)) {
+	if shape == nil {
+		shape = []int{} // A scalar's shape is [], not null.
+	}
+	b.entries = append(b.entries, builderEntry{headerEntry{name: name, DType: dtype, Shape: shape}, byteCount, writeData})
+}
+
+// Encode returns the body. It does not depend on the order in which tensors were added:
+// like the reference implementation, it sorts them by descending element size and then by name,
+// which also aligns every tensor.
+func (b *Builder) Encode() []byte {
+	slices.SortFunc(b.entries, func(x, y builderEntry) int {
+		return cmp.Or(cmp.Compare(bitsByDType[y.DType], bitsByDType[x.DType]), cmp.Compare(x.name, y.name))
+	})
+	fields := make(map[string]any, len(b.entries)+1)
+	if len(b.Metadata) > 0 {
+		fields[metadataKey] = b.Metadata
+	}
+	dataLength := 0
+	for i := range b.entries {
+		entry := &b.entries[i]
+		entry.DataOffsets = []int{dataLength, dataLength + entry.byteCount}
+		fields[entry.name] = &entry.headerEntry
+		dataLength += entry.byteCount
+	}
+	header, _ := json.Marshal(fields) // Strings and integers always marshal.
+	for len(header)%lengthBytes != 0 {
+		header = append(header, ' ')
+	}
+	body := make([]byte, lengthBytes+len(header)+dataLength)
+	binary.LittleEndian.PutUint64(body, uint64(len(header)))
+	data := body[lengthBytes+copy(body[lengthBytes:], header):]
+	for _, entry := range b.entries {
+		entry.writeData(data[entry.DataOffsets[0]:entry.DataOffsets[1]])
+	}
+	return body
+}
+
+func isFiniteValue(value float32) bool {
+	return value >= -math.MaxFloat32 && value <= math.MaxFloat32
+}

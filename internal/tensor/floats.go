@@ -1,0 +1,131 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/api"
+)
+
+// chunkLength is the number of values that are decoded at a time into a stack buffer,
+// which stays in the L1 cache for the kernel that consumes it.
+const chunkLength = 1024
+
+// Floats is a validated view of a floating-point or scaled I8 tensor. It aliases the parsed body.
+type Floats struct {
+	Tensor
+	length int
+	// scales has one element for each run of rowLength values of an I8 tensor.
+	scales    []float32
+	rowLength int
+}
+
+// GetFloats returns the view of the tensor name, which must have the given shape and a wire
+// encoding. The error is an *api.Problem. It does not inspect the values.
+func (f *File) GetFloats(name string, shape []int) (Floats, error) {
+	t, found := f.FindTensor(name)
+	if !found {
+		return Floats{}, api.NewProblem(api.CodeMissingTensor, "tensor %q is missing", name)
+	}
+	if !slices.Equal(t.Shape, shape) {
+		const maxReportedRank = 16
+		return Floats{}, api.NewProblem(api.CodeShapeMismatch, "tensor %q has shape %v, expected %v",
+			name, t.Shape[:min(len(t.Shape), maxReportedRank)], shape)
+	}
+	view := Floats{Tensor: t, length: CountElements(shape)}
+	switch t.DType {
+	case F32, F16, BF16:
+		return view, nil
+	case I8:
+		return f.attachScales(view)
+	}
+	return Floats{}, api.NewProblem(api.CodeUnsupportedDType, "tensor %q has dtype %s, expected F32, F16, BF16 or I8", name, t.DType)
+}
+
+func (f *File) attachScales(view Floats) (Floats, error) {
+	name := api.ScalePrefix + view.Name
+	scales, found := f.FindTensor(name)
+	if !found {
+		return Floats{}, api.NewProblem(api.CodeMissingTensor, "tensor %q is missing: I8 tensor %q requires it", name, view.Name)
+	}
+	if scales.DType != F32 {
+		return Floats{}, api.NewProblem(api.CodeUnsupportedDType, "tensor %q has dtype %s, expected F32", name, scales.DType)
+	}
+	count := CountElements(scales.Shape)
+	if count != 1 && (count == 0 || len(view.Shape) == 0 || count != view.Shape[0]) {
+		return Floats{}, api.NewProblem(api.CodeShapeMismatch,
+			"tensor %q has %d elements, expected 1 or the first dimension of shape %v", name, count, view.Shape)
+	}
+	view.scales = make([]float32, count)
+	decodeF32(view.scales, scales.Data)
+	view.rowLength = view.length / count
+	return view, nil
+}
+
+// ConvertToFloats returns the values of an F64, F32, F16 or BF16 tensor, and false for any other dtype.
+func (t Tensor) ConvertToFloats() ([]float32, bool) {
+	switch t.DType {
+	case F32, F16, BF16:
+		return Floats{Tensor: t, length: CountElements(t.Shape)}.Decode(), true
+	case F64:
+		values := make([]float32, CountElements(t.Shape))
+		for i := range values {
+			values[i] = float32(math.Float64frombits(binary.LittleEndian.Uint64(t.Data[8*i:])))
+		}
+		return values, true
+	}
+	return nil, false
+}
+
+// Len returns the number of values.
+func (v Floats) Len() int { return v.length }
+
+// Decode returns a copy of the values.
+func (v Floats) Decode() []float32 {
+	values := make([]float32, v.length)
+	v.decodeRange(values, 0)
+	return values
+}
+
+// Measure returns the norms of the values without materializing them.
+func (v Floats) Measure() Norms {
+	var buffer [chunkLength]float32
+	var norms Norms
+	for offset := 0; offset < v.length; offset += chunkLength {
+		chunk := buffer[:min(chunkLength, v.length-offset)]
+		v.decodeRange(chunk, offset)
+		norms = norms.Combine(Measure(chunk))
+	}
+	return norms
+}
+
+// AddTo adds coefficient times the values to sum, which must have length Len.
+func (v Floats) AddTo(sum []float32, coefficient float32) {
+	checkLengths(v.length, len(sum))
+	var buffer [chunkLength]float32
+	for offset := 0; offset < v.length; offset += chunkLength {
+		chunk := buffer[:min(chunkLength, v.length-offset)]
+		v.decodeRange(chunk, offset)
+		Axpy(coefficient, chunk, sum[offset:][:len(chunk)])
+	}
+}
+
+// decodeRange fills destination with the values from index offset on.
+func (v *Floats) decodeRange(destination []float32, offset int) {
+	end := offset + len(destination)
+	switch v.DType {
+	case F32:
+		decodeF32(destination, v.Data[4*offset:4*end])
+	case F16:
+		decodeF16(destination, v.Data[2*offset:2*end])
+	case BF16:
+		decodeBF16(destination, v.Data[2*offset:2*end])
+	case I8:
+		for begin, row := offset, offset/max(v.rowLength, 1); begin < end; row++ {
+			rowEnd := min((row+1)*v.rowLength, end)
+			decodeI8(destination[begin-offset:rowEnd-offset], v.Data[begin:rowEnd], v.scales[row])
+			begin = rowEnd
+		}
+	}
+}

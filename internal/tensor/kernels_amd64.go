@@ -1,0 +1,148 @@
+//go:build !purego
+
+package tensor
+
+import "golang.org/x/sys/cpu"
+
+const laneCount = 8
+
+// Every CPU with AVX2 and FMA also has F16C: the three are part of x86-64-v3.
+var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+
+// countVectorized returns how many of length elements the assembly kernels process.
+func countVectorized(length int) int {
+	if !hasAVX2 {
+		return 0
+	}
+	return length &^ (laneCount - 1)
+}
+
+func dot(a, b []float32) (sum float32) {
+	n := countVectorized(len(a))
+	if n > 0 {
+		sum = dotAVX2(&a[0], &b[0], n)
+	}
+	return sum + dotPortable(a[n:], b[n:])
+}
+
+func squaredDistance(a, b []float32) (sum float32) {
+	n := countVectorized(len(a))
+	if n > 0 {
+		sum = squaredDistanceAVX2(&a[0], &b[0], n)
+	}
+	return sum + squaredDistancePortable(a[n:], b[n:])
+}
+
+func axpy(alpha float32, x, y []float32) {
+	n := countVectorized(len(x))
+	if n > 0 {
+		axpyAVX2(&y[0], &x[0], n, alpha)
+	}
+	axpyPortable(alpha, x[n:], y[n:])
+}
+
+func scale(alpha float32, x []float32) {
+	n := countVectorized(len(x))
+	if n > 0 {
+		scaleAVX2(&x[0], n, alpha)
+	}
+	scalePortable(alpha, x[n:])
+}
+
+func measure(x []float32) (magnitudeBits uint32, sumOfSquares float32) {
+	n := countVectorized(len(x))
+	if n > 0 {
+		magnitudeBits, sumOfSquares = measureAVX2(&x[0], n)
+	}
+	tailBits, tailSum := measurePortable(x[n:])
+	return max(magnitudeBits, tailBits), sumOfSquares + tailSum
+}
+
+func encodeF16(destination []byte, x []float32) {
+	n := countVectorized(len(x))
+	tail := destination[2*n:]
+	if n > 0 {
+		encodeF16AVX2(&destination[0], &x[0], n)
+	}
+	encodeF16Portable(tail, x[n:])
+}
+
+func decodeF16(destination []float32, data []byte) {
+	n := countVectorized(len(destination))
+	tail := data[2*n:]
+	if n > 0 {
+		decodeF16AVX2(&destination[0], &data[0], n)
+	}
+	decodeF16Portable(destination[n:], tail)
+}
+
+func encodeBF16(destination []byte, x []float32) {
+	n := countVectorized(len(x))
+	tail := destination[2*n:]
+	if n > 0 {
+		encodeBF16AVX2(&destination[0], &x[0], n)
+	}
+	encodeBF16Portable(tail, x[n:])
+}
+
+func decodeBF16(destination []float32, data []byte) {
+	n := countVectorized(len(destination))
+	tail := data[2*n:]
+	if n > 0 {
+		decodeBF16AVX2(&destination[0], &data[0], n)
+	}
+	decodeBF16Portable(destination[n:], tail)
+}
+
+func encodeI8(destination []byte, x []float32, multiplier float32) {
+	n := countVectorized(len(x))
+	tail := destination[n:]
+	if n > 0 {
+		encodeI8AVX2(&destination[0], &x[0], n, multiplier)
+	}
+	encodeI8Portable(tail, x[n:], multiplier)
+}
+
+func decodeI8(destination []float32, data []byte, multiplier float32) {
+	n := countVectorized(len(destination))
+	tail := data[n:]
+	if n > 0 {
+		decodeI8AVX2(&destination[0], &data[0], n, multiplier)
+	}
+	decodeI8Portable(destination[n:], tail, multiplier)
+}
+
+// The assembly kernels take a count that is a positive multiple of laneCount, and need no alignment.
+
+//go:noescape
+func dotAVX2(a, b *float32, count int) float32
+
+//go:noescape
+func squaredDistanceAVX2(a, b *float32, count int) float32
+
+//go:noescape
+func axpyAVX2(y, x *float32, count int, alpha float32)
+
+//go:noescape
+func scaleAVX2(x *float32, count int, alpha float32)
+
+//go:noescape
+func measureAVX2(x *float32, count int) (magnitudeBits uint32, sumOfSquares float32)
+
+//go:noescape
+func encodeF16AVX2(destination *byte, source *float32, count int)
+
+//go:noescape
+func decodeF16AVX2(destination *float32, source *byte, count int)
+
+//go:noescape
+func encodeBF16AVX2(destination *byte, source *float32, count int)
+
+//go:noescape
+func decodeBF16AVX2(destination *float32, source *byte, count int)
+
+//go:noescape
+func encodeI8AVX2(destination *byte, source *float32, count int, multiplier float32)
+
+//go:noescape
+func decodeI8AVX2(destination *float32, source *byte, count int, multiplier float32)

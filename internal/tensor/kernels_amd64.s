@@ -1,0 +1,233 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// In every kernel, AX is the element index and CX the element count.
+
+// REDUCE runs STEP over all elements. It uses four accumulators, Y0 to Y3, to hide the latency of
+// the fused multiply-add, and leaves the sum of their lanes in X0.
+#define REDUCE(STEP) \
+	VXORPS Y0, Y0, Y0       \
+	VXORPS Y1, Y1, Y1       \
+	VXORPS Y2, Y2, Y2       \
+	VXORPS Y3, Y3, Y3       \
+	XORQ   AX, AX           \
+	MOVQ   CX, BX           \
+	ANDQ   $-32, BX         \
+	JZ     single           \
+unrolled:                   \
+	STEP(0, Y0, Y8)         \
+	STEP(32, Y1, Y9)        \
+	STEP(64, Y2, Y10)       \
+	STEP(96, Y3, Y11)       \
+	ADDQ   $32, AX          \
+	CMPQ   AX, BX           \
+	JLT    unrolled         \
+single:                     \
+	CMPQ   AX, CX           \
+	JGE    done             \
+	STEP(0, Y0, Y8)         \
+	ADDQ   $8, AX           \
+	JMP    single           \
+done:                       \
+	VADDPS Y1, Y0, Y0       \
+	VADDPS Y3, Y2, Y2       \
+	VADDPS Y2, Y0, Y0       \
+	FOLD(VADDPS, Y0, X0)
+
+// FOLD combines the eight lanes of WIDE with OPERATION into lane 0 of its lower half, NARROW.
+#define FOLD(OPERATION, WIDE, NARROW) \
+	VEXTRACTF128 $1, WIDE, X4         \
+	OPERATION    X4, NARROW, NARROW   \
+	VPSHUFD      $0x4e, NARROW, X4    \
+	OPERATION    X4, NARROW, NARROW   \
+	VPSHUFD      $0xb1, NARROW, X4    \
+	OPERATION    X4, NARROW, NARROW
+
+// NEXT ends the loop of an element-wise kernel, and returns after the last element.
+#define NEXT \
+	ADDQ $8, AX \
+	CMPQ AX, CX \
+	JLT  loop   \
+	VZEROUPPER  \
+	RET
+
+#define DOT_STEP(OFFSET, SUM, UNUSED) \
+	VMOVUPS     OFFSET(SI)(AX*4), Y4 \
+	VFMADD231PS OFFSET(DI)(AX*4), Y4, SUM
+
+#define DISTANCE_STEP(OFFSET, SUM, UNUSED) \
+	VMOVUPS     OFFSET(SI)(AX*4), Y4     \
+	VSUBPS      OFFSET(DI)(AX*4), Y4, Y4 \
+	VFMADD231PS Y4, Y4, SUM
+
+#define MEASURE_STEP(OFFSET, SUM, MAXIMUM) \
+	VPAND       OFFSET(SI)(AX*4), Y7, Y4 \
+	VPMAXUD     Y4, MAXIMUM, MAXIMUM     \
+	VFMADD231PS Y4, Y4, SUM
+
+// func dotAVX2(a, b *float32, count int) float32
+TEXT ·dotAVX2(SB), NOSPLIT, $0-28
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ count+16(FP), CX
+	REDUCE(DOT_STEP)
+	VZEROUPPER
+	MOVSS X0, ret+24(FP)
+	RET
+
+// func squaredDistanceAVX2(a, b *float32, count int) float32
+TEXT ·squaredDistanceAVX2(SB), NOSPLIT, $0-28
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ count+16(FP), CX
+	REDUCE(DISTANCE_STEP)
+	VZEROUPPER
+	MOVSS X0, ret+24(FP)
+	RET
+
+// func measureAVX2(x *float32, count int) (magnitudeBits uint32, sumOfSquares float32)
+TEXT ·measureAVX2(SB), NOSPLIT, $0-24
+	MOVQ     x+0(FP), SI
+	MOVQ     count+8(FP), CX
+	VPCMPEQD Y7, Y7, Y7
+	VPSRLD   $1, Y7, Y7      // magnitudeMask
+	VPXOR    Y8, Y8, Y8
+	VPXOR    Y9, Y9, Y9
+	VPXOR    Y10, Y10, Y10
+	VPXOR    Y11, Y11, Y11
+	REDUCE(MEASURE_STEP)
+	VPMAXUD  Y9, Y8, Y8
+	VPMAXUD  Y11, Y10, Y10
+	VPMAXUD  Y10, Y8, Y8
+	FOLD(VPMAXUD, Y8, X8)
+	VMOVD    X8, AX
+	VZEROUPPER
+	MOVL     AX, magnitudeBits+16(FP)
+	MOVSS    X0, sumOfSquares+20(FP)
+	RET
+
+// func axpyAVX2(y, x *float32, count int, alpha float32)
+TEXT ·axpyAVX2(SB), NOSPLIT, $0-28
+	MOVQ         y+0(FP), DI
+	MOVQ         x+8(FP), SI
+	MOVQ         count+16(FP), CX
+	VBROADCASTSS alpha+24(FP), Y7
+	XORQ         AX, AX
+	PCALIGN      $32
+
+loop:
+	VMOVUPS     (DI)(AX*4), Y0
+	VFMADD231PS (SI)(AX*4), Y7, Y0
+	VMOVUPS     Y0, (DI)(AX*4)
+	NEXT
+
+// func scaleAVX2(x *float32, count int, alpha float32)
+TEXT ·scaleAVX2(SB), NOSPLIT, $0-20
+	MOVQ         x+0(FP), DI
+	MOVQ         count+8(FP), CX
+	VBROADCASTSS alpha+16(FP), Y7
+	XORQ         AX, AX
+	PCALIGN      $32
+
+loop:
+	VMULPS  (DI)(AX*4), Y7, Y0
+	VMOVUPS Y0, (DI)(AX*4)
+	NEXT
+
+// func encodeF16AVX2(destination *byte, source *float32, count int)
+TEXT ·encodeF16AVX2(SB), NOSPLIT, $0-24
+	MOVQ    destination+0(FP), DI
+	MOVQ    source+8(FP), SI
+	MOVQ    count+16(FP), CX
+	XORQ    AX, AX
+	PCALIGN $32
+
+loop:
+	VMOVUPS   (SI)(AX*4), Y0
+	VCVTPS2PH $0, Y0, (DI)(AX*2) // Rounding mode 0 is nearest even.
+	NEXT
+
+// func decodeF16AVX2(destination *float32, source *byte, count int)
+TEXT ·decodeF16AVX2(SB), NOSPLIT, $0-24
+	MOVQ    destination+0(FP), DI
+	MOVQ    source+8(FP), SI
+	MOVQ    count+16(FP), CX
+	XORQ    AX, AX
+	PCALIGN $32
+
+loop:
+	VCVTPH2PS (SI)(AX*2), Y0
+	VMOVUPS   Y0, (DI)(AX*4)
+	NEXT
+
+// func encodeBF16AVX2(destination *byte, source *float32, count int)
+TEXT ·encodeBF16AVX2(SB), NOSPLIT, $0-24
+	MOVQ     destination+0(FP), DI
+	MOVQ     source+8(FP), SI
+	MOVQ     count+16(FP), CX
+	VPCMPEQD Y5, Y5, Y5
+	VPSRLD   $31, Y5, Y6           // 1
+	VPSRLD   $17, Y5, Y7           // 0x7fff
+	XORQ     AX, AX
+	PCALIGN  $32
+
+loop:
+	VMOVDQU      (SI)(AX*4), Y0
+	VPSRLD       $16, Y0, Y1
+	VPAND        Y6, Y1, Y1
+	VPADDD       Y7, Y0, Y0
+	VPADDD       Y1, Y0, Y0
+	VPSRLD       $16, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPACKUSDW    X1, X0, X0
+	VMOVDQU      X0, (DI)(AX*2)
+	NEXT
+
+// func decodeBF16AVX2(destination *float32, source *byte, count int)
+TEXT ·decodeBF16AVX2(SB), NOSPLIT, $0-24
+	MOVQ    destination+0(FP), DI
+	MOVQ    source+8(FP), SI
+	MOVQ    count+16(FP), CX
+	XORQ    AX, AX
+	PCALIGN $32
+
+loop:
+	VPMOVZXWD (SI)(AX*2), Y0
+	VPSLLD    $16, Y0, Y0
+	VMOVDQU   Y0, (DI)(AX*4)
+	NEXT
+
+// func encodeI8AVX2(destination *byte, source *float32, count int, multiplier float32)
+TEXT ·encodeI8AVX2(SB), NOSPLIT, $0-28
+	MOVQ         destination+0(FP), DI
+	MOVQ         source+8(FP), SI
+	MOVQ         count+16(FP), CX
+	VBROADCASTSS multiplier+24(FP), Y7
+	XORQ         AX, AX
+	PCALIGN      $32
+
+loop:
+	VMULPS       (SI)(AX*4), Y7, Y0
+	VCVTPS2DQ    Y0, Y0             // Go keeps MXCSR at nearest even.
+	VEXTRACTI128 $1, Y0, X1
+	VPACKSSDW    X1, X0, X0
+	VPACKSSWB    X0, X0, X0
+	VMOVQ        X0, (DI)(AX*1)
+	NEXT
+
+// func decodeI8AVX2(destination *float32, source *byte, count int, multiplier float32)
+TEXT ·decodeI8AVX2(SB), NOSPLIT, $0-28
+	MOVQ         destination+0(FP), DI
+	MOVQ         source+8(FP), SI
+	MOVQ         count+16(FP), CX
+	VBROADCASTSS multiplier+24(FP), Y7
+	XORQ         AX, AX
+	PCALIGN      $32
+
+loop:
+	VPMOVSXBD (SI)(AX*1), Y0
+	VCVTDQ2PS Y0, Y0
+	VMULPS    Y7, Y0, Y0
+	VMOVUPS   Y0, (DI)(AX*4)
+	NEXT

@@ -1,0 +1,29 @@
+//go:build !amd64 || purego
+
+package tensor
+
+func dot(a, b []float32) float32 { return dotPortable(a, b) }
+
+func squaredDistance(a, b []float32) float32 { return squaredDistancePortable(a, b) }
+
+func axpy(alpha float32, x, y []float32) { axpyPortable(alpha, x, y) }
+
+func scale(alpha float32, x []float32) { scalePortable(alpha, x) }
+
+func measure(x []float32) (uint32, float32) { return measurePortable(x) }
+
+func encodeF16(destination []byte, x []float32) { encodeF16Portable(destination, x) }
+
+func decodeF16(destination []float32, data []byte) { decodeF16Portable(destination, data) }
+
+func encodeBF16(destination []byte, x []float32) { encodeBF16Portable(destination, x) }
+
+func decodeBF16(destination []float32, data []byte) { decodeBF16Portable(destination, data) }
+
+func encodeI8(destination []byte, x []float32, multiplier float32) {
+	encodeI8Portable(destination, x, multiplier)
+}
+
+func decodeI8(destination []float32, data []byte, multiplier float32) {
+	decodeI8Portable(destination, data, multiplier)
+}

@@ -1,0 +1,97 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/x448/float16"
+)
+
+// The portable kernels define the results. The vector kernels also use them for the elements
+// that do not fill a register.
+
+const magnitudeMask = 1<<31 - 1
+
+func dotPortable(a, b []float32) float32 {
+	var s0, s1, s2, s3 float32
+	for ; len(a) >= 4 && len(b) >= 4; a, b = a[4:], b[4:] {
+		s0 += a[0] * b[0]
+		s1 += a[1] * b[1]
+		s2 += a[2] * b[2]
+		s3 += a[3] * b[3]
+	}
+	for i := range a {
+		s0 += a[i] * b[i]
+	}
+	return s0 + s1 + s2 + s3
+}
+
+func squaredDistancePortable(a, b []float32) float32 {
+	var sum float32
+	for i := range a {
+		difference := a[i] - b[i]
+		sum += difference * difference
+	}
+	return sum
+}
+
+func axpyPortable(alpha float32, x, y []float32) {
+	y = y[:len(x)]
+	for i, value := range x {
+		y[i] += alpha * value
+	}
+}
+
+func scalePortable(alpha float32, x []float32) {
+	for i := range x {
+		x[i] *= alpha
+	}
+}
+
+// measurePortable compares magnitudes as integers, where NaN > infinity > every finite value.
+func measurePortable(x []float32) (magnitudeBits uint32, sumOfSquares float32) {
+	for _, value := range x {
+		magnitudeBits = max(magnitudeBits, math.Float32bits(value)&magnitudeMask)
+		sumOfSquares += value * value
+	}
+	return magnitudeBits, sumOfSquares
+}
+
+func encodeF16Portable(destination []byte, x []float32) {
+	for i, value := range x {
+		binary.LittleEndian.PutUint16(destination[2*i:], float16.Fromfloat32(value).Bits())
+	}
+}
+
+func decodeF16Portable(destination []float32, data []byte) {
+	for i := range destination {
+		destination[i] = float16.Frombits(binary.LittleEndian.Uint16(data[2*i:])).Float32()
+	}
+}
+
+// encodeBF16Portable rounds to nearest even. x must be finite.
+func encodeBF16Portable(destination []byte, x []float32) {
+	for i, value := range x {
+		bits := math.Float32bits(value)
+		binary.LittleEndian.PutUint16(destination[2*i:], uint16((bits+0x7fff+bits>>16&1)>>16))
+	}
+}
+
+func decodeBF16Portable(destination []float32, data []byte) {
+	for i := range destination {
+		destination[i] = math.Float32frombits(uint32(binary.LittleEndian.Uint16(data[2*i:])) << 16)
+	}
+}
+
+// encodeI8Portable requires that every value times multiplier rounds into [-127, 127].
+func encodeI8Portable(destination []byte, x []float32, multiplier float32) {
+	for i, value := range x {
+		destination[i] = byte(int8(math.RoundToEven(float64(value * multiplier))))
+	}
+}
+
+func decodeI8Portable(destination []float32, data []byte, multiplier float32) {
+	for i := range destination {
+		destination[i] = float32(int8(data[i])) * multiplier
+	}
+}
