@@ -1,0 +1,199 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/acfl/acfl/api"
+)
+
+// Admin makes the operator's calls. It is safe for concurrent use.
+//
+// Reads and idempotent changes are retried and fail over. Operate, the membership changes, Backup
+// and Restore are sent once, to a node that is ready: after an error that is not a 4xx problem,
+// consult ListEvents or GetStatus before repeating them.
+type Admin struct {
+	sender *sender
+	token  string
+}
+
+// NewAdmin returns an Admin that authenticates with token, which is empty for a cluster without authentication.
+func NewAdmin(options Options, token string) (*Admin, error) {
+	sender, err := newSender(options)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{sender, token}, nil
+}
+
+// Close stops the health probes and closes idle connections.
+func (a *Admin) Close() { a.sender.close() }
+
+// CreateTask creates the task from a body that EncodeTask returned. Creating the same task again succeeds.
+func (a *Admin) CreateTask(ctx context.Context, body []byte) (api.Task, error) {
+	r := a.newRequest(http.MethodPut, taskPath, binaryContentType)
+	r.body = body
+	return sendJSON[api.Task](ctx, a.sender, r)
+}
+
+// GetTask returns the task.
+func (a *Admin) GetTask(ctx context.Context) (api.Task, error) {
+	return getJSON[api.Task](ctx, a, taskPath)
+}
+
+// GetStatus returns the local state of one node. To address a given node, use an Admin with that endpoint alone.
+func (a *Admin) GetStatus(ctx context.Context) (api.Status, error) {
+	return getJSON[api.Status](ctx, a, "/v1/status")
+}
+
+// GetSettings returns the cluster-wide settings.
+func (a *Admin) GetSettings(ctx context.Context) (api.Settings, error) {
+	return getJSON[api.Settings](ctx, a, "/v1/settings")
+}
+
+// ListGroups returns the live groups.
+func (a *Admin) ListGroups(ctx context.Context) (api.GroupList, error) {
+	return getJSON[api.GroupList](ctx, a, "/v1/groups")
+}
+
+// ListEvents returns every event with a sequence number above after, following pagination.
+func (a *Admin) ListEvents(ctx context.Context, after uint64) ([]api.Event, error) {
+	events := []api.Event{}
+	for {
+		page, err := getJSON[api.EventList](ctx, a, fmt.Sprintf("/v1/events?after=%d", after))
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, page.Events...)
+		if !page.HasMore || len(page.Events) == 0 {
+			return events, nil
+		}
+		after = events[len(events)-1].Sequence
+	}
+}
+
+// ExportModel returns the F32 model that clients of group, or of its successor, are served.
+func (a *Admin) ExportModel(ctx context.Context, group uint64) (api.Model, error) {
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/model", group))
+}
+
+// ExportWorkingModel is ExportModel for the model that holds every applied update, released or not.
+func (a *Admin) ExportWorkingModel(ctx context.Context, group uint64) (api.Model, error) {
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/working-model", group))
+}
+
+// Flush returns once every update that was acknowledged before the call is published.
+// A retry after a lost reply adds flush.AdvanceSeconds to the task time again.
+func (a *Admin) Flush(ctx context.Context, flush api.FlushRequest) (reply api.FlushReply, err error) {
+	r := a.newRequest(http.MethodPost, "/v1/flush", jsonContentType)
+	if r.body, err = json.Marshal(flush); err != nil {
+		return reply, err
+	}
+	return sendJSON[api.FlushReply](ctx, a.sender, r)
+}
+
+// Operate carries out an operation and returns the event that it caused.
+func (a *Admin) Operate(ctx context.Context, operation api.Operation) (event api.Event, err error) {
+	err = a.sendJSONOnce(ctx, http.MethodPost, "/v1/operations", operation, decodeJSONInto(&event))
+	return event, err
+}
+
+// AddMember adds a node, which starts with an empty data directory.
+func (a *Admin) AddMember(ctx context.Context, member api.Member) error {
+	return a.sendJSONOnce(ctx, http.MethodPost, "/v1/members", member, nil)
+}
+
+// ReplaceMember gives member.NodeID to an empty node at member.PeerAddress.
+func (a *Admin) ReplaceMember(ctx context.Context, member api.Member) error {
+	return a.sendJSONOnce(ctx, http.MethodPut, formatMemberPath(member.NodeID), member, nil)
+}
+
+// RemoveMember removes a node.
+func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) error {
+	return a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""), nil)
+}
+
+// BlockClient makes the cluster refuse the client's check-ins and uploads.
+func (a *Admin) BlockClient(ctx context.Context, clientID string) error {
+	return a.changeClient(ctx, http.MethodPut, clientID, "/block")
+}
+
+// UnblockClient reverses BlockClient.
+func (a *Admin) UnblockClient(ctx context.Context, clientID string) error {
+	return a.changeClient(ctx, http.MethodDelete, clientID, "/block")
+}
+
+// EraseClient deletes what the cluster holds about the client, except what deduplication needs.
+func (a *Admin) EraseClient(ctx context.Context, clientID string) error {
+	return a.changeClient(ctx, http.MethodDelete, clientID, "")
+}
+
+// Backup streams a consistent backup to w. After an error, w holds an incomplete one.
+func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
+	r := a.newRequest(http.MethodGet, "/v1/backup", "")
+	r.readReply = func(reply *http.Response) error {
+		_, err := io.Copy(w, reply.Body)
+		return err
+	}
+	return a.sender.sendOnce(ctx, r, nil)
+}
+
+// Restore streams backup into a cluster that has no task.
+func (a *Admin) Restore(ctx context.Context, backup io.Reader) (event api.Event, err error) {
+	r := a.newRequest(http.MethodPost, "/v1/restore", binaryContentType)
+	r.readReply = decodeJSONInto(&event)
+	// net/http closes a body that is an io.Closer, but backup belongs to the caller.
+	err = a.sender.sendOnce(ctx, r, io.NopCloser(backup))
+	return event, err
+}
+
+func (a *Admin) newRequest(method, path, contentType string) request {
+	r := request{method: method, path: path, token: func(context.Context) (string, error) { return a.token, nil }}
+	if contentType != "" {
+		r.header = http.Header{"Content-Type": {contentType}}
+	}
+	return r
+}
+
+func getJSON[Reply any](ctx context.Context, a *Admin, path string) (Reply, error) {
+	return sendJSON[Reply](ctx, a.sender, a.newRequest(http.MethodGet, path, ""))
+}
+
+func (a *Admin) sendJSONOnce(ctx context.Context, method, path string, value any, readReply func(*http.Response) error) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	r := a.newRequest(method, path, jsonContentType)
+	r.readReply = readReply
+	return a.sender.sendOnce(ctx, r, bytes.NewReader(body))
+}
+
+func (a *Admin) downloadModel(ctx context.Context, path string) (model api.Model, err error) {
+	r := a.newRequest(http.MethodGet, path, "")
+	r.readReply = func(reply *http.Response) (err error) {
+		model.ETag = reply.Header.Get("ETag")
+		if model.Group, model.Version, err = parseModelHeaders(reply.Header); err == nil {
+			model.Body, err = readBody(reply)
+		}
+		return err
+	}
+	err = a.sender.send(ctx, r)
+	return model, err
+}
+
+func (a *Admin) changeClient(ctx context.Context, method, clientID, suffix string) error {
+	path, err := formatClientPath(clientID)
+	if err != nil {
+		return err
+	}
+	return a.sender.send(ctx, a.newRequest(method, path+suffix, ""))
+}
+
+func formatMemberPath(nodeID uint64) string {
+	return fmt.Sprintf("/v1/members/%d", nodeID)
+}

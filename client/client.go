@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+// ClientOptions configure one Client.
+type ClientOptions struct {
+	// Token returns a token whose subject is the client's ID. It defaults to Options.Token.
+	Token TokenFunc
+	// Store makes the outbox survive a crash. Nil keeps the state in memory.
+	Store Store
+}
+
+// Client is one participant in training. It is cheap to create, and safe for concurrent use:
+// its calls run one at a time, since a client has one update in flight.
+type Client struct {
+	cluster  *Cluster
+	path     string
+	options  ClientOptions
+	affinity atomic.Pointer[endpoint]
+
+	// mutex is held for a whole call, and guards the fields below.
+	mutex    sync.Mutex
+	state    State
+	lastETag string
+}
+
+// Assignment is the result of a check-in: the model to train, and the ticket to upload with.
+type Assignment struct {
+	GroupModel
+	// Ticket is empty after a check-in without a signature, which permits no upload.
+	Ticket string
+	// LastSequence is the sequence number of the client's last accepted update, or 0.
+	LastSequence uint64
+	// ClientConfig is the operator's current client_config.
+	ClientConfig json.RawMessage
+}
+
+// NewClient returns the client with the given ID, in the state that options.Store holds.
+func (c *Cluster) NewClient(id string, options ClientOptions) (*Client, error) {
+	path, err := formatClientPath(id)
+	if err != nil {
+		return nil, err
+	}
+	if options.Token == nil {
+		options.Token = c.token
+	}
+	var state State
+	if options.Store != nil {
+		if state, err = options.Store.LoadState(); err != nil {
+			return nil, fmt.Errorf("load client state: %w", err)
+		}
+	}
+	if state.ClientID != "" && state.ClientID != id {
+		return nil, fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, id)
+	}
+	// Versions and tickets of an earlier task mean nothing in this one.
+	if taskID := c.task.Load().TaskID; state.TaskID != taskID {
+		state = State{ClientID: id, TaskID: taskID, LastSequence: state.LastSequence}
+	}
+	return &Client{cluster: c, path: path, options: options, state: state}, nil
+}
+
+func formatClientPath(id string) (string, error) {
+	// URL resolution would remove the path segments "." and "..".
+	if id == "" || id == "." || id == ".." || len(id) > api.MaxClientIDLength {
+		return "", fmt.Errorf(`client ID %.200q must have 1 to %d bytes, and must not be "." or ".."`, id, api.MaxClientIDLength)
+	}
+	return "/v1/clients/" + url.PathEscape(id), nil
+}
+
+// CheckIn returns the model of the group nearest to signature. A client with no data yet passes
+// an empty signature, and gets the default model.
+//
+// It first resends a pending upload, as Resume does, and fails if that fails.
+func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state.Pending != nil {
+		if _, err := c.sendPending(ctx); err != nil {
+			return nil, fmt.Errorf("resume the previous upload: %w", err)
+		}
+	}
+	r := c.newRequest(http.MethodPost, c.path+"/checkins")
+	r.header.Set(api.HeaderTask, c.state.TaskID)
+	if len(signature) > 0 {
+		var builder tensor.Builder
+		if err := c.cluster.addSignature(&builder, signature); err != nil {
+			return nil, err
+		}
+		r.body = builder.Encode()
+		r.header.Set("Content-Type", binaryContentType)
+	}
+	held := c.cluster.models.findModel(c.lastETag)
+	if held != nil {
+		r.header.Set(api.HeaderHave, c.lastETag)
+	}
+	model, header, err := c.downloadModel(ctx, r, held)
+	if err != nil {
+		return nil, err
+	}
+	c.lastETag = model.etag
+	lastSequence, err := parseNumericHeader(header, api.HeaderLastSequence)
+	if err != nil {
+		return nil, err
+	}
+	settingsVersion, err := parseNumericHeader(header, api.HeaderSettingsVersion)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.cluster.refreshTask(ctx, settingsVersion, c.options.Token); err != nil {
+		return nil, fmt.Errorf("refresh client_config: %w", err)
+	}
+	return &Assignment{model, header.Get(api.HeaderTicket), lastSequence, c.cluster.task.Load().ClientConfig}, nil
+}
+
+// GetGroupModel returns the model of group, or of its successor if it was merged or retired.
+func (c *Client) GetGroupModel(ctx context.Context, group uint64) (GroupModel, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	model, _, err := c.downloadModel(ctx, c.newRequest(http.MethodGet, fmt.Sprintf("/v1/groups/%d/model", group)), nil)
+	return model, err
+}
+
+// GetLatestReceipt returns the receipt of the client's last accepted update.
+// The error has api.CodeReceiptNotFound if there is none.
+func (c *Client) GetLatestReceipt(ctx context.Context) (api.Receipt, error) {
+	return sendJSON[api.Receipt](ctx, c.cluster.sender, c.newRequest(http.MethodGet, c.path+"/updates/latest"))
+}
+
+// downloadModel discards a reply below the version floor, and tries another node.
+func (c *Client) downloadModel(ctx context.Context, r request, held *Model) (model GroupModel, header http.Header, err error) {
+	r.header.Set(api.HeaderEncoding, string(c.cluster.downloadEncoding))
+	r.readReply = func(reply *http.Response) (err error) {
+		header = reply.Header
+		if model, err = c.cluster.readModel(reply, held); err == nil && model.Version < c.state.VersionFloor {
+			return fmt.Errorf("model version %d is below version %d, which this client has received", model.Version, c.state.VersionFloor)
+		}
+		return err
+	}
+	if err := c.cluster.sender.send(ctx, r); err != nil {
+		return GroupModel{}, nil, err
+	}
+	if next := c.state; model.Version > next.VersionFloor {
+		next.VersionFloor = model.Version
+		err = c.saveState(next)
+	}
+	return model, header, err
+}
+
+func (c *Client) newRequest(method, path string) request {
+	return request{method: method, path: path, header: http.Header{}, token: c.options.Token, affinity: &c.affinity}
+}
+
+// saveState changes the state in memory only once the store holds it.
+func (c *Client) saveState(next State) error {
+	if c.options.Store != nil {
+		if err := c.options.Store.SaveState(next); err != nil {
+			return fmt.Errorf("save client state: %w", err)
+		}
+	}
+	c.state = next
+	return nil
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A paused or partitioned node looks like a slow one. Hedging would tell them apart, but it doubles
+// the upload bytes exactly when the cluster or the client's link is overloaded. So a node that has
+// been silent for probeDelay is asked for /readyz instead, and its requests move only if that fails.
+const (
+	probeDelay   = 250 * time.Millisecond
+	probeTimeout = 750 * time.Millisecond
+	// minDownTime is the least time between a failure and the probe that can end it.
+	minDownTime = 500 * time.Millisecond
+)
+
+type endpoint struct {
+	url string
+
+	// The fields below are guarded by endpointPool.mutex.
+	inFlightCount int
+	isDown        bool
+	// nextProbeTime is the time until which isDown is taken as current.
+	nextProbeTime time.Time
+	// probeDone is non-nil while a probe runs, and is closed when it ends.
+	probeDone chan struct{}
+}
+
+// endpointPool tracks the health and the load of the nodes. No request goes to a node that is down
+// while another is up; only a successful probe or reply marks it up again.
+type endpointPool struct {
+	httpClient *http.Client
+	endpoints  []*endpoint
+	mutex      sync.Mutex
+
+	probeContext context.Context
+	stopProbes   context.CancelFunc
+	probes       sync.WaitGroup
+}
+
+func newEndpointPool(urls []string, httpClient *http.Client) (*endpointPool, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("at least one endpoint is required")
+	}
+	pool := &endpointPool{httpClient: httpClient}
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+			return nil, fmt.Errorf("endpoint %q is not an http:// or https:// URL", text)
+		}
+		pool.endpoints = append(pool.endpoints, &endpoint{url: strings.TrimRight(text, "/")})
+	}
+	pool.probeContext, pool.stopProbes = context.WithCancel(context.Background())
+	return pool, nil
+}
+
+func (p *endpointPool) close() {
+	p.mutex.Lock()
+	p.stopProbes()
+	p.mutex.Unlock()
+	p.probes.Wait()
+}
+
+// acquireEndpoint returns preferred if it is up, which reuses its connection, and otherwise
+// the less loaded of two random nodes. The caller must call releaseEndpoint.
+func (p *endpointPool) acquireEndpoint(preferred *endpoint) *endpoint {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	candidates := make([]*endpoint, 0, 32)
+	for _, e := range p.endpoints {
+		if !e.isDown {
+			candidates = append(candidates, e)
+		} else {
+			p.startProbeIfDue(e)
+		}
+	}
+	if len(candidates) == 0 {
+		candidates = p.endpoints
+	}
+	selected := preferred
+	if selected == nil || selected.isDown {
+		selected = candidates[rand.N(len(candidates))]
+		if other := candidates[rand.N(len(candidates))]; other.inFlightCount < selected.inFlightCount {
+			selected = other
+		}
+	}
+	selected.inFlightCount++
+	return selected
+}
+
+// releaseEndpoint ends an attempt. A positive downTime marks the node down for at least that long.
+func (p *endpointPool) releaseEndpoint(e *endpoint, succeeded bool, downTime time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	e.inFlightCount--
+	if succeeded || downTime > 0 {
+		e.setHealth(downTime)
+	}
+}
+
+func (e *endpoint) setHealth(downTime time.Duration) {
+	e.isDown = downTime > 0
+	e.nextProbeTime = time.Now().Add(max(downTime, probeDelay))
+}
+
+// shouldFailOver reports whether e is down and another node is up.
+func (p *endpointPool) shouldFailOver(e *endpoint) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return e.isDown && slices.ContainsFunc(p.endpoints, func(other *endpoint) bool { return !other.isDown })
+}
+
+// refreshHealth probes e unless its health is current. Concurrent callers share one probe.
+func (p *endpointPool) refreshHealth(ctx context.Context, e *endpoint) {
+	p.mutex.Lock()
+	p.startProbeIfDue(e)
+	done := e.probeDone
+	p.mutex.Unlock()
+	if done != nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// startProbeIfDue requires p.mutex. A single endpoint is never probed, as there is no alternative to it.
+func (p *endpointPool) startProbeIfDue(e *endpoint) {
+	if len(p.endpoints) == 1 || e.probeDone != nil || time.Now().Before(e.nextProbeTime) || p.probeContext.Err() != nil {
+		return
+	}
+	e.probeDone = make(chan struct{})
+	dueTime := e.nextProbeTime
+	p.probes.Go(func() {
+		downTime := minDownTime
+		if p.isReady(e) {
+			downTime = 0
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		// The outcome of a request that ended during the probe is more recent evidence.
+		if e.nextProbeTime.Equal(dueTime) {
+			e.setHealth(downTime)
+		}
+		close(e.probeDone)
+		e.probeDone = nil
+	})
+}
+
+func (p *endpointPool) isReady(e *endpoint) bool {
+	ctx, cancel := context.WithTimeout(p.probeContext, probeTimeout)
+	defer cancel()
+	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, e.url+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	reply, err := p.httpClient.Do(probe)
+	if err != nil {
+		return false
+	}
+	defer reply.Body.Close()
+	_, err = io.Copy(io.Discard, reply.Body)
+	return err == nil && reply.StatusCode == http.StatusOK
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/task"
+)
+
+const (
+	// maxReplyBytes fits the largest reference: a task, plus buckets and weights.
+	maxReplyBytes   = 2 * task.MaxTaskBytes
+	maxProblemBytes = 64 << 10
+)
+
+// permanentError marks a local failure that a retry cannot fix.
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// statusError is a reply other than 2xx. cause is an *api.Problem if the cluster, and not a proxy, sent it.
+type statusError struct {
+	status     int
+	retryAfter time.Duration
+	cause      error
+}
+
+func (e *statusError) Error() string { return e.cause.Error() }
+func (e *statusError) Unwrap() error { return e.cause }
+
+// HasCode reports whether err wraps an *api.Problem with the given code.
+func HasCode(err error, code api.Code) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Code == code
+}
+
+type failureClass struct {
+	isPermanent bool
+	retryAfter  time.Duration
+	// downTime is positive if the failure is specific to the node.
+	downTime time.Duration
+}
+
+func classifyFailure(err error) failureClass {
+	reply, isReply := errors.AsType[*statusError](err)
+	if !isReply {
+		_, isLocal := errors.AsType[permanentError](err)
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return failureClass{isPermanent: isLocal || isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime}
+	}
+	switch {
+	case reply.status == http.StatusTooManyRequests, reply.status == http.StatusRequestTimeout,
+		HasCode(err, api.CodeOverloaded), HasCode(err, api.CodeTruncatedBody):
+		// This package sends only complete bodies, so a truncation happened in transit.
+		return failureClass{retryAfter: reply.retryAfter}
+	case reply.status >= http.StatusInternalServerError:
+		return failureClass{retryAfter: reply.retryAfter, downTime: max(reply.retryAfter, minDownTime)}
+	}
+	return failureClass{isPermanent: true}
+}
+
+// isDefiniteRefusal reports whether the cluster refused an update for good. A refusal of the token
+// is not definite, nor is one from a cluster that awaits its restore.
+func isDefiniteRefusal(err error) bool {
+	reply, isReply := errors.AsType[*statusError](err)
+	if !isReply || !classifyFailure(reply).isPermanent {
+		return false
+	}
+	problem, isProblem := errors.AsType[*api.Problem](reply)
+	return isProblem && problem.Code != api.CodeUnauthenticated && problem.Code != api.CodeForbidden && problem.Code != api.CodeTaskNotFound
+}
+
+func readStatusError(reply *http.Response) error {
+	result := &statusError{status: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"))}
+	body, _ := io.ReadAll(io.LimitReader(reply.Body, maxProblemBytes)) // The status suffices if the body is cut off.
+	var problem api.Problem
+	if json.Unmarshal(body, &problem) == nil && problem.Code != "" && problem.Status == reply.StatusCode {
+		result.cause = &problem
+	} else {
+		result.cause = fmt.Errorf("unexpected reply %s: %.200q", reply.Status, body)
+	}
+	return result
+}
+
+// parseRetryAfter accepts both forms of RFC 9110, since a proxy may send a date.
+func parseRetryAfter(text string) time.Duration {
+	if seconds, err := strconv.ParseUint(text, 10, 31); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(text); err == nil {
+		return max(time.Until(date), 0)
+	}
+	return 0
+}
+
+func readBody(reply *http.Response) ([]byte, error) {
+	if length := reply.ContentLength; length >= 0 && length <= maxReplyBytes {
+		body := make([]byte, length)
+		_, err := io.ReadFull(reply.Body, body)
+		return body, err
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, reply.Body, maxReplyBytes))
+}
+
+func decodeJSONInto(destination any) func(*http.Response) error {
+	return func(reply *http.Response) error {
+		body, err := readBody(reply)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, destination)
+	}
+}

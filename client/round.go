@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/acfl/acfl/api"
+)
+
+// Trainer is the application's model and data, for RunRound.
+type Trainer struct {
+	// ComputeGradient returns the mean loss gradient over the training data at reference,
+	// which it must not modify.
+	ComputeGradient func(reference Parameters) (Parameters, error)
+	// Train changes parameters in place, and returns the number of examples that it used.
+	Train func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
+	// Evaluate, if set, returns the loss on data that Train does not use. It must not modify parameters.
+	Evaluate func(parameters Parameters) (float32, error)
+	// LocalModel, if set, is a model that was trained on this client's data alone.
+	// The operator sees the share of each group's clients for which it beats the served model.
+	LocalModel Parameters
+}
+
+// ModelSource tells which model of a round had the lowest held-out loss.
+type ModelSource string
+
+// The model sources.
+const (
+	SourceServed    ModelSource = "served"
+	SourceFineTuned ModelSource = "fine_tuned"
+	SourceLocal     ModelSource = "local"
+)
+
+// Round is the result of RunRound.
+type Round struct {
+	Assignment *Assignment
+	Receipt    api.Receipt
+	// Best is the model to use on the device: the served one, unless Evaluate shows that its
+	// fine-tuned copy or Trainer.LocalModel is better. It must not be modified.
+	Best       Parameters
+	BestSource ModelSource
+}
+
+// RunRound computes the signature, checks in, trains, uploads, and selects the best model.
+// If only the upload fails, it returns the round together with the error.
+func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) {
+	if trainer.ComputeGradient == nil || trainer.Train == nil {
+		return nil, errors.New("the trainer requires ComputeGradient and Train")
+	}
+	gradient, err := trainer.ComputeGradient(c.cluster.reference.Parameters)
+	if err != nil {
+		return nil, fmt.Errorf("compute gradient: %w", err)
+	}
+	signature, err := c.cluster.ComputeSignature(gradient)
+	if err != nil {
+		return nil, err
+	}
+	assignment, err := c.CheckIn(ctx, signature)
+	if err != nil {
+		return nil, err
+	}
+	update := Update{Trained: assignment.Parameters.Clone(), Signature: signature}
+	if update.ExampleCount, err = trainer.Train(update.Trained, assignment.ClientConfig); err != nil {
+		return nil, fmt.Errorf("train: %w", err)
+	}
+	round := &Round{Assignment: assignment, Best: assignment.Parameters, BestSource: SourceServed}
+	if trainer.Evaluate != nil {
+		if err := round.selectBestModel(trainer, &update); err != nil {
+			return nil, err
+		}
+	}
+	round.Receipt, err = c.Upload(ctx, assignment, update)
+	return round, err
+}
+
+// selectBestModel also puts the held-out losses into update. A non-finite loss, such as
+// the mean over no examples, is neither reported nor selected.
+func (r *Round) selectBestModel(trainer Trainer, update *Update) error {
+	losses := map[ModelSource]*float32{}
+	for _, candidate := range []struct {
+		source     ModelSource
+		parameters Parameters
+	}{{SourceServed, r.Assignment.Parameters}, {SourceFineTuned, update.Trained}, {SourceLocal, trainer.LocalModel}} {
+		if candidate.parameters == nil {
+			continue
+		}
+		loss, err := trainer.Evaluate(candidate.parameters)
+		if err != nil {
+			return fmt.Errorf("evaluate the %s model: %w", candidate.source, err)
+		}
+		if math.IsNaN(float64(loss)) || math.IsInf(float64(loss), 0) {
+			continue
+		}
+		if best := losses[r.BestSource]; best == nil || loss < *best {
+			r.Best, r.BestSource = candidate.parameters, candidate.source
+		}
+		losses[candidate.source] = &loss
+	}
+	update.ServedLoss, update.LocalLoss = losses[SourceServed], losses[SourceLocal]
+	return nil
+}

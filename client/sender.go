@@ -1,0 +1,220 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	taskPath          = "/v1/task"
+	binaryContentType = "application/octet-stream"
+	jsonContentType   = "application/json"
+
+	minBackoff = 100 * time.Millisecond
+	// maxBackoffDoublings caps the backoff at 3.2 s, and the silence before a probe at 8 s.
+	maxBackoffDoublings = 5
+
+	connectTimeout            = 10 * time.Second
+	idleConnectionTimeout     = 30 * time.Second
+	maxIdleConnectionsPerNode = 512
+)
+
+var errNodeNotReady = errors.New("the node failed its readiness probe")
+
+// NewTransport returns the HTTP transport that is used unless Options.HTTPClient is set.
+// It speaks HTTP/1.1: one connection for each concurrent request keeps a large upload from
+// delaying the others, and the probes.
+func NewTransport(rootCAs *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSHandshakeTimeout: connectTimeout,
+		TLSClientConfig: &tls.Config{
+			RootCAs:                     rootCAs,
+			ClientSessionCache:          tls.NewLRUClientSessionCache(0),
+			DynamicRecordSizingDisabled: true,
+		},
+		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
+		IdleConnTimeout:     idleConnectionTimeout,
+		DisableCompression:  true,
+	}
+}
+
+type request struct {
+	method, path string
+	header       http.Header
+	body         []byte
+	token        TokenFunc
+	// affinity, if set, holds the node that the caller used last, and receives the one that answers.
+	affinity *atomic.Pointer[endpoint]
+	// readReply, if set, consumes a 2xx reply. Its error fails the attempt, which is then repeated.
+	readReply func(*http.Response) error
+}
+
+// sender implements retries and failover for both Cluster and Admin.
+type sender struct {
+	options Options
+	pool    *endpointPool
+	// ownTransport is nil if the caller supplied the HTTP client.
+	ownTransport *http.Transport
+}
+
+func newSender(options Options) (*sender, error) {
+	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
+	s := &sender{options: options}
+	if options.HTTPClient == nil {
+		s.ownTransport = NewTransport(options.RootCAs)
+		s.options.HTTPClient = &http.Client{Transport: s.ownTransport}
+	}
+	var err error
+	s.pool, err = newEndpointPool(options.Endpoints, s.options.HTTPClient)
+	return s, err
+}
+
+func (s *sender) close() {
+	s.pool.close()
+	if s.ownTransport != nil {
+		s.ownTransport.CloseIdleConnections()
+	}
+}
+
+// send repeats an idempotent request until it succeeds, fails permanently or times out.
+//
+// After a node's failure the next attempt goes at once to a node that is up. That cannot become
+// a retry storm, because each such failure marks one more node down for all callers. In every
+// other case it waits for Retry-After, or an exponential backoff.
+func (s *sender) send(ctx context.Context, r request) error {
+	deadline := time.Now().Add(s.options.RetryTimeout)
+	if r.affinity == nil {
+		r.affinity = new(atomic.Pointer[endpoint])
+	}
+	for attemptIndex := 0; ; attemptIndex++ {
+		doublings := min(attemptIndex, maxBackoffDoublings)
+		node := s.pool.acquireEndpoint(r.affinity.Swap(nil))
+		err := s.sendWatched(ctx, node, r, probeDelay<<doublings)
+		if err == nil {
+			s.pool.releaseEndpoint(node, true, 0)
+			r.affinity.Store(node)
+			return nil
+		}
+		failure := classifyFailure(err)
+		if ctx.Err() != nil || failure.isPermanent {
+			s.pool.releaseEndpoint(node, false, 0)
+			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
+		}
+		s.pool.releaseEndpoint(node, false, failure.downTime)
+		if s.options.OnRetry != nil {
+			s.options.OnRetry(node.url, err)
+		}
+		var delay time.Duration
+		if failure.downTime == 0 || !s.pool.shouldFailOver(node) {
+			backoff := minBackoff << doublings
+			delay = max(failure.retryAfter, backoff/2) + rand.N(backoff/2)
+		}
+		if time.Until(deadline) < delay {
+			return fmt.Errorf("%s %s: retry timeout after %d attempts: %w", r.method, r.path, attemptIndex+1, err)
+		}
+		if !sleep(ctx, delay) {
+			return fmt.Errorf("%s %s: %w; last attempt: %w", r.method, r.path, ctx.Err(), err)
+		}
+	}
+}
+
+// sendWatched makes one attempt, and abandons it if the node turns out to be down while another is up.
+// The caller raises firstProbeDelay with each attempt, so that a link too slow for the probes still completes one.
+func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(s.options.AttemptTimeout, func() {
+		cancel(fmt.Errorf("attempt timeout of %v exceeded", s.options.AttemptTimeout))
+	})
+	defer timeout.Stop()
+	watchdog := time.AfterFunc(firstProbeDelay, func() {
+		for isActive := true; isActive; isActive = sleep(ctx, probeDelay) {
+			if s.pool.refreshHealth(ctx, node); s.pool.shouldFailOver(node) {
+				cancel(errNodeNotReady)
+			}
+		}
+	})
+	defer watchdog.Stop()
+	return s.sendTo(ctx, node, r, bytes.NewReader(r.body))
+}
+
+// sendOnce sends a request that must not be repeated, or that streams, to a node that is ready.
+// Only ctx bounds it.
+func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error {
+	node := s.pool.acquireEndpoint(nil)
+	for range s.pool.endpoints {
+		if s.pool.refreshHealth(ctx, node); !s.pool.shouldFailOver(node) {
+			break
+		}
+		s.pool.releaseEndpoint(node, false, 0)
+		node = s.pool.acquireEndpoint(nil)
+	}
+	err := s.sendTo(ctx, node, r, body)
+	s.pool.releaseEndpoint(node, err == nil, 0)
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", r.method, r.path, err)
+	}
+	return nil
+}
+
+func (s *sender) sendTo(ctx context.Context, node *endpoint, r request, body io.Reader) error {
+	outgoing, err := http.NewRequestWithContext(ctx, r.method, node.url+r.path, body)
+	if err != nil {
+		return permanentError{err}
+	}
+	maps.Copy(outgoing.Header, r.header)
+	if r.token != nil {
+		token, err := r.token(ctx)
+		if err != nil {
+			return permanentError{fmt.Errorf("get token: %w", err)}
+		}
+		if token != "" {
+			outgoing.Header.Set("Authorization", "Bearer "+token)
+		}
+	}
+	reply, err := s.options.HTTPClient.Do(outgoing)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode/100 != 2 {
+		return readStatusError(reply)
+	}
+	if r.readReply == nil {
+		return nil
+	}
+	return r.readReply(reply)
+}
+
+func sendJSON[Reply any](ctx context.Context, s *sender, r request) (reply Reply, err error) {
+	r.readReply = decodeJSONInto(&reply)
+	err = s.send(ctx, r)
+	return reply, err
+}
+
+// sleep returns false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

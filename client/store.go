@@ -1,0 +1,93 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// State is what a Client keeps across restarts. Losing it costs at most the pending upload and
+// the local version floor: the cluster supplies the last sequence number at every check-in.
+type State struct {
+	ClientID string `json:"client_id"`
+	TaskID   string `json:"task_id"`
+	// LastSequence is the highest sequence number that was assigned to an upload.
+	LastSequence uint64 `json:"last_sequence"`
+	// VersionFloor is the highest model version that was received.
+	VersionFloor uint64 `json:"version_floor"`
+	// Pending is the outbox: the upload numbered LastSequence, until its outcome is known.
+	Pending *PendingUpload `json:"pending,omitempty"`
+}
+
+// PendingUpload holds the exact bytes of an upload, so that a resend is recognized as a duplicate.
+type PendingUpload struct {
+	Ticket       string `json:"ticket"`
+	ExampleCount uint32 `json:"example_count"`
+	Body         []byte `json:"body"`
+}
+
+// Store persists the State of one Client, which is its only user.
+type Store interface {
+	// LoadState returns the zero State if none was saved.
+	LoadState() (State, error)
+	// SaveState replaces the state atomically and durably.
+	SaveState(State) error
+}
+
+// FileStore is a Store in one file, which it creates with mode 0600.
+type FileStore struct {
+	Path string
+}
+
+const stateFormatVersion = 1
+
+// stateFile is one JSON object: {"format_version": 1, followed by the fields of State}.
+type stateFile struct {
+	FormatVersion int `json:"format_version"`
+	State
+}
+
+// LoadState implements Store.
+func (s FileStore) LoadState() (State, error) {
+	data, err := os.ReadFile(s.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return State{}, nil
+	}
+	if err != nil {
+		return State{}, err
+	}
+	var file stateFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return State{}, fmt.Errorf("state file %s is corrupt; delete it to start without its pending upload: %w", s.Path, err)
+	}
+	if file.FormatVersion != stateFormatVersion {
+		return State{}, fmt.Errorf("state file %s has format version %d, expected %d", s.Path, file.FormatVersion, stateFormatVersion)
+	}
+	return file.State, nil
+}
+
+// SaveState implements Store. The temporary file has a fixed name, so crashes do not accumulate copies of updates.
+func (s FileStore) SaveState(state State) error {
+	directory, temporaryPath := filepath.Dir(s.Path), s.Path+".tmp"
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(stateFile{stateFormatVersion, state}), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, s.Path); err != nil {
+		return err
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

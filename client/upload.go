@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+// maxRenumberCount bounds the resends after a sequence conflict. More conflicts than this mean
+// that two devices are using one client ID.
+const maxRenumberCount = 2
+
+// ErrUploadPending is wrapped by an error that leaves an upload in the outbox, with an unknown
+// outcome. Do not upload that update again: Resume, or the next CheckIn, resends it.
+var ErrUploadPending = errors.New("an upload is pending")
+
+// Update is the result of local training.
+type Update struct {
+	// Exactly one of Trained and Delta is set. Delta is Trained minus the assignment's parameters.
+	Trained, Delta Parameters
+	Signature      []float32
+	// ExampleCount is the number of examples that were trained on.
+	ExampleCount int
+	// ServedLoss and LocalLoss are optional held-out losses: of the assignment's model, and of
+	// a model that was trained on this client's data alone.
+	ServedLoss, LocalLoss *float32
+}
+
+// Upload stores update in the outbox, sends it, and returns its receipt. The cluster applies it
+// exactly once, however often it is resent.
+func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Update) (api.Receipt, error) {
+	if assignment == nil || assignment.Ticket == "" {
+		return api.Receipt{}, errors.New("an upload requires the assignment of a check-in with a signature")
+	}
+	body, err := c.cluster.encodeUpdate(assignment.Model, update)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state.Pending != nil {
+		return api.Receipt{}, fmt.Errorf("this update was not stored: %w with sequence %d", ErrUploadPending, c.state.LastSequence)
+	}
+	next := c.state
+	// The cluster's number is the higher one if this client was reinstalled.
+	next.LastSequence = max(next.LastSequence, assignment.LastSequence) + 1
+	next.Pending = &PendingUpload{assignment.Ticket, uint32(update.ExampleCount), body}
+	if err := c.saveState(next); err != nil {
+		return api.Receipt{}, err
+	}
+	return c.sendPending(ctx)
+}
+
+// Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.
+func (c *Client) Resume(ctx context.Context) (*api.Receipt, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state.Pending == nil {
+		return nil, nil
+	}
+	receipt, err := c.sendPending(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &receipt, nil
+}
+
+// sendPending empties the outbox once it has a receipt or a definite refusal.
+//
+// A sequence conflict proves that the ledger holds another body under this number, so this one
+// was never applied and can take the next. A superseded sequence proves nothing, and is final.
+func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
+	for renumberCount := 0; ; renumberCount++ {
+		receipt, err := c.putUpdate(ctx, c.state.LastSequence, c.state.Pending)
+		if err != nil && !isDefiniteRefusal(err) {
+			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
+		}
+		next := c.state
+		if HasCode(err, api.CodeSequenceConflict) && renumberCount < maxRenumberCount {
+			next.LastSequence++
+		} else {
+			next.Pending = nil
+		}
+		if err := c.saveState(next); err != nil {
+			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
+		}
+		if next.Pending == nil {
+			return receipt, err
+		}
+	}
+}
+
+func (c *Client) putUpdate(ctx context.Context, sequence uint64, upload *PendingUpload) (receipt api.Receipt, err error) {
+	r := c.newRequest(http.MethodPut, c.path+"/updates/"+strconv.FormatUint(sequence, 10))
+	r.body = upload.Body
+	r.header.Set("Content-Type", binaryContentType)
+	r.header.Set(api.HeaderTicket, upload.Ticket)
+	r.header.Set(api.HeaderExampleCount, strconv.FormatUint(uint64(upload.ExampleCount), 10))
+	r.readReply = func(reply *http.Response) error {
+		if err := decodeJSONInto(&receipt)(reply); err != nil {
+			return err
+		}
+		// A captive portal also answers 200.
+		if receipt.Sequence != sequence {
+			return fmt.Errorf("the reply is not a receipt for sequence %d", sequence)
+		}
+		return nil
+	}
+	err = c.cluster.sender.send(ctx, r)
+	return receipt, err
+}
+
+func (c *Cluster) encodeUpdate(base *Model, update Update) ([]byte, error) {
+	if update.ExampleCount < 1 || int64(update.ExampleCount) > math.MaxUint32 {
+		return nil, api.NewProblem(api.CodeInvalidExampleCount, "ExampleCount %d is not a positive 32-bit integer", update.ExampleCount)
+	}
+	if (update.Trained == nil) == (update.Delta == nil) {
+		return nil, errors.New("exactly one of Update.Trained and Update.Delta must be set")
+	}
+	delta := update.Delta
+	if delta == nil {
+		delta = update.Trained.Clone()
+	}
+	if err := c.validateParameters(delta); err != nil {
+		return nil, err
+	}
+	builder := tensor.Builder{Metadata: map[string]string{}}
+	for _, t := range c.task.Load().Tensors {
+		if !t.Trainable {
+			continue
+		}
+		if update.Trained != nil {
+			tensor.Axpy(-1, base.Parameters[t.Name], delta[t.Name])
+		}
+		builder.AddFloats(t.Name, t.Shape, delta[t.Name], c.uploadDType)
+	}
+	if err := c.addSignature(&builder, update.Signature); err != nil {
+		return nil, err
+	}
+	for key, loss := range map[string]*float32{api.MetadataServedLoss: update.ServedLoss, api.MetadataLocalLoss: update.LocalLoss} {
+		if loss != nil {
+			builder.Metadata[key] = strconv.FormatFloat(float64(*loss), 'g', -1, 32)
+		}
+	}
+	return builder.Encode(), nil
+}
+
+func (c *Cluster) addSignature(builder *tensor.Builder, signature []float32) error {
+	if err := validateValues(api.SignatureTensor, signature, c.task.Load().SignatureSize); err != nil {
+		return err
+	}
+	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, c.signatureDType)
+	return nil
+}
