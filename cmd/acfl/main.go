@@ -1,0 +1,66 @@
+// Command acfl runs and operates a replicated coordinator for asynchronous clustered federated learning.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set in release builds with -ldflags "-X main.version=VERSION".
+var version string
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal cancels ctx, so that the command cleans up. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "acfl:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "acfl",
+		Short: "A replicated coordinator for asynchronous clustered federated learning",
+		Long: `acfl is a replicated coordinator for asynchronous clustered federated learning.
+It finds the groups among its clients and trains one model for each group.
+
+Start with "acfl demo", or with "acfl cluster up" for a local cluster of your own.`,
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
+	})
+	addCommandGroup(root, "Run a cluster:")
+	addCommandGroup(root, "Operate a cluster:")
+
+	addCommandGroup(root, "Evaluate:")
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func getVersion() string {
+	if version != "" {
+		return version
+	}
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/provision"
+)
+
+// clusterTarget is the cluster that a command calls.
+type clusterTarget struct {
+	Endpoints   []string
+	Credentials auth.Credentials
+	// Local is nil unless the command started the cluster.
+	Local *localcluster.Cluster
+}
+
+// Close stops the cluster if the command started it.
+func (t *clusterTarget) Close() error {
+	if t.Local == nil {
+		return nil
+	}
+	return t.Local.Close()
+}
+
+// connectionFlags select a running cluster.
+type connectionFlags struct {
+	operatorDirectory string
+	endpoints         []string
+	files             auth.CredentialFiles
+}
+
+func (f *connectionFlags) registerFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.operatorDirectory, "operator-dir", "", "operator `directory` from init or cluster up; supplies the endpoints and credentials")
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "comma-separated base `URLs` of a running cluster")
+	flags.StringVar(&f.files.CAFile, "ca-file", "", "PEM `file` with the cluster's certificate authority (default: the system's)")
+	flags.StringVar(&f.files.TokenFile, "token-file", "", "`file` with an operator token")
+}
+
+// loadTarget reads the credentials. Explicit flags override the operator directory's values.
+// The directory's signing key is read only if issuesClientTokens, as it normally moves to the operator's backend.
+func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, error) {
+	endpoints, files := f.endpoints, f.files
+	if f.operatorDirectory != "" {
+		inventory, err := provision.LoadInventory(f.operatorDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("--operator-dir: %w", err)
+		}
+		if len(endpoints) == 0 {
+			endpoints = inventory.GetEndpoints()
+		}
+		defaults := inventory.GetCredentialFiles(f.operatorDirectory)
+		files.CAFile, files.TokenFile = cmp.Or(files.CAFile, defaults.CAFile), cmp.Or(files.TokenFile, defaults.TokenFile)
+		if issuesClientTokens {
+			files.SigningKeyFile = cmp.Or(files.SigningKeyFile, defaults.SigningKeyFile)
+		}
+	}
+	if len(endpoints) == 0 {
+		return nil, errors.New("no cluster selected: pass --endpoints or --operator-dir")
+	}
+	credentials, err := files.Load()
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	return &clusterTarget{Endpoints: endpoints, Credentials: credentials}, nil
+}
+
+// clusterFlags select the cluster of a load tool: its own by default, or a running one.
+// They read no environment variable, so that load never reaches a production cluster implicitly.
+type clusterFlags struct {
+	connectionFlags
+	local localcluster.Options
+}
+
+func (f *clusterFlags) registerFlags(command *cobra.Command, defaultNodeCount int) {
+	f.connectionFlags.registerFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.files.SigningKeyFile, "signing-key-file", "", "PEM `file` with the private key that signs client tokens")
+	flags.IntVar(&f.local.NodeCount, "nodes", defaultNodeCount, "node count of the command's own local cluster")
+	flags.BoolVar(&f.local.Secure, "secure", false, "use TLS and tokens in the command's own cluster")
+	flags.StringVar(&f.local.DataDirectory, "data-dir", "", "`directory` that keeps the files of the command's own cluster (default: a temporary one)")
+	for _, local := range []string{"nodes", "secure", "data-dir"} {
+		command.MarkFlagsMutuallyExclusive(local, "endpoints")
+		command.MarkFlagsMutuallyExclusive(local, "operator-dir")
+	}
+}
+
+// openTarget connects to the selected cluster, or starts one whose nodes configure (which may be nil) adjusts.
+func (f *clusterFlags) openTarget(ctx context.Context, configure func(*config.Config)) (*clusterTarget, error) {
+	if len(f.endpoints) > 0 || f.operatorDirectory != "" {
+		return f.loadTarget(true)
+	}
+	options := f.local
+	options.Configure = configure
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return nil, fmt.Errorf("start local cluster: %w", err)
+	}
+	return &clusterTarget{Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
+}

@@ -1,0 +1,125 @@
+// Package auth issues and verifies the credentials of clients (JWTs), operators (bearer tokens) and nodes (certificates).
+package auth
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/acfl/acfl/internal/config"
+)
+
+const (
+	// maxCachedTokenCount bounds the cache of verified client tokens to about 15 MB.
+	maxCachedTokenCount = 1 << 16
+	// clockLeeway is the tolerated clock difference between a token's issuer and this node.
+	clockLeeway = time.Minute
+)
+
+// Role is the class of endpoints that a token may call.
+type Role string
+
+// The roles. A viewer reads status, groups, events, settings and metrics, but no model.
+const (
+	RoleClient Role = "client"
+	RoleViewer Role = "viewer"
+	RoleAdmin  Role = "admin"
+)
+
+// Identity is the holder of a verified token. ClientID is set only for RoleClient.
+type Identity struct {
+	Role     Role
+	ClientID string
+}
+
+type tokenDigest = [sha256.Size]byte
+
+type cachedToken struct {
+	clientID string
+	expiry   time.Time
+}
+
+// keySet is the result of one load. The cache belongs to it, so that removing a key revokes cached tokens too.
+type keySet struct {
+	clientKeys    map[string]clientKey
+	operatorRoles map[tokenDigest]Role
+	cache         *lru.Cache[tokenDigest, cachedToken]
+}
+
+// Verifier authenticates bearer tokens. It is safe for concurrent use.
+type Verifier struct {
+	settings config.Auth
+	parser   *jwt.Parser
+	keys     atomic.Pointer[keySet]
+}
+
+// NewVerifier loads the files that settings names.
+func NewVerifier(settings config.Auth) (*Verifier, error) {
+	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway)}
+	if settings.Audience != "" {
+		options = append(options, jwt.WithAudience(settings.Audience))
+	}
+	v := &Verifier{settings: settings, parser: jwt.NewParser(options...)}
+	return v, v.Reload()
+}
+
+// Reload reads the files again. After an error the previous keys stay in use.
+func (v *Verifier) Reload() error {
+	clientKeys, err := loadClientKeys(v.settings.ClientKeysDirectory)
+	if err != nil {
+		return fmt.Errorf("auth.client_keys_directory: %w", err)
+	}
+	operatorRoles, err := loadOperatorRoles(v.settings.OperatorTokensFile)
+	if err != nil {
+		return fmt.Errorf("auth.operator_tokens_file: %w", err)
+	}
+	cache, err := lru.New[tokenDigest, cachedToken](maxCachedTokenCount)
+	if err != nil {
+		return err
+	}
+	v.keys.Store(&keySet{clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
+	return nil
+}
+
+// Verify returns the holder of token. Its errors never contain the token.
+func (v *Verifier) Verify(token string) (Identity, error) {
+	keys := v.keys.Load()
+	// Look-ups compare digests, so their timing reveals nothing about a valid token.
+	digest := sha256.Sum256([]byte(token))
+	if role, ok := keys.operatorRoles[digest]; ok {
+		return Identity{Role: role}, nil
+	}
+	if cached, ok := keys.cache.Get(digest); ok && time.Now().Before(cached.expiry) {
+		return Identity{Role: RoleClient, ClientID: cached.clientID}, nil
+	}
+	var claims jwt.RegisteredClaims
+	if _, err := v.parser.ParseWithClaims(token, &claims, keys.findClientKey); err != nil {
+		if errors.Is(err, jwt.ErrTokenMalformed) {
+			return Identity{}, errors.New("token is neither a known operator token nor a well-formed JWT")
+		}
+		return Identity{}, err
+	}
+	if claims.Subject == "" {
+		return Identity{}, errors.New("token has no sub claim")
+	}
+	keys.cache.Add(digest, cachedToken{clientID: claims.Subject, expiry: claims.ExpiresAt.Add(clockLeeway)})
+	return Identity{Role: RoleClient, ClientID: claims.Subject}, nil
+}
+
+// findClientKey selects the key by kid. The key's type fixes the algorithm; the token's header cannot.
+func (k *keySet) findClientKey(token *jwt.Token) (any, error) {
+	keyID, _ := token.Header["kid"].(string)
+	key, ok := k.clientKeys[keyID]
+	if !ok {
+		return nil, fmt.Errorf("unknown kid %.64q", keyID)
+	}
+	if token.Method != key.method {
+		return nil, fmt.Errorf("kid %q requires alg %s", keyID, key.method.Alg())
+	}
+	return key.public, nil
+}

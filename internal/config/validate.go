@@ -1,0 +1,103 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+)
+
+// validator collects failures, so that one run names every invalid setting.
+type validator struct{ failures []error }
+
+func (v *validator) require(condition bool, setting, format string, arguments ...any) {
+	if !condition {
+		v.failures = append(v.failures, fmt.Errorf("%s: %s", setting, fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (v *validator) requireSet(setting, value string) {
+	v.require(value != "", setting, "is required")
+}
+
+func requirePositive[T ~int | ~int64 | ~uint64 | ~float64](v *validator, setting string, value T) {
+	v.require(value > 0, setting, "must be positive, got %v", value)
+}
+
+// requireAddress checks the syntax of address, and that it is a loopback address unless hasTLS.
+func (v *validator) requireAddress(setting, address string, hasTLS bool) {
+	_, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 {
+		v.require(false, setting, "must be HOST:PORT with a port from 1 to 65535, got %q", address)
+		return
+	}
+	v.require(hasTLS || IsLoopbackAddress(address), setting, "%q is not a loopback address, so the [tls] section is required", address)
+}
+
+// IsLoopbackAddress reports whether the HOST:PORT address is reachable only from this machine.
+func IsLoopbackAddress(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "localhost" || net.ParseIP(host).IsLoopback())
+}
+
+// Validate returns an error that names every invalid setting.
+func (c Config) Validate() error {
+	v := &validator{}
+	v.requireSet("cluster_id", c.ClusterID)
+	requirePositive(v, "node_id", c.NodeID)
+	v.requireSet("data_directory", c.DataDirectory)
+	requirePositive(v, "epoch_interval", c.EpochInterval.Duration)
+	v.require(c.Log.Format == "json" || c.Log.Format == "text", "log.format", `must be "json" or "text", got %q`, c.Log.Format)
+	v.requireAddress("http.listen_address", c.HTTP.ListenAddress, c.TLS.IsEnabled())
+	requirePositive(v, "http.drain_timeout", c.HTTP.DrainTimeout.Duration)
+	v.requireSet("tickets.keys_file", c.Tickets.KeysFile)
+	requirePositive(v, "tickets.lifetime", c.Tickets.Lifetime.Duration)
+	c.validatePeer(v)
+	c.validateSecurity(v)
+	c.Limits.validate(v)
+	err := c.Grouping.Validate()
+	v.require(err == nil, "grouping", "%v", err)
+	return errors.Join(v.failures...)
+}
+
+func (c Config) validatePeer(v *validator) {
+	v.requireAddress("peer.listen_address", c.Peer.ListenAddress, c.TLS.IsEnabled())
+	nodeIDs, addresses := map[uint64]bool{}, map[string]bool{}
+	for index, member := range c.Peer.Members {
+		setting := fmt.Sprintf("peer.members[%d]", index)
+		requirePositive(v, setting+".node_id", member.NodeID)
+		v.require(!nodeIDs[member.NodeID], setting+".node_id", "%d is listed twice", member.NodeID)
+		v.requireAddress(setting+".address", member.Address, c.TLS.IsEnabled())
+		v.require(!addresses[member.Address], setting+".address", "%q is listed twice", member.Address)
+		nodeIDs[member.NodeID], addresses[member.Address] = true, true
+	}
+	v.require(nodeIDs[c.NodeID], "peer.members", "must list this node (node_id %d)", c.NodeID)
+}
+
+func (c Config) validateSecurity(v *validator) {
+	if c.TLS.IsEnabled() {
+		v.requireSet("tls.ca_file", c.TLS.CAFile)
+		v.requireSet("tls.certificate_file", c.TLS.CertificateFile)
+		v.requireSet("tls.key_file", c.TLS.KeyFile)
+		v.require((c.TLS.HTTPCertificateFile == "") == (c.TLS.HTTPKeyFile == ""),
+			"tls.http_key_file", "must be set together with tls.http_certificate_file")
+	}
+	if c.Auth.IsEnabled() {
+		v.requireSet("auth.client_keys_directory", c.Auth.ClientKeysDirectory)
+		v.requireSet("auth.operator_tokens_file", c.Auth.OperatorTokensFile)
+		return
+	}
+	v.require(IsLoopbackAddress(c.HTTP.ListenAddress), "http.listen_address",
+		"%q is not a loopback address, so the [auth] section is required", c.HTTP.ListenAddress)
+}
+
+func (l Limits) validate(v *validator) {
+	requirePositive(v, "limits.max_connections", l.MaxConnections)
+	requirePositive(v, "limits.max_buffered_bytes", l.MaxBufferedBytes)
+	requirePositive(v, "limits.transfer_timeout", l.TransferTimeout.Duration)
+	requirePositive(v, "limits.min_bytes_per_second", l.MinBytesPerSecond)
+	requirePositive(v, "limits.client_requests_per_second", l.ClientRequestsPerSecond)
+	requirePositive(v, "limits.client_request_burst", l.ClientRequestBurst)
+	requirePositive(v, "limits.client_concurrency", l.ClientConcurrency)
+}

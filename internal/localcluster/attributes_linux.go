@@ -1,0 +1,8 @@
+package localcluster
+
+import "syscall"
+
+// newProcessAttributes keeps Ctrl-C from reaching a node before its parent, and kills the node if the parent dies.
+func newProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}

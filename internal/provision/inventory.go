@@ -1,0 +1,137 @@
+// Package provision writes the configuration, keys and initial data of a cluster:
+//
+//	DIRECTORY/
+//	  operator/                  stays with the operator
+//	    inventory.json           the cluster ID and the nodes' addresses
+//	    ca-key.pem, admin-token, viewer-token, client-signing-key.pem
+//	    shared/                  the original of every node's shared/
+//	  node-ID/                   is moved to that node's machine
+//	    acfl.toml, node.pem, node-key.pem, data/
+//	    shared/                  ca.pem, ticket-keys, operator-tokens, client-keys/KID.pem
+package provision
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/textfile"
+)
+
+const inventoryFormatVersion = 1
+
+// Paths relative to a cluster's, an operator's or a node's directory.
+const (
+	OperatorDirectory = "operator"
+	ConfigFile        = "acfl.toml"
+
+	inventoryFile       = "inventory.json"
+	authorityKeyFile    = "ca-key.pem"
+	adminTokenFile      = "admin-token"
+	viewerTokenFile     = "viewer-token"
+	signingKeyFile      = "client-signing-key.pem"
+	certificateFile     = "node.pem"
+	certificateKeyFile  = "node-key.pem"
+	sharedDirectory     = "shared"
+	authorityFile       = "shared/ca.pem"
+	ticketKeysFile      = "shared/ticket-keys"
+	operatorTokensFile  = "shared/operator-tokens"
+	clientKeysDirectory = "shared/client-keys"
+)
+
+// Node is the location of one node.
+type Node struct {
+	ID       uint64 `json:"id"`
+	Host     string `json:"host"`
+	HTTPPort int    `json:"http_port"`
+	PeerPort int    `json:"peer_port"`
+}
+
+// GetHTTPAddress returns the HOST:PORT that clients dial.
+func (n Node) GetHTTPAddress() string { return net.JoinHostPort(n.Host, strconv.Itoa(n.HTTPPort)) }
+
+// GetPeerAddress returns the HOST:PORT that other nodes dial.
+func (n Node) GetPeerAddress() string { return net.JoinHostPort(n.Host, strconv.Itoa(n.PeerPort)) }
+
+// Inventory lists the nodes whose files were issued. The cluster's own membership is authoritative.
+type Inventory struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	// Secure enables TLS and authentication.
+	Secure bool `json:"secure"`
+	// PublicNames are added to every node's certificate, for a load balancer.
+	PublicNames []string `json:"public_names,omitempty"`
+	Nodes       []Node   `json:"nodes"`
+}
+
+// LoadInventory reads the inventory of operatorDirectory.
+func LoadInventory(operatorDirectory string) (*Inventory, error) {
+	path := filepath.Join(operatorDirectory, inventoryFile)
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var inventory Inventory
+	if err := json.Unmarshal(content, &inventory); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if inventory.FormatVersion != inventoryFormatVersion {
+		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, inventory.FormatVersion, inventoryFormatVersion)
+	}
+	return &inventory, nil
+}
+
+func (i *Inventory) save(operatorDirectory string) error {
+	content, err := json.MarshalIndent(i, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFiles(operatorDirectory, map[string][]byte{inventoryFile: append(content, '\n')})
+}
+
+// setNode adds node, or replaces the entry with its ID.
+func (i *Inventory) setNode(node Node) {
+	if index := slices.IndexFunc(i.Nodes, func(n Node) bool { return n.ID == node.ID }); index >= 0 {
+		i.Nodes[index] = node
+		return
+	}
+	i.Nodes = append(i.Nodes, node)
+}
+
+// GetURL returns the base URL of node.
+func (i *Inventory) GetURL(node Node) string {
+	if i.Secure {
+		return "https://" + node.GetHTTPAddress()
+	}
+	return "http://" + node.GetHTTPAddress()
+}
+
+// GetEndpoints returns the base URL of every node.
+func (i *Inventory) GetEndpoints() []string {
+	endpoints := make([]string, len(i.Nodes))
+	for index, node := range i.Nodes {
+		endpoints[index] = i.GetURL(node)
+	}
+	return endpoints
+}
+
+// GetCredentialFiles returns the admin's credentials in operatorDirectory.
+func (i *Inventory) GetCredentialFiles(operatorDirectory string) auth.CredentialFiles {
+	if !i.Secure {
+		return auth.CredentialFiles{}
+	}
+	return auth.CredentialFiles{
+		CAFile:         filepath.Join(operatorDirectory, authorityFile),
+		TokenFile:      filepath.Join(operatorDirectory, adminTokenFile),
+		SigningKeyFile: filepath.Join(operatorDirectory, signingKeyFile),
+	}
+}
+
+// GetNodeDirectory returns the directory of nodeID's files below a cluster's directory.
+func GetNodeDirectory(directory string, nodeID uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("node-%d", nodeID))
+}
