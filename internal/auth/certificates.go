@@ -104,10 +104,12 @@ func (c *Certificates) NewPeerConfig() *tls.Config {
 func (c *Certificates) NewHTTPConfig(clusterSecrets [][]byte) *tls.Config {
 	keys := &sessionKeys{secrets: clusterSecrets}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		NextProtos:     []string{"h2", "http/1.1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.http.Load(), nil },
-		WrapSession:    keys.wrapSession,
-		UnwrapSession:  keys.unwrapSession,
+		MinVersion: tls.VersionTLS12,
+		NextProtos: []string{"h2", "http/1.1"},
+		// A model is useless until it is complete, so small first records would only add system calls.
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.http.Load(), nil },
+		WrapSession:                 keys.wrapSession,
+		UnwrapSession:               keys.unwrapSession,
 	}
 }

@@ -56,9 +56,8 @@ func (c Config) Validate() error {
 	c.validatePeer(v)
 	c.validateSecurity(v)
 	c.Limits.validate(v)
-	err := c.Grouping.Validate()
-	v.require(err == nil, "grouping", "%v", err)
-	return errors.Join(v.failures...)
+
+	return errors.Join(append(v.failures, c.Grouping.Validate())...)
 }
 
 func (c Config) validatePeer(v *validator) {
