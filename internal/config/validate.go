@@ -24,15 +24,22 @@ func requirePositive[T ~int | ~int64 | ~uint64 | ~float64](v *validator, setting
 	v.require(value > 0, setting, "must be positive, got %v", value)
 }
 
-// requireAddress checks the syntax of address, and that it is a loopback address unless hasTLS.
 func (v *validator) requireAddress(setting, address string, hasTLS bool) {
+	err := ValidateAddress(address, hasTLS)
+	v.require(err == nil, setting, "%v", err)
+}
+
+// ValidateAddress checks the syntax of address, and that it is a loopback address unless hasTLS.
+func ValidateAddress(address string, hasTLS bool) error {
 	_, port, err := net.SplitHostPort(address)
 	number, portErr := strconv.ParseUint(port, 10, 16)
 	if err != nil || portErr != nil || number == 0 {
-		v.require(false, setting, "must be HOST:PORT with a port from 1 to 65535, got %q", address)
-		return
+		return fmt.Errorf("must be HOST:PORT with a port from 1 to 65535, got %q", address)
 	}
-	v.require(hasTLS || IsLoopbackAddress(address), setting, "%q is not a loopback address, so the [tls] section is required", address)
+	if !hasTLS && !IsLoopbackAddress(address) {
+		return fmt.Errorf("%q is not a loopback address, so the [tls] section is required", address)
+	}
+	return nil
 }
 
 // IsLoopbackAddress reports whether the HOST:PORT address is reachable only from this machine.

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// preallocationDivisor gives the share of a budget that may be allocated for bytes that have not arrived.
+	preallocationDivisor = 4
+	// evictionAge protects a body that is arriving at an ordinary speed.
+	evictionAge = time.Second
+)
+
+// bodyBudget bounds the memory of request bodies, such that slow senders cannot take it from the others.
+//
+// A plain semaphore on Content-Length fails: a few thousand headers with no body would hold all of it. So:
+//   - An exact-size buffer, which needs no copy, is granted only from a share of the budget.
+//     Once stalled senders hold that share, buffers grow with the bytes that have arrived.
+//   - Once the whole budget is in use, the oldest incomplete bodies are evicted.
+//
+// A complete body is never evicted, and counts until its reply. journal/admission.md has the measurements.
+type bodyBudget struct {
+	limitBytes int64
+
+	mutex             sync.Mutex
+	usedBytes         int64
+	preallocatedBytes int64     // the part of usedBytes in exact-size buffers of incomplete bodies
+	incomplete        list.List // of *reservation, oldest first
+	evictionCount     int64
+}
+
+// reservation is one body's part of a budget. The budget's mutex guards its fields.
+type reservation struct {
+	budget    *bodyBudget
+	start     time.Time
+	interrupt func()
+	// element is nil once the body is complete or evicted.
+	element      *list.Element
+	byteCount    int64
+	preallocated bool
+	evicted      bool
+}
+
+// openReservation starts an empty reservation. interrupt must make a blocked read of the body fail;
+// it is never called after finishReading.
+func (b *bodyBudget) openReservation(interrupt func()) *reservation {
+	r := &reservation{budget: b, start: time.Now(), interrupt: interrupt}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r.element = b.incomplete.PushBack(r)
+	return r
+}
+
+func (b *bodyBudget) getUsage() (usedBytes, evictionCount int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedBytes, b.evictionCount
+}
+
+// preallocateBytes reserves the whole body in advance, if that takes nothing from others.
+func (r *reservation) preallocateBytes(byteCount int64) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.evicted || b.preallocatedBytes+byteCount > b.limitBytes/preallocationDivisor || b.usedBytes+byteCount > b.limitBytes {
+		return false
+	}
+	b.preallocatedBytes += byteCount
+	r.preallocated = true
+	r.resizeLocked(byteCount)
+	return true
+}
+
+// growBytes raises the reservation to byteCount, evicting older incomplete bodies if necessary.
+func (r *reservation) growBytes(byteCount int64) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.evicted {
+		return false
+	}
+	for b.usedBytes-r.byteCount+byteCount > b.limitBytes {
+		oldest := b.incomplete.Front().Value.(*reservation)
+		if oldest == r || time.Since(oldest.start) < evictionAge {
+			return false
+		}
+		// The evicted handler drops its buffer as soon as it is scheduled, so its bytes count as free now.
+		oldest.evicted = true
+		oldest.unlinkLocked()
+		oldest.resizeLocked(0)
+		oldest.interrupt()
+		b.evictionCount++
+	}
+	r.resizeLocked(byteCount)
+	return true
+}
+
+// finishReading ends the time in which the reservation can be evicted, and reports whether it was.
+func (r *reservation) finishReading() (evicted bool) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.unlinkLocked()
+	return r.evicted
+}
+
+func (r *reservation) releaseBytes() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.unlinkLocked()
+	r.resizeLocked(0)
+}
+
+func (r *reservation) resizeLocked(byteCount int64) {
+	r.budget.usedBytes += byteCount - r.byteCount
+	r.byteCount = byteCount
+}
+
+func (r *reservation) unlinkLocked() {
+	if r.element == nil {
+		return
+	}
+	r.budget.incomplete.Remove(r.element)
+	r.element = nil
+	if r.preallocated {
+		r.budget.preallocatedBytes -= r.byteCount
+	}
+}

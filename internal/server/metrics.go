@@ -1,0 +1,44 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests  *prometheus.CounterVec
+	problems  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer, connections *connectionTable, bodies *bodyBudget) *metrics {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "acfl_http_open_connections", Help: "Open client and operator connections.",
+	}, func() float64 { return float64(connections.open.Len()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "acfl_http_buffered_bytes", Help: "Memory held by the bodies of check-ins and uploads in progress.",
+	}, func() float64 {
+		usedBytes, _ := bodies.getUsage()
+		return float64(usedBytes)
+	})
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "acfl_http_evicted_bodies_total", Help: "Slow bodies that were dropped to free memory.",
+	}, func() float64 {
+		_, evictionCount := bodies.getUsage()
+		return float64(evictionCount)
+	})
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "acfl_http_requests_total", Help: "Replies by route and HTTP status code.",
+		}, []string{"route", "code"}),
+		problems: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "acfl_http_problems_total", Help: "Problem documents by error code.",
+		}, []string{"code"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "acfl_http_request_duration_seconds",
+			Help:    "Time from the last byte of a request to the first byte of its reply.",
+			Buckets: []float64{.001, .0025, .005, .01, .02, .03, .05, .1, .15, .25, .5, 1, 2.5, 5, 10},
+		}, []string{"route"}),
+	}
+}
