@@ -20,9 +20,6 @@ const (
 	faultyScaleFactor      = 100
 )
 
-// Projection maps a mean gradient to a signature, with the task's buckets and weights.
-type Projection func(gradient []float32) []float32
-
 // Population is the client side of a workload. It caches what does not depend on the coordinator,
 // so several replays, also concurrent ones, share that work.
 type Population struct {
@@ -41,7 +38,11 @@ type device struct {
 }
 
 // NewPopulation returns the clients of w.
-func NewPopulation(ctx context.Context, w *workload.Workload, project Projection) (*Population, error) {
+func NewPopulation(ctx context.Context, w *workload.Workload) (*Population, error) {
+	project, err := newProjection(w)
+	if err != nil {
+		return nil, err
+	}
 	p := &Population{Workload: w, devices: make([][]*device, len(w.Clients))}
 	var localSchedule model.Schedule
 	var tuningSplits []dataSplit
@@ -69,7 +70,7 @@ func NewPopulation(ctx context.Context, w *workload.Workload, project Projection
 			p.devices[index] = append(p.devices[index], d)
 		}
 	}
-	localSchedule, err := tuneLocalSchedule(ctx, w, sampleEvenly(tuningSplits, localTuningClientCount))
+	localSchedule, err = tuneLocalSchedule(ctx, w, sampleEvenly(tuningSplits, localTuningClientCount))
 	return p, err
 }
 
