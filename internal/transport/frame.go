@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/acfl/acfl/internal/bufferpool"
+)
+
+// After the handshake, which fixes protocolVersion, a connection carries
+// frames. Integers are little-endian.
+//
+//	+---------------+--------+-----------------+------------+--------+------+
+//	| body length 4 | kind 1 | method length 1 | call ID 8  | method | body |
+//	+---------------+--------+-----------------+------------+--------+------+
+const (
+	frameHeaderBytes = 14
+	maxMethodBytes   = math.MaxUint8
+
+	// MaxBodyBytes is the limit on one request, reply or message.
+	MaxBodyBytes = 256 << 20
+)
+
+type frameKind uint8
+
+const (
+	// Sent by the dialing node.
+	kindRequest frameKind = iota + 1
+	kindCancel
+	kindMessage
+	kindPing
+	// Sent by the accepting node.
+	kindReply
+	kindError
+	kindPong
+)
+
+type frame struct {
+	kind   frameKind
+	callID uint64
+	method string
+	body   []byte
+}
+
+func sumLengths(parts [][]byte) int {
+	total := 0
+	for _, part := range parts {
+		total += len(part)
+	}
+	return total
+}
+
+func checkBodySize(size int) error {
+	if size > MaxBodyBytes {
+		return fmt.Errorf("frame body of %d bytes exceeds the limit of %d", size, MaxBodyBytes)
+	}
+	return nil
+}
+
+// encodeFrame copies parts into a pooled buffer. The copy lets a canceled Call
+// return, and its caller reuse parts, while the socket is still blocked.
+func encodeFrame(kind frameKind, callID uint64, method string, parts ...[]byte) []byte {
+	bodyBytes := sumLengths(parts)
+	encoded := bufferpool.Get(frameHeaderBytes + len(method) + bodyBytes)[:0]
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(bodyBytes))
+	encoded = append(encoded, byte(kind), byte(len(method)))
+	encoded = binary.LittleEndian.AppendUint64(encoded, callID)
+	encoded = append(encoded, method...)
+	for _, part := range parts {
+		encoded = append(encoded, part...)
+	}
+	return encoded
+}
+
+type frameReader struct {
+	source  io.Reader
+	scratch [maxMethodBytes]byte
+}
+
+// readFrame returns the next frame. Its body comes from bufferpool.
+func (r *frameReader) readFrame() (frame, error) {
+	header := r.scratch[:frameHeaderBytes]
+	if _, err := io.ReadFull(r.source, header); err != nil {
+		return frame{}, err
+	}
+	bodyBytes := binary.LittleEndian.Uint32(header)
+	result := frame{kind: frameKind(header[4]), callID: binary.LittleEndian.Uint64(header[6:])}
+	if result.kind < kindRequest || result.kind > kindPong {
+		return frame{}, fmt.Errorf("unknown frame kind %d", result.kind)
+	}
+	if err := checkBodySize(int(bodyBytes)); err != nil {
+		return frame{}, err
+	}
+	method := r.scratch[:header[5]]
+	if _, err := io.ReadFull(r.source, method); err != nil {
+		return frame{}, err
+	}
+	result.method = string(method)
+	result.body = bufferpool.Get(int(bodyBytes))
+	if _, err := io.ReadFull(r.source, result.body); err != nil {
+		return frame{}, err
+	}
+	return result, nil
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// minCallLoadBytes is the load attributed to a small request, whose reply may be large.
+const minCallLoadBytes = 64 << 10
+
+// An outbound connection carries this node's requests and their replies.
+type outbound struct {
+	*connection
+	peer *peer
+	// loadBytes estimates the bytes of the calls in flight.
+	loadBytes atomic.Int64
+
+	mutex      sync.Mutex
+	lastCallID uint64
+	pending    map[uint64]chan frame
+}
+
+// run dials the peer and reads replies until the connection fails.
+func (o *outbound) run(bulk bool) {
+	s, err := o.transport.dialPeer(o.ctx, o.peer, bulk)
+	if err != nil {
+		if !bulk && o.ctx.Err() == nil {
+			o.peer.markDown(err)
+		}
+		o.fail(err)
+		return
+	}
+	s.onRead = func() { o.peer.silentTicks.Store(0) }
+	if !bulk {
+		o.peer.markUp(o)
+	}
+	o.exchangeFrames(s, o.dispatchFrame)
+	signal(o.peer.redial)
+}
+
+func (o *outbound) dispatchFrame(received frame) error {
+	switch received.kind {
+	case kindPong:
+	case kindReply, kindError:
+		if waiter := o.removeCall(received.callID); waiter != nil {
+			waiter <- received
+		}
+	default:
+		return fmt.Errorf("unexpected frame kind %d on an outbound connection", received.kind)
+	}
+	return nil
+}
+
+func (o *outbound) addCall(waiter chan frame) uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.lastCallID++
+	o.pending[o.lastCallID] = waiter
+	return o.lastCallID
+}
+
+func (o *outbound) removeCall(callID uint64) chan frame {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	waiter := o.pending[callID]
+	delete(o.pending, callID)
+	return waiter
+}
+
+func (o *outbound) callMethod(ctx context.Context, method string, parts [][]byte) ([]byte, error) {
+	load := int64(max(sumLengths(parts), minCallLoadBytes))
+	o.loadBytes.Add(load)
+	defer o.loadBytes.Add(-load)
+
+	waiter := make(chan frame, 1)
+	callID := o.addCall(waiter)
+	if o.enqueue(ctx, encodeFrame(kindRequest, callID, method, parts...)) {
+		select {
+		case reply := <-waiter:
+			if reply.kind == kindError {
+				return nil, &RemoteError{NodeID: o.peer.id, Method: method, Message: string(reply.body)}
+			}
+			return reply.body, nil
+		case <-ctx.Done():
+			o.tryEnqueue(encodeFrame(kindCancel, callID, ""))
+		case <-o.ctx.Done():
+		}
+	}
+	o.removeCall(callID)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// The cause is not wrapped: it may be a context error that is not the caller's.
+	return nil, fmt.Errorf("call %s on node %d: %w: %s", method, o.peer.id, ErrUnreachable, context.Cause(o.ctx).Error())
+}
