@@ -163,7 +163,7 @@ func getJSON[Reply any](ctx context.Context, a *Admin, path string) (Reply, erro
 	return sendJSON[Reply](ctx, a.sender, a.newRequest(http.MethodGet, path, ""))
 }
 
-func (a *Admin) sendJSONOnce(ctx context.Context, method, path string, value any, readReply func(*http.Response) error) error {
+func (a *Admin) sendJSONOnce(ctx context.Context, method, path string, value any, readReply replyReader) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err

@@ -20,6 +20,9 @@ const (
 	maxProblemBytes = 64 << 10
 )
 
+// replyReader consumes a 2xx reply.
+type replyReader func(*http.Response) error
+
 // permanentError marks a local failure that a retry cannot fix.
 type permanentError struct{ error }
 
@@ -109,7 +112,7 @@ func readBody(reply *http.Response) ([]byte, error) {
 	return io.ReadAll(http.MaxBytesReader(nil, reply.Body, maxReplyBytes))
 }
 
-func decodeJSONInto(destination any) func(*http.Response) error {
+func decodeJSONInto(destination any) replyReader {
 	return func(reply *http.Response) error {
 		body, err := readBody(reply)
 		if err != nil {

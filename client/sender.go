@@ -59,8 +59,8 @@ type request struct {
 	token        TokenFunc
 	// affinity, if set, holds the node that the caller used last, and receives the one that answers.
 	affinity *atomic.Pointer[endpoint]
-	// readReply, if set, consumes a 2xx reply. Its error fails the attempt, which is then repeated.
-	readReply func(*http.Response) error
+	// readReply is optional. Its error fails the attempt, which is then repeated.
+	readReply replyReader
 }
 
 // sender implements retries and failover for both Cluster and Admin.

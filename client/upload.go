@@ -45,7 +45,7 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state.Pending != nil {
-		return api.Receipt{}, fmt.Errorf("this update was not stored: %w with sequence %d", ErrUploadPending, c.state.LastSequence)
+		return api.Receipt{}, fmt.Errorf("the outbox still holds upload %d: call Resume first", c.state.LastSequence)
 	}
 	next := c.state
 	// The cluster's number is the higher one if this client was reinstalled.
