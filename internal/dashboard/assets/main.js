@@ -8,7 +8,7 @@ import { parseMetrics } from "./metrics.js";
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_EVENT_COUNT = 300;
-const TOKEN_KEY = "acfl-admin-token";
+const TOKEN_KEY = "acfl-token";
 
 class AuthenticationError extends Error {}
 
