@@ -1,0 +1,183 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var errStopped = errors.New("file system stopped after an earlier error")
+
+// failStopFS turns the first I/O error into the equivalent of a crash.
+//
+// Pebble panics when a write to its WAL or MANIFEST fails. This wrapper records
+// the error instead, and from then on reports success for every mutation
+// without performing it, so the directory stays as a crash would have left it
+// and Pebble can be closed. The invariant that makes this safe: Store checks
+// for the recorded error after every commit, before it reports success.
+type failStopFS struct {
+	vfs.FS
+	onFailure func(error)
+	isStopped atomic.Bool
+}
+
+// recordError stops the file system if err is an I/O error. A missing file is
+// not one: Pebble decides whether it is damage.
+func (f *failStopFS) recordError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, io.EOF):
+	case errors.Is(err, fs.ErrNotExist):
+		if f.isStopped.Load() {
+			return errStopped
+		}
+	default:
+		f.onFailure(err)
+		f.isStopped.Store(true)
+	}
+	return err
+}
+
+func (f *failStopFS) runMutation(mutate func() error) error {
+	if f.isStopped.Load() {
+		return nil
+	}
+	if err := f.recordError(mutate()); !f.isStopped.Load() {
+		return err
+	}
+	return nil
+}
+
+func (f *failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, f.recordError(err)
+	}
+	return &failStopFile{File: file, fs: f}, nil
+}
+
+// openForWrite substitutes an empty in-memory file once the file system has stopped.
+func (f *failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	err := f.runMutation(func() (err error) {
+		if file, err = open(); err != nil {
+			file = nil
+		}
+		return err
+	})
+	if err == nil && file == nil {
+		return f.wrapFile(vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified))
+	}
+	return f.wrapFile(file, err)
+}
+
+func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWrite(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWrite(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (f *failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openForWrite(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (f *failStopFS) OpenDir(name string) (vfs.File, error) {
+	return f.openForWrite(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.Open(name, options...))
+}
+
+func (f *failStopFS) Link(oldName, newName string) error {
+	return f.runMutation(func() error { return f.FS.Link(oldName, newName) })
+}
+
+func (f *failStopFS) Rename(oldName, newName string) error {
+	return f.runMutation(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f *failStopFS) Remove(name string) error {
+	return f.runMutation(func() error { return f.FS.Remove(name) })
+}
+
+func (f *failStopFS) RemoveAll(name string) error {
+	return f.runMutation(func() error { return f.FS.RemoveAll(name) })
+}
+
+func (f *failStopFS) MkdirAll(name string, mode os.FileMode) error {
+	return f.runMutation(func() error { return f.FS.MkdirAll(name, mode) })
+}
+
+func (f *failStopFS) Lock(name string) (io.Closer, error) {
+	lock, err := f.FS.Lock(name)
+	return lock, f.recordError(err)
+}
+
+func (f *failStopFS) List(name string) ([]string, error) {
+	names, err := f.FS.List(name)
+	return names, f.recordError(err)
+}
+
+func (f *failStopFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := f.FS.Stat(name)
+	return info, f.recordError(err)
+}
+
+func (f *failStopFS) Unwrap() vfs.FS { return f.FS }
+
+type failStopFile struct {
+	vfs.File
+	fs *failStopFS
+}
+
+func (f *failStopFile) Read(buffer []byte) (int, error) {
+	count, err := f.File.Read(buffer)
+	return count, f.fs.recordError(err)
+}
+
+func (f *failStopFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.fs.recordError(err)
+}
+
+func (f *failStopFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fs.recordError(err)
+}
+
+func (f *failStopFile) Write(data []byte) (int, error) {
+	return len(data), f.fs.runMutation(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f *failStopFile) WriteAt(data []byte, offset int64) (int, error) {
+	return len(data), f.fs.runMutation(func() error {
+		_, err := f.File.WriteAt(data, offset)
+		return err
+	})
+}
+
+func (f *failStopFile) Sync() error     { return f.fs.runMutation(f.File.Sync) }
+func (f *failStopFile) SyncData() error { return f.fs.runMutation(f.File.SyncData) }
+
+func (f *failStopFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.fs.runMutation(func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
+}
+
+func (f *failStopFile) Close() error {
+	if err := f.fs.recordError(f.File.Close()); !f.fs.isStopped.Load() {
+		return err
+	}
+	return nil
+}
