@@ -1,0 +1,174 @@
+// Package holder decides which nodes to ask for storing or fetching a record,
+// and when a slow one is hedged. The payload and blob stores share it.
+package holder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/acfl/acfl/internal/transport"
+)
+
+const (
+	// The hedge delay is a multiple of the median latency, so a minority of slow
+	// nodes is hedged early, while a slowdown of all nodes adds no further load.
+	hedgeMultiplier = 4
+	minHedgeDelay   = 20 * time.Millisecond
+	maxHedgeDelay   = 2 * time.Second
+	// medianStep is the relative change of the median estimate for each sample.
+	medianStep = 1.0 / 32
+	// penaltyDuration is how long a slow or failing node is ranked after the others.
+	penaltyDuration = time.Second
+)
+
+// ComputeMajority returns the size of a majority of voters, which must be
+// distinct for their acknowledgments to be counted.
+func ComputeMajority(voters []uint64) (int, error) {
+	if len(voters) == 0 || len(slices.Compact(slices.Sorted(slices.Values(voters)))) != len(voters) {
+		return 0, fmt.Errorf("voter list %v is empty or repeats a node", voters)
+	}
+	return len(voters)/2 + 1, nil
+}
+
+// Selector tracks the responsiveness of nodes for one method. It is safe for concurrent use.
+type Selector struct {
+	transport *transport.Transport
+	nodeID    uint64
+	method    transport.Method
+
+	mutex         sync.Mutex
+	rotation      int
+	medianLatency time.Duration
+	penaltyEnds   map[uint64]time.Time
+}
+
+// NewSelector returns a Selector for the calls of method from the node nodeID.
+func NewSelector(t *transport.Transport, nodeID uint64, method transport.Method) *Selector {
+	return &Selector{transport: t, nodeID: nodeID, method: method, medianLatency: minHedgeDelay / hedgeMultiplier, penaltyEnds: map[uint64]time.Time{}}
+}
+
+// RankNodes orders nodes by preference: this node, the other responsive ones in
+// a rotation that spreads load evenly, the penalized ones, and the unreachable ones.
+func (s *Selector) RankNodes(nodes []uint64) (ranked []uint64, reachableCount int) {
+	ranked = make([]uint64, 0, len(nodes))
+	var local, penalized, unreachable []uint64
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, node := range nodes {
+		switch {
+		case !s.transport.IsReachable(node):
+			unreachable = append(unreachable, node)
+		case now.Before(s.penaltyEnds[node]):
+			penalized = append(penalized, node)
+		case node == s.nodeID:
+			local = append(local, node)
+		default:
+			ranked = append(ranked, node)
+		}
+	}
+	slices.SortFunc(penalized, func(a, b uint64) int { return cmp.Or(s.penaltyEnds[a].Compare(s.penaltyEnds[b]), cmp.Compare(a, b)) })
+	s.rotation++
+	start := s.rotation % max(len(ranked), 1)
+	return slices.Concat(local, ranked[start:], ranked[:start], penalized, unreachable), len(nodes) - len(unreachable)
+}
+
+// Penalize ranks node after the responsive nodes for a while.
+func (s *Selector) Penalize(node uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.penaltyEnds[node] = time.Now().Add(penaltyDuration)
+}
+
+// GetHedgeDelay returns the time after which a call counts as slow.
+func (s *Selector) GetHedgeDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.medianLatency * hedgeMultiplier
+}
+
+func (s *Selector) observeLatency(latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	step := time.Duration(float64(s.medianLatency) * medianStep)
+	if latency < s.medianLatency {
+		step = -step
+	}
+	s.medianLatency = min(max(s.medianLatency+step, minHedgeDelay/hedgeMultiplier), maxHedgeDelay/hedgeMultiplier)
+}
+
+// Call calls the selector's method on node, and learns from the outcome.
+func (s *Selector) Call(ctx context.Context, node uint64, parts ...[]byte) ([]byte, error) {
+	start := time.Now()
+	reply, err := s.transport.Call(ctx, node, s.method, parts...)
+	if err != nil && ctx.Err() == nil {
+		s.Penalize(node)
+	} else if err == nil && node != s.nodeID {
+		s.observeLatency(time.Since(start))
+	}
+	return reply, err
+}
+
+// ErrExhausted is wrapped by the error of Gather when too few nodes gave a useful reply.
+var ErrExhausted = errors.New("no further node to ask")
+
+// Gather calls the first of the ranked nodes with the request parts, and passes
+// the replies to consume, one at a time. It keeps neededCount calls in flight,
+// then as many as consume last returned, and succeeds when that is zero. A call
+// that is slow stays in flight, but the next node is asked as well.
+func (s *Selector) Gather(ctx context.Context, ranked []uint64, neededCount int, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
+	type outcome struct {
+		node  uint64
+		reply []byte
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(ranked))
+	hedgeDelay := s.GetHedgeDelay()
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	var timely []uint64 // The calls in flight that were not hedged yet.
+	failure := ErrExhausted
+	for pendingCount := 0; neededCount > 0; {
+		for ; len(timely) < neededCount && len(ranked) > 0; ranked = ranked[1:] {
+			node := ranked[0]
+			timely = append(timely, node)
+			pendingCount++
+			timer.Reset(hedgeDelay)
+			go func() {
+				reply, err := s.Call(ctx, node, parts...)
+				outcomes <- outcome{node, reply, err}
+			}()
+		}
+		if pendingCount == 0 {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			for _, node := range timely {
+				s.Penalize(node)
+			}
+			timely = timely[:0]
+			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
+		case result := <-outcomes:
+			pendingCount--
+			timely = slices.DeleteFunc(timely, func(node uint64) bool { return node == result.node })
+			if result.err == nil {
+				neededCount = consume(result.reply)
+			} else if err := ctx.Err(); err != nil {
+				return err
+			} else {
+				failure = fmt.Errorf("%w; last error: %w", ErrExhausted, result.err)
+			}
+		}
+	}
+	return nil
+}

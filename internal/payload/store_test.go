@@ -1,0 +1,262 @@
+package payload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/acfl/acfl/internal/segment"
+	"github.com/acfl/acfl/internal/storetest"
+)
+
+const testPayloadBytes = 6000
+
+type testCluster struct {
+	*storetest.Cluster[*Store]
+	t    *testing.T
+	keys []Key
+}
+
+func runWithCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, &testCluster{t: t, Cluster: storetest.StartCluster(t, nodeCount, func(node *storetest.Node[*Store]) (*Store, error) {
+			return Open(Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
+		})})
+	})
+}
+
+func generatePayload(index int) []byte {
+	return storetest.GenerateBytes(index, testPayloadBytes+index%11)
+}
+
+// tryReplicate sends the next payload through ingress, and records its key if it is acknowledged.
+func (c *testCluster) tryReplicate(ingress, stamp uint64) error {
+	index := len(c.keys)
+	key := Key{Stamp: stamp, Attempt: [16]byte{byte(index), byte(index >> 8)}}
+	err := c.Nodes[ingress].Store.Replicate(c.t.Context(), key, generatePayload(index), c.Voters)
+	if err == nil {
+		c.keys = append(c.keys, key)
+	}
+	return err
+}
+
+func (c *testCluster) replicatePayloads(ingress uint64, count int) {
+	c.t.Helper()
+	for range count {
+		if err := c.tryReplicate(ingress, 1); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+// readPayloads checks the content of every payload that reader finds, and returns the missing indexes.
+func (c *testCluster) readPayloads(reader uint64) []int {
+	c.t.Helper()
+	visited := map[int]bool{}
+	missing, err := c.Nodes[reader].Store.Read(c.t.Context(), c.keys, c.Voters, func(index int, data []byte) error {
+		if visited[index] || !bytes.Equal(data, generatePayload(index)) {
+			c.t.Errorf("payload %d is repeated or has the wrong content", index)
+		}
+		visited[index] = true
+		return nil
+	})
+	if err != nil || len(visited)+len(missing) != len(c.keys) {
+		c.t.Fatalf("Read visited %d and missed %d of %d payloads, error %v", len(visited), len(missing), len(c.keys), err)
+	}
+	return missing
+}
+
+func (c *testCluster) expectAllPayloads(reader uint64) {
+	c.t.Helper()
+	if missing := c.readPayloads(reader); len(missing) > 0 {
+		c.t.Fatalf("node %d misses payloads %v", reader, missing)
+	}
+}
+
+// expectSurvival cuts the power of all nodes, then reads with every run of
+// majority-minus-one consecutive nodes down.
+func (c *testCluster) expectSurvival() {
+	c.t.Helper()
+	c.CrashNodes(c.Voters...)
+	c.StartNodes(c.Voters...)
+	for start := range c.Voters {
+		rotated := slices.Concat(c.Voters[start:], c.Voters[:start])
+		lost := rotated[:len(rotated)/2]
+		c.CrashNodes(lost...)
+		c.expectAllPayloads(rotated[len(lost)])
+		c.StartNodes(lost...)
+	}
+}
+
+func TestPayloadsSurviveLossOfMajorityMinusOne(t *testing.T) {
+	for _, nodeCount := range []uint64{1, 2, 3, 5, 12} {
+		runWithCluster(t, nodeCount, func(_ *testing.T, c *testCluster) {
+			for _, ingress := range c.Voters {
+				c.replicatePayloads(ingress, 3)
+			}
+			c.expectSurvival()
+		})
+	}
+}
+
+func TestReplicateNeedsExactlyAMajority(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
+		for down := uint64(12); down > 7; down-- {
+			c.CrashNodes(down)
+			c.replicatePayloads(1, 3)
+		}
+		c.CrashNodes(7)
+		if c.tryReplicate(1, 1) == nil {
+			t.Fatal("6 of 12 nodes acknowledged a payload")
+		}
+		c.expectSurvival()
+	})
+}
+
+func TestReplicateRefusesInvalidVoters(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for _, voters := range [][]uint64{nil, {1, 1, 2}} {
+			if c.Nodes[1].Store.Replicate(t.Context(), Key{}, []byte{1}, voters) == nil {
+				t.Fatalf("voters %v were accepted", voters)
+			}
+		}
+	})
+}
+
+func TestLoadIsSpreadEvenly(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
+		c.replicatePayloads(1, 110)
+		var usedBytes []int
+		for _, id := range c.Voters[1:] {
+			usedBytes = append(usedBytes, c.Nodes[id].Disk.GetUsedBytes(t))
+		}
+		if slices.Max(usedBytes) > slices.Min(usedBytes)*11/10 {
+			t.Fatalf("disk use of the holders is %v", usedBytes)
+		}
+	})
+}
+
+func TestSlowAndFailingHoldersAreReplaced(t *testing.T) {
+	faults := map[string]func(c *testCluster, id uint64){
+		"isolated":    func(c *testCluster, id uint64) { c.Network.Isolate(storetest.FormatHost(id)) },
+		"failed sync": func(c *testCluster, id uint64) { c.Nodes[id].Disk.FailOperations(errorfs.OpFileSyncData) },
+		"slow sync": func(c *testCluster, id uint64) {
+			c.Nodes[id].Disk.SetFault(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData {
+					time.Sleep(5 * time.Second)
+				}
+				return nil
+			})
+		},
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			for _, faulty := range [][]uint64{{2}, {2, 3}, {2, 4, 6, 8, 10}} {
+				runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
+					for _, id := range faulty {
+						inject(c, id)
+					}
+					start := time.Now() // The clock is simulated, so this measures timers only.
+					c.replicatePayloads(1, 20)
+					if elapsed := time.Since(start); elapsed > 500*time.Millisecond {
+						t.Fatalf("with faulty nodes %v, 20 payloads took %v", faulty, elapsed)
+					}
+					c.CrashNodes(c.Voters...)
+					c.Network.Heal()
+					c.expectSurvival()
+				})
+			}
+		})
+	}
+}
+
+func TestReadAvoidsCorruptAndIsolatedHolders(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
+		c.replicatePayloads(1, 50)
+		for _, id := range []uint64{2, 3, 4} {
+			for _, content := range c.Nodes[id].Disk.GetContents(t) {
+				for offset := 100; offset < len(content); offset += 512 {
+					content[offset] ^= 1
+				}
+			}
+			c.Network.Isolate(storetest.FormatHost(id + 3))
+		}
+		c.expectAllPayloads(2)
+	})
+}
+
+func TestCollectDeletesThroughItsStampAndReleaseDeletesNothing(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		if err := errors.Join(c.tryReplicate(1, 1), c.tryReplicate(1, 2), c.tryReplicate(1, 3)); err != nil {
+			t.Fatal(err)
+		}
+		c.Nodes[1].Store.Release(3)
+		c.expectAllPayloads(1)
+		for _, node := range c.Nodes {
+			node.Store.Collect(2)
+		}
+		if missing := c.readPayloads(1); !slices.Equal(missing, []int{0, 1}) {
+			t.Fatalf("missing payloads are %v, expected 0 and 1", missing)
+		}
+		if c.tryReplicate(1, 2) == nil {
+			t.Fatal("a payload with a collected stamp was acknowledged")
+		}
+		time.Sleep(segment.CompactionDelay + time.Second)
+		for _, node := range c.Nodes {
+			if node.Disk.ContainsBytes(t, generatePayload(0)[:64]) || node.Disk.ContainsBytes(t, generatePayload(1)[:64]) {
+				t.Fatalf("node %d has a collected payload on disk", node.ID)
+			}
+		}
+	})
+}
+
+func TestNearlyFullDiskRefusesUntilSpaceReturns(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for _, freeBytes := range []uint64{99 << 20, 101 << 20} {
+			c.Nodes[1].Disk.Memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1000 << 20})
+			time.Sleep(time.Second)
+			checkError, replicateError := c.Nodes[1].Store.CheckWritable(), c.tryReplicate(1, 1)
+			if isFull := freeBytes < 100<<20; isFull != (checkError != nil) || isFull != (replicateError != nil) {
+				t.Fatalf("with %d free bytes, the errors are %v and %v", freeBytes, checkError, replicateError)
+			}
+		}
+	})
+}
+
+func TestReadStopsOnVisitorErrorAndCancellation(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.replicatePayloads(1, 100)
+		expected := errors.New("visitor failed")
+		if _, err := c.Nodes[2].Store.Read(t.Context(), c.keys, c.Voters, func(int, []byte) error { return expected }); !errors.Is(err, expected) {
+			t.Fatalf("Read returned %v", err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		missing, err := c.Nodes[2].Store.Read(ctx, c.keys, c.Voters, func(int, []byte) error { cancel(); return nil })
+		if !errors.Is(err, context.Canceled) || len(missing) > 0 {
+			t.Fatalf("a canceled Read missed %d payloads and returned %v", len(missing), err)
+		}
+	})
+}
+
+func TestCacheRespectsItsLimit(t *testing.T) {
+	c := newCache(250)
+	for stamp := range uint64(4) {
+		if stamp == 3 {
+			c.dropPayloads(0)
+		}
+		c.addPayload(Key{Stamp: stamp}, make([]byte, 100))
+	}
+	for stamp, expected := range []bool{false, true, false, true} {
+		if _, exists := c.getPayload(Key{Stamp: uint64(stamp)}); exists != expected {
+			t.Errorf("presence of stamp %d is %t", stamp, exists)
+		}
+	}
+}

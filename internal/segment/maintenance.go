@@ -1,0 +1,135 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// CompactionDelay is how long garbage waits for the rest of its segment to be
+	// collected. Under steady load that happens first, and nothing is copied.
+	CompactionDelay = 8 * time.Second
+
+	maintenanceInterval  = 500 * time.Millisecond
+	compactionBatchBytes = 4 << 20
+	warningInterval      = 10 * time.Second
+)
+
+func (s *Store) runMaintenance() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	warningLimiter := rate.Sometimes{Interval: warningInterval}
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.hasReclaimable:
+		case <-ticker.C:
+			if _, err := s.GetDiskState(); err != nil {
+				_ = s.Put(s.ctx) // The probe's outcome replaces writeError.
+			}
+		}
+		if err := s.reclaimSegments(); err != nil && s.ctx.Err() == nil {
+			warningLimiter.Do(func() { s.options.Logger.Warn("reclaiming disk space failed and will be retried", "error", err) })
+		}
+		s.refreshDiskUsage()
+	}
+}
+
+func (s *Store) refreshDiskUsage() {
+	// An error gives the zero value, which means unknown: writes then report a full disk.
+	usage, _ := s.options.FS.GetDiskUsage(s.options.Directory)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.diskUsage = usage
+}
+
+// selectReclaimable returns the segments to remove. The empty ones come first,
+// because their removal frees the space that compaction of the others needs.
+func (s *Store) selectReclaimable() []*segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var empty, sparse []*segment
+	for g := range s.segments {
+		hasExcessGarbage := float64(g.garbageBytes) > s.options.MaxGarbageFraction*float64(g.garbageBytes+g.liveBytes)
+		if g.liveBytes == 0 && g.isSealed {
+			empty = append(empty, g)
+		} else if hasExcessGarbage && time.Since(g.garbageTime) >= CompactionDelay {
+			sparse = append(sparse, g)
+		}
+	}
+	return append(empty, sparse...)
+}
+
+func (s *Store) reclaimSegments() error {
+	reclaimable := s.selectReclaimable()
+	if len(reclaimable) == 0 {
+		return nil
+	}
+	var failures error
+	for _, g := range reclaimable {
+		err := s.evacuateSegment(g)
+		if err == nil {
+			err = s.removeSegment(g)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return errors.Join(failures, syncDirectory(s.options.FS, s.options.Directory))
+}
+
+// evacuateSegment seals g and durably copies its live records to the active segment.
+func (s *Store) evacuateSegment(g *segment) error {
+	s.mutex.Lock()
+	isSealed, isEmpty := g.isSealed, g.liveBytes == 0
+	s.mutex.Unlock()
+	if isSealed && isEmpty {
+		return nil
+	}
+	if !isSealed {
+		if err := s.submitRequest(s.ctx, &writeRequest{seal: g}); err != nil {
+			return err
+		}
+	}
+	for keys := s.selectKeys(func(e entry) bool { return e.segment == g }); len(keys) > 0; {
+		request := &writeRequest{}
+		for size := 0; size < compactionBatchBytes && len(keys) > 0; keys = keys[1:] {
+			e, _ := s.getEntry(keys[0])
+			// An unreadable record stays in the index, and removeSegment then keeps the file.
+			if body, err := s.Get(keys[0]); err == nil && e.segment == g {
+				record := newPendingRecord(Record{Key: keys[0], Stamp: e.stamp, Body: body})
+				record.source = e.location
+				request.records = append(request.records, record)
+				size += len(body)
+				s.metrics.compactedBytes.Add(float64(len(body)))
+			}
+		}
+		if len(request.records) == 0 {
+			continue
+		}
+		if err := s.submitRequest(s.ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSegment deletes the file of a sealed segment that has no live record.
+func (s *Store) removeSegment(g *segment) error {
+	s.mutex.Lock()
+	liveBytes := g.liveBytes
+	s.mutex.Unlock()
+	if liveBytes > 0 {
+		return fmt.Errorf("%s has %d bytes of unreadable records", s.getPath(g), liveBytes)
+	}
+	if err := s.options.FS.Remove(s.getPath(g)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.segments, g)
+	return nil
+}

@@ -1,0 +1,86 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// createDirectory durably creates path and its missing ancestors.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := createDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+// recoverSegments rebuilds the index. Recovered segments are never appended to,
+// so a torn tail needs no truncation.
+func (s *Store) recoverSegments() error {
+	if s.options.Directory == "" {
+		return errors.New("directory is not set")
+	}
+	if err := createDirectory(s.options.FS, s.options.Directory); err != nil {
+		return err
+	}
+	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, nameSuffix) {
+			continue
+		}
+		salt, err := parseName(name)
+		if err != nil {
+			return err
+		}
+		if err := s.recoverSegment(&segment{salt: salt, isSealed: true}); err != nil {
+			return fmt.Errorf("recover %s: %w", name, err)
+		}
+	}
+	return syncDirectory(s.options.FS, s.options.Directory)
+}
+
+func (s *Store) recoverSegment(g *segment) error {
+	file, err := s.options.FS.Open(s.getPath(g))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// After a process crash, intact records can exist in the page cache only.
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	content := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, content); err != nil {
+		return err
+	}
+	s.segments[g] = struct{}{}
+	g.addGarbage(scanRecords(content, g.salt, func(h header, offset int64) {
+		s.indexRecord(h.key, entry{location: location{g, offset, headerBytes + h.bodyBytes}, stamp: h.stamp})
+	}))
+	return nil
+}

@@ -1,0 +1,211 @@
+package segment
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// maxQueuedBytes limits the puts that are queued or being written. A larger put
+// is admitted alone.
+const maxQueuedBytes = 32 << 20
+
+type pendingRecord struct {
+	header
+	body []byte
+	// source is set if compaction copies the record from there.
+	source location
+	// target is set by the writer.
+	target location
+}
+
+func newPendingRecord(record Record) pendingRecord {
+	h := header{key: record.Key, stamp: record.Stamp, bodyBytes: int64(len(record.Body)), bodyChecksum: xxh3.Hash(record.Body)}
+	return pendingRecord{header: h, body: record.Body}
+}
+
+type writeRequest struct {
+	records []pendingRecord
+	// seal, if it is the active segment, is sealed before the records are written.
+	seal *segment
+	done chan error
+}
+
+// Put returns nil once records are durable. A record replaces any other with
+// its key, and keeps the higher of the two stamps. ctx bounds only the wait for
+// queue space: the bodies are not used after Put returns.
+func (s *Store) Put(ctx context.Context, records ...Record) error {
+	request := &writeRequest{records: make([]pendingRecord, len(records))}
+	for index, record := range records {
+		if len(record.Body) > MaxBodyBytes {
+			return fmt.Errorf("record of %d bytes exceeds the limit of %d", len(record.Body), MaxBodyBytes)
+		}
+		request.records[index] = newPendingRecord(record)
+	}
+	return s.submitRequest(ctx, request)
+}
+
+func (s *Store) submitRequest(ctx context.Context, request *writeRequest) error {
+	var size int64
+	for _, record := range request.records {
+		size += headerBytes + record.bodyBytes
+	}
+	size = min(size, maxQueuedBytes)
+	if err := s.queueSpace.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer s.queueSpace.Release(size)
+
+	request.done = make(chan error, 1)
+	s.mutex.Lock()
+	// The writer drains the queue after ctx ends, so a request queued here is always answered.
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return ErrClosed
+	}
+	for index := range request.records {
+		record := &request.records[index]
+		record.stamp = max(record.stamp, s.index[record.key].stamp)
+	}
+	s.queue = append(s.queue, request)
+	s.mutex.Unlock()
+	signal(s.hasRequests)
+	return <-request.done
+}
+
+// A writer is the state of the goroutine that appends to the active segment.
+type writer struct {
+	store *Store
+	// active is nil until the first write after a seal.
+	active *segment
+	file   blockWriter
+}
+
+func (w *writer) run() {
+	defer w.sealActive()
+	s := w.store
+	for isClosed := false; !isClosed; {
+		select {
+		case <-s.hasRequests:
+		case <-s.ctx.Done():
+		}
+		s.mutex.Lock()
+		batch := s.queue
+		s.queue, isClosed = nil, s.ctx.Err() != nil
+		s.mutex.Unlock()
+		err := ErrClosed
+		if !isClosed && len(batch) > 0 {
+			err = w.commitBatch(batch)
+		}
+		for _, request := range batch {
+			request.done <- err
+		}
+	}
+}
+
+func (w *writer) commitBatch(batch []*writeRequest) error {
+	s := w.store
+	var records []pendingRecord
+	needsWrite := false
+	for _, request := range batch {
+		switch request.seal {
+		case nil:
+			needsWrite = true
+		case w.active:
+			w.sealActive()
+		}
+		records = append(records, request.records...)
+	}
+	if !needsWrite {
+		return nil
+	}
+	start := time.Now()
+	err := w.writeRecords(records)
+	s.metrics.batchSeconds.Observe(time.Since(start).Seconds())
+	if err != nil {
+		err = fmt.Errorf("write to %s store: %w", s.options.Name, err)
+		s.metrics.writeFailures.Inc()
+	}
+	if previous := s.recordOutcome(w.active, records, err); err != nil && previous == nil {
+		s.options.Logger.Error("disk write failed", "error", err)
+	} else if err == nil && previous != nil {
+		s.options.Logger.Info("disk writes succeed again")
+	}
+	// After a failed write or sync the file's state is unknown, and a later sync
+	// could succeed without the lost pages. It is never written again.
+	if err != nil || w.file.offset >= s.options.SegmentBytes {
+		w.sealActive()
+	}
+	return err
+}
+
+// recordOutcome indexes records if they were written, and returns the error of the previous batch.
+func (s *Store) recordOutcome(active *segment, records []pendingRecord, err error) (previous error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range records {
+		switch {
+		case err != nil:
+			if active != nil {
+				active.addGarbage(headerBytes + record.bodyBytes)
+			}
+		case record.source == location{} || record.source == s.index[record.key].location:
+			s.indexRecord(record.key, entry{location: record.target, stamp: record.stamp})
+		default: // Collected or replaced during compaction.
+			active.addGarbage(record.target.size)
+		}
+	}
+	previous, s.writeError = s.writeError, err
+	return previous
+}
+
+func (w *writer) writeRecords(records []pendingRecord) error {
+	if w.active == nil {
+		if err := w.startSegment(); err != nil {
+			return err
+		}
+	}
+	start := w.file.offset
+	for index := range records {
+		record := &records[index]
+		record.target = location{w.active, w.file.offset, headerBytes + record.bodyBytes}
+		encoded := record.encode(w.active.salt)
+		w.file.appendBytes(encoded[:])
+		w.file.appendBytes(record.body)
+	}
+	if len(records) == 0 {
+		w.file.appendBytes([]byte{0}) // A probe of a failed disk must write a block.
+	}
+	err := w.file.syncBlocks()
+	w.store.metrics.writtenBytes.Add(float64(w.file.offset - start))
+	return err
+}
+
+func (w *writer) startSegment() error {
+	s := w.store
+	created := &segment{salt: generateSalt()}
+	file, err := s.options.FS.Create(s.getPath(created), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.active = created
+	w.file.reset(file)
+	s.mutex.Lock()
+	s.segments[created] = struct{}{}
+	s.mutex.Unlock()
+	return syncDirectory(s.options.FS, s.options.Directory)
+}
+
+func (w *writer) sealActive() {
+	if w.active == nil {
+		return
+	}
+	_ = w.file.Close() // Every acknowledged record was already synced.
+	w.store.mutex.Lock()
+	w.active.isSealed = true
+	w.store.mutex.Unlock()
+	w.active = nil
+}
