@@ -26,6 +26,10 @@ type Config struct {
 	SplitSeparation float64 `toml:"split_separation" json:"split_separation"`
 	// MergeSeparation is the cross-validated separation below which two groups merge.
 	MergeSeparation float64 `toml:"merge_separation" json:"merge_separation"`
+	// SplitEvidence and MergeEvidence are the same thresholds for the separation times the square
+	// root of the number of independent clients.
+	SplitEvidence float64 `toml:"split_evidence" json:"split_evidence"`
+	MergeEvidence float64 `toml:"merge_evidence" json:"merge_evidence"`
 	// MinGroupClients is the fewest distinct clients that a split puts on either side.
 	MinGroupClients int `toml:"min_group_clients" json:"min_group_clients"`
 
@@ -49,9 +53,11 @@ func DefaultConfig() Config {
 		RivalPush:              0.05,
 		SupportHalfLifeSeconds: 24 * 3600,
 		RetireAfterSeconds:     7 * 24 * 3600,
-		SplitSeparation:        3.7,
-		MergeSeparation:        3.1,
-		MinGroupClients:        10,
+		SplitSeparation:        4,
+		MergeSeparation:        3.4,
+		SplitEvidence:          13.5,
+		MergeEvidence:          10,
+		MinGroupClients:        8,
 		StepSize:               2,
 		StepDamping:            4,
 		ClipMultiple:           3,
@@ -75,6 +81,8 @@ func (c Config) Validate() error {
 		{"retire_after_s", c.RetireAfterSeconds, 1, maxSeconds},
 		{"split_separation", c.SplitSeparation, 1, 1e6},
 		{"merge_separation", c.MergeSeparation, 0, c.SplitSeparation},
+		{"split_evidence", c.SplitEvidence, 0, 1e6},
+		{"merge_evidence", c.MergeEvidence, 0, c.SplitEvidence},
 		{"min_group_clients", float64(c.MinGroupClients), 4, 100},
 		{"step_size", c.StepSize, 1e-6, 100},
 		{"step_damping", c.StepDamping, 0.01, 1e6},

@@ -10,9 +10,14 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-// IntentRenewSpares replaces the spare named by Intent.Group, if any, and restores the configured
-// number of spares. It causes no event.
-const IntentRenewSpares api.EventType = "renew_spares"
+// The intent types that cause no event.
+const (
+	// IntentRenewSpares replaces the spare named by Intent.Group, if any, and restores the configured
+	// number of spares.
+	IntentRenewSpares api.EventType = "renew_spares"
+	// IntentRefit replaces a group's boundary, and its centroid if Intent.Estimate is set.
+	IntentRefit api.EventType = "refit"
+)
 
 // Intent is a change that the reviewer or the operator asks for.
 type Intent struct {
@@ -21,8 +26,24 @@ type Intent struct {
 	// nearest group.
 	Group, Successor uint64
 	Evidence         json.RawMessage
-	// Parent and Child are the two sides of a split.
-	Parent, Child *Estimate
+
+	// The reviewer sets the remaining fields, for a split or a refit.
+
+	// Revision is the revision of Group that was reviewed. The intent is dropped if it has changed.
+	Revision uint64
+	// Fit belongs to the child of a split, or to Group in a refit.
+	Fit *Fit
+	// Estimate replaces Group's centroid, if it is set. ChildEstimate is required for a split.
+	Estimate, ChildEstimate *Estimate
+	// ChildShare is the share of Group's support that moves to the child.
+	ChildShare float64
+}
+
+// Fit is a boundary that passed the review with ClientCount sampled clients on its owner's side.
+type Fit struct {
+	Boundary     *Boundary
+	Discriminant []float32
+	ClientCount  int
 }
 
 // Estimate is a centroid that was computed from a sample of distinct clients.
@@ -67,6 +88,12 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		change.Child = nextSeedID
 		pool, err := p.splitGroup(group, intent, nextSeedID, now)
 		return pool, change, err
+	case IntentRefit:
+		next := group.clone()
+		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFit(next, intent.Fit)); err != nil {
+			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
+		}
+		return p.replaceSeeds(0, next), Change{}, nil
 	default:
 		return nil, Change{}, fmt.Errorf("intent type %q is unknown", intent.Type)
 	}
@@ -97,7 +124,7 @@ func (p *Pool) renewSpares(fadedID, nextSeedID uint64, now float64) *Pool {
 		}
 	}
 	for ; len(seeds) < seedCount; nextSeedID++ {
-		spare := newRandomSeed(nextSeedID, len(seeds[0].Centroid), 0, now)
+		spare := newRandomSeed(nextSeedID, len(seeds[0].GetCentroid()), 0, now)
 		spare.Spare = true
 		seeds = append(seeds, spare)
 	}
@@ -108,7 +135,7 @@ func (p *Pool) renewSpares(fadedID, nextSeedID uint64, now float64) *Pool {
 // combines the centroids; a retirement leaves the successor's where its own clients are.
 func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool, Change, error) {
 	if successorID == 0 && change.Type == api.EventRetire {
-		nearest := p.FindNearestGroup(group)
+		nearest := p.FindNearestGroup(group.GetCentroid(), func(s *Seed) bool { return s != group })
 		if nearest == nil {
 			return nil, Change{}, fmt.Errorf("group %d is the last group", group.ID)
 		}
@@ -127,11 +154,12 @@ func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool,
 	change.FoldWeight = float32(from.Support / max(from.Support+to.Support, minDivisor))
 	to.Support += from.Support
 	to.Contributors = nil
+	to.Revision++
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)
 		next.Centroid = slices.Clone(successor.Centroid)
-		tensor.Scale(float32(1-share), next.Centroid)
-		tensor.Axpy(float32(share), group.Centroid, next.Centroid)
+		tensor.Scale(float32(1-share), next.GetCentroid())
+		tensor.Axpy(float32(share), group.GetCentroid(), next.GetCentroid())
 		to.CentroidNoise = share*share*from.CentroidNoise + (1-share)*(1-share)*to.CentroidNoise
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
@@ -143,23 +171,60 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	if len(p.ListGroups()) >= p.config.MaxGroups {
 		return nil, fmt.Errorf("the group count has reached max_groups (%d)", p.config.MaxGroups)
 	}
+	if intent.ChildEstimate == nil || !(intent.ChildShare >= 0 && intent.ChildShare <= 1) {
+		return nil, fmt.Errorf("a split of group %d needs a child estimate and a child share from 0 to 1", group.ID)
+	}
 	parent := group.clone()
-	child := &Seed{ID: childID, state: &SeedState{CreatedAt: now, FadedAt: now, ActiveAt: now, DeltaNorm: parent.state.DeltaNorm}}
-	if err := errors.Join(p.setEstimate(parent, intent.Parent, group), p.setEstimate(child, intent.Child, group)); err != nil {
+	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
+		CreatedAt: now, FadedAt: now, ActiveAt: now,
+		DeltaNorm: group.state.DeltaNorm, Support: group.state.Support * intent.ChildShare,
+	}}
+	parent.state.Support -= child.state.Support
+	parent.state.Revision++
+	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),
+		p.setEstimate(child, intent.ChildEstimate), setFit(child, intent.Fit))
+	if err != nil {
 		return nil, fmt.Errorf("split group %d: %w", group.ID, err)
 	}
-	child.state.Support = parent.state.Support * intent.Child.Mass / (intent.Child.Mass + intent.Parent.Mass)
-	parent.state.Support -= child.state.Support
 	return p.replaceSeeds(0, parent, child), nil
 }
 
-func (p *Pool) setEstimate(seed *Seed, estimate *Estimate, original *Seed) error {
-	if estimate == nil || len(estimate.Centroid) != len(original.Centroid) || !tensor.IsFinite(estimate.Centroid) || !(estimate.Mass > 0 && estimate.Mass < maxStatistic) {
-		return fmt.Errorf("seed %d needs a finite centroid of length %d with a positive mass", seed.ID, len(original.Centroid))
+func checkRevision(group *Seed, intent Intent) error {
+	if intent.Revision != group.state.Revision {
+		return fmt.Errorf("the intent is for revision %d; the group is at revision %d", intent.Revision, group.state.Revision)
 	}
-	seed.Centroid = estimate.Centroid
-	seed.state.CentroidMass = min(estimate.Mass, p.config.CentroidMemory)
+	return nil
+}
+
+// setEstimate does nothing if estimate is nil.
+func (p *Pool) setEstimate(seed *Seed, estimate *Estimate) error {
+	if estimate == nil {
+		return nil
+	}
+	if size := len(seed.GetCentroid()); len(estimate.Centroid) != size || !tensor.IsFinite(estimate.Centroid) {
+		return fmt.Errorf("the centroid must have %d finite values", size)
+	}
+	mass := clampStatistic(estimate.Mass, 1)
+	seed.setCentroid(estimate.Centroid)
+	seed.state.CentroidMass = min(mass, p.config.CentroidMemory)
 	seed.state.CentroidNoise = clampStatistic(estimate.Noise, 0)
-	seed.state.SquaredRadius = &RunningMedian{Value: clampStatistic(estimate.SquaredRadius, minDivisor), Count: min(estimate.Mass, runningMemory)}
+	seed.state.SquaredRadius = &RunningMedian{
+		Value: clampStatistic(estimate.SquaredRadius, minDivisor), Count: min(mass, runningMemory),
+	}
+	return nil
+}
+
+func setFit(seed *Seed, fit *Fit) error {
+	centroid := seed.GetCentroid()
+	if fit == nil || fit.Boundary == nil || len(fit.Discriminant) != len(centroid) || !tensor.IsFinite(fit.Discriminant) {
+		return fmt.Errorf("the boundary must have a discriminant of %d finite values", len(centroid))
+	}
+	seed.Centroid = slices.Concat(centroid, fit.Discriminant)
+	seed.state.Boundary = &Boundary{
+		Neighbor: fit.Boundary.Neighbor,
+		Offset:   clampStatistic(fit.Boundary.Offset, -maxStatistic),
+		LogPrior: clampStatistic(fit.Boundary.LogPrior, -maxStatistic),
+	}
+	seed.state.ConfirmedClients = uint32(max(fit.ClientCount, 1))
 	return nil
 }

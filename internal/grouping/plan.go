@@ -92,9 +92,9 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) (next *Seed, releas
 	next = new(*seed.next)
 	if centroidSum != nil {
 		centroid := slices.Clone(centroidSum)
-		tensor.Axpy(float32(seed.retention), next.Centroid, centroid)
+		tensor.Axpy(float32(seed.retention), next.GetCentroid(), centroid)
 		if tensor.IsFinite(centroid) {
-			next.Centroid = centroid
+			next.setCentroid(centroid)
 		}
 	}
 	return next, seed.release
@@ -208,7 +208,8 @@ func (p *Plan) recordReports(seed *seedPlan) {
 		update := &p.updates[index]
 		weight := update.GetWeight()
 		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), weight)
-		if contributor := binary.LittleEndian.Uint64(update.Client[:]) ^ binary.LittleEndian.Uint64(update.Client[8:]); len(state.Contributors) < p.config.MinReleaseClients && !slices.Contains(state.Contributors, contributor) {
+		contributor := binary.LittleEndian.Uint64(update.Client[:]) ^ binary.LittleEndian.Uint64(update.Client[8:])
+		if len(state.Contributors) < p.config.MinReleaseClients && !slices.Contains(state.Contributors, contributor) {
 			state.Contributors = append(state.Contributors, contributor)
 		}
 		if update.BaseGroup != seed.next.ID {

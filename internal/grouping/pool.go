@@ -13,13 +13,36 @@ import (
 type Pool struct {
 	config Config
 	seeds  []*Seed // in ID order
+	// squaredNorms[i] is the squared norm of seeds[i]'s centroid.
+	squaredNorms []float64
+	// boundaries[i] lists the boundaries that have seeds[i] on either side.
+	boundaries [][]boundarySides
 }
+
+// boundarySides holds the indexes of the seed that stores a boundary, and of its neighbor.
+type boundarySides struct{ owner, neighbor int }
 
 // NewPool returns the pool of seeds. It keeps the seeds but not the slice.
 func NewPool(c Config, seeds []*Seed) *Pool {
 	sorted := slices.Clone(seeds)
 	slices.SortFunc(sorted, func(a, b *Seed) int { return cmp.Compare(a.ID, b.ID) })
-	return &Pool{config: c, seeds: sorted}
+	p := &Pool{
+		config: c, seeds: sorted,
+		squaredNorms: make([]float64, len(sorted)), boundaries: make([][]boundarySides, len(sorted)),
+	}
+	for index, seed := range sorted {
+		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
+		if neighbor, found := p.findIndex(seed.state.Boundary.GetNeighbor()); found {
+			sides := boundarySides{owner: index, neighbor: neighbor}
+			p.boundaries[index] = append(p.boundaries[index], sides)
+			p.boundaries[neighbor] = append(p.boundaries[neighbor], sides)
+		}
+	}
+	return p
+}
+
+func (p *Pool) findIndex(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(p.seeds, id, func(s *Seed, id uint64) int { return cmp.Compare(s.ID, id) })
 }
 
 // GetConfig returns the settings that the pool was built with.
@@ -30,7 +53,7 @@ func (p *Pool) Seeds() []*Seed { return p.seeds }
 
 // GetSeed returns nil if id is not live.
 func (p *Pool) GetSeed(id uint64) *Seed {
-	index, found := slices.BinarySearchFunc(p.seeds, id, func(s *Seed, id uint64) int { return cmp.Compare(s.ID, id) })
+	index, found := p.findIndex(id)
 	if !found {
 		return nil
 	}
@@ -47,49 +70,17 @@ func (p *Pool) GetDefaultGroup() uint64 {
 	return slices.MaxFunc(p.ListGroups(), func(a, b *Seed) int { return cmp.Compare(a.state.Support, b.state.Support) }).ID
 }
 
-// Outcome is the result of one signature's competition.
-type Outcome struct {
-	// Group is the nearest seed that is not a spare. It serves the client and receives the delta.
-	Group uint64
-	// Winner is the nearest seed and Rival the runner-up, or 0 if there is none.
-	Winner, Rival uint64
-	// SquaredDistance is from the signature to the winner's centroid.
-	SquaredDistance float32
-}
-
-// Compete ranks the seeds by squared distance minus the centroid's own estimation noise. Without
-// that correction a well-averaged seed would capture the clients of every young one.
-func (p *Pool) Compete(signature []float32) Outcome {
-	var outcome Outcome
-	groupScore, winnerScore, rivalScore := math.Inf(1), math.Inf(1), math.Inf(1)
-	for _, seed := range p.seeds {
-		distance := clampStatistic(tensor.SquaredDistance(signature, seed.Centroid), 0)
-		score := distance - seed.state.CentroidNoise
-		if seed.state.CentroidMass == 0 {
-			// The distance to an unused seed rounds to the signature's norm, which loses its direction.
-			score -= 2 * clampStatistic(tensor.Dot(signature, seed.Centroid), -maxStatistic)
-		}
-		if !seed.Spare && score < groupScore {
-			outcome.Group, groupScore = seed.ID, score
-		}
-		if score < winnerScore {
-			outcome.Rival, rivalScore = outcome.Winner, winnerScore
-			outcome.Winner, winnerScore, outcome.SquaredDistance = seed.ID, score, float32(distance)
-		} else if score < rivalScore {
-			outcome.Rival, rivalScore = seed.ID, score
-		}
-	}
-	return outcome
-}
-
-// FindNearestGroup returns the other group whose centroid is nearest to seed's, or nil.
-func (p *Pool) FindNearestGroup(seed *Seed) *Seed {
+// FindNearestGroup returns the eligible group whose centroid is nearest to point, or nil.
+func (p *Pool) FindNearestGroup(point []float32, isEligible func(*Seed) bool) *Seed {
 	var nearest *Seed
 	nearestScore := math.Inf(1)
-	for _, other := range p.ListGroups() {
-		score := clampStatistic(tensor.SquaredDistance(seed.Centroid, other.Centroid), 0) - other.state.CentroidNoise
-		if other.ID != seed.ID && score < nearestScore {
-			nearest, nearestScore = other, score
+	for _, seed := range p.seeds {
+		if seed.Spare || !isEligible(seed) {
+			continue
+		}
+		score := clampStatistic(tensor.SquaredDistance(point, seed.GetCentroid()), 0) - seed.state.CentroidNoise
+		if score < nearestScore {
+			nearest, nearestScore = seed, score
 		}
 	}
 	return nearest

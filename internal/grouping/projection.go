@@ -18,7 +18,7 @@ func (p *Pool) ComputeMapPositions() map[uint64][2]float64 {
 	grandMean := 0.0
 	for row := range count {
 		for column := range row {
-			value := -clampStatistic(tensor.SquaredDistance(groups[row].Centroid, groups[column].Centroid), 0) / 2
+			value := -clampStatistic(tensor.SquaredDistance(groups[row].GetCentroid(), groups[column].GetCentroid()), 0) / 2
 			gram.SetSym(row, column, value)
 			rowMeans[row] += value / float64(count)
 			rowMeans[column] += value / float64(count)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,7 +28,8 @@ type Seed struct {
 	Spare bool
 	// Pinned exempts a group from the reviewer.
 	Pinned bool
-	// Centroid is the seed's vector state. Callers store it whole and assume nothing of its length.
+	// Centroid is the seed's vector state, which callers store whole: the centroid, followed by
+	// the boundary's discriminant if the seed has a boundary.
 	Centroid []float32
 
 	state *SeedState
@@ -82,6 +84,24 @@ func (s *Seed) clone() *Seed {
 	next.state = proto.CloneOf(s.state)
 	return &next
 }
+
+// GetCentroid returns the centroid alone, which has the length of a signature.
+func (s *Seed) GetCentroid() []float32 {
+	if s.state.Boundary != nil {
+		return s.Centroid[:len(s.Centroid)/2]
+	}
+	return s.Centroid
+}
+
+func (s *Seed) getDiscriminant() []float32 { return s.Centroid[len(s.GetCentroid()):] }
+
+// setCentroid replaces the centroid and keeps the discriminant.
+func (s *Seed) setCentroid(centroid []float32) {
+	s.Centroid = slices.Concat(centroid, s.getDiscriminant())
+}
+
+// GetState returns the seed's statistics, which the caller must not modify.
+func (s *Seed) GetState() *SeedState { return s.state }
 
 // GetAbsorbedMass returns the clock in which the staleness of this group's updates is counted.
 func (s *Seed) GetAbsorbedMass() float64 { return s.state.AbsorbedMass }

@@ -50,8 +50,13 @@ type SeedState struct {
 	ServedLoss     *RunningMean `protobuf:"bytes,15,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
 	LocalLoss      *RunningMean `protobuf:"bytes,16,opt,name=local_loss,json=localLoss,proto3" json:"local_loss,omitempty"`
 	WorseThanLocal *RunningMean `protobuf:"bytes,17,opt,name=worse_than_local,json=worseThanLocal,proto3" json:"worse_than_local,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of splits and merges that have changed the group's set of clients.
+	Revision uint64 `protobuf:"varint,19,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The number of sampled clients with which the group last passed the review; 0 if it never has.
+	ConfirmedClients uint32    `protobuf:"varint,20,opt,name=confirmed_clients,json=confirmedClients,proto3" json:"confirmed_clients,omitempty"`
+	Boundary         *Boundary `protobuf:"bytes,21,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SeedState) Reset() {
@@ -210,6 +215,90 @@ func (x *SeedState) GetWorseThanLocal() *RunningMean {
 	return nil
 }
 
+func (x *SeedState) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SeedState) GetConfirmedClients() uint32 {
+	if x != nil {
+		return x.ConfirmedClients
+	}
+	return 0
+}
+
+func (x *SeedState) GetBoundary() *Boundary {
+	if x != nil {
+		return x.Boundary
+	}
+	return nil
+}
+
+// Boundary decides between a group and its neighbor. For a signature x at squared distance r2 from
+// the nearer centroid, the log-odds of the group are (discriminant . x - offset) / r2 + log_prior.
+// The discriminant follows the centroid in the seed's vector state.
+type Boundary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighbor      uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	Offset        float64                `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	LogPrior      float64                `protobuf:"fixed64,3,opt,name=log_prior,json=logPrior,proto3" json:"log_prior,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Boundary) Reset() {
+	*x = Boundary{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Boundary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Boundary) ProtoMessage() {}
+
+func (x *Boundary) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
+func (*Boundary) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Boundary) GetNeighbor() uint64 {
+	if x != nil {
+		return x.Neighbor
+	}
+	return 0
+}
+
+func (x *Boundary) GetOffset() float64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Boundary) GetLogPrior() float64 {
+	if x != nil {
+		return x.LogPrior
+	}
+	return 0
+}
+
 // RunningMean is a weighted mean that forgets all but a bounded mass.
 type RunningMean struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +310,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +322,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +335,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -274,7 +363,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +375,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +388,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -320,7 +409,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\racfl.grouping\"\xf4\x05\n" +
+	"\vstate.proto\x12\racfl.grouping\"\xf2\x06\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -345,7 +434,14 @@ const file_state_proto_rawDesc = "" +
 	"servedLoss\x129\n" +
 	"\n" +
 	"local_loss\x18\x10 \x01(\v2\x1a.acfl.grouping.RunningMeanR\tlocalLoss\x12D\n" +
-	"\x10worse_than_local\x18\x11 \x01(\v2\x1a.acfl.grouping.RunningMeanR\x0eworseThanLocal\"7\n" +
+	"\x10worse_than_local\x18\x11 \x01(\v2\x1a.acfl.grouping.RunningMeanR\x0eworseThanLocal\x12\x1a\n" +
+	"\brevision\x18\x13 \x01(\x04R\brevision\x12+\n" +
+	"\x11confirmed_clients\x18\x14 \x01(\rR\x10confirmedClients\x123\n" +
+	"\bboundary\x18\x15 \x01(\v2\x17.acfl.grouping.BoundaryR\bboundary\"[\n" +
+	"\bBoundary\x12\x1a\n" +
+	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +
+	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"7\n" +
 	"\vRunningMean\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x12\n" +
 	"\x04mass\x18\x02 \x01(\x01R\x04mass\";\n" +
@@ -365,24 +461,26 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_state_proto_goTypes = []any{
 	(*SeedState)(nil),     // 0: acfl.grouping.SeedState
-	(*RunningMean)(nil),   // 1: acfl.grouping.RunningMean
-	(*RunningMedian)(nil), // 2: acfl.grouping.RunningMedian
+	(*Boundary)(nil),      // 1: acfl.grouping.Boundary
+	(*RunningMean)(nil),   // 2: acfl.grouping.RunningMean
+	(*RunningMedian)(nil), // 3: acfl.grouping.RunningMedian
 }
 var file_state_proto_depIdxs = []int32{
-	2, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	2, // 1: acfl.grouping.SeedState.delta_norm:type_name -> acfl.grouping.RunningMedian
-	1, // 2: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	1, // 3: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	1, // 4: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	1, // 5: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	3, // 1: acfl.grouping.SeedState.delta_norm:type_name -> acfl.grouping.RunningMedian
+	2, // 2: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	2, // 3: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	2, // 4: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	2, // 5: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	1, // 6: acfl.grouping.SeedState.boundary:type_name -> acfl.grouping.Boundary
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -396,7 +494,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

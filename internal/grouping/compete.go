@@ -1,0 +1,92 @@
+package grouping
+
+import (
+	"math"
+
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const (
+	// maxBoundaryCrossings bounds the walk from the nearest group, since boundaries can form a cycle.
+	maxBoundaryCrossings = 3
+	// inlineSeedCount is the pool size up to which Compete does not allocate.
+	inlineSeedCount = 256
+)
+
+// Outcome is the result of one signature's competition.
+type Outcome struct {
+	// Group serves the client and receives the delta. It is never a spare.
+	Group uint64
+	// Winner is Group, or a spare that is nearer than every group. Rival is the nearest other
+	// seed, or 0 if there is none.
+	Winner, Rival uint64
+	// SquaredDistance is from the signature to the winner's centroid.
+	SquaredDistance float32
+}
+
+// Compete finds the nearest group, then lets the boundaries of that group overrule the distance.
+//
+// Seeds are ranked by squared distance minus the centroid's own estimation noise. Without that
+// correction a well-averaged seed would capture the clients of every young one. Distance alone is
+// too coarse between a dialect and a community many times its size, which is what boundaries are for.
+func (p *Pool) Compete(signature []float32) Outcome {
+	// A score omits the signature's squared norm, which is the same for every seed.
+	scores := make([]float64, 0, inlineSeedCount)
+	nearestSeed, nearestGroup := 0, -1
+	for index, seed := range p.seeds {
+		product := clampStatistic(tensor.Dot(signature, seed.GetCentroid()), -maxStatistic)
+		scores = append(scores, p.squaredNorms[index]-2*product-seed.state.CentroidNoise)
+		if scores[index] < scores[nearestSeed] {
+			nearestSeed = index
+		}
+		if !seed.Spare && (nearestGroup < 0 || scores[index] < scores[nearestGroup]) {
+			nearestGroup = index
+		}
+	}
+	squaredDistance := p.measureSquaredDistance(signature, nearestGroup)
+	group := p.crossBoundaries(signature, nearestGroup, squaredDistance)
+	winner := group
+	if p.seeds[nearestSeed].Spare {
+		winner = nearestSeed
+	}
+	if winner != nearestGroup {
+		squaredDistance = p.measureSquaredDistance(signature, winner)
+	}
+	outcome := Outcome{Group: p.seeds[group].ID, Winner: p.seeds[winner].ID, SquaredDistance: float32(squaredDistance)}
+	rivalScore := math.Inf(1)
+	for index, score := range scores {
+		if index != winner && score < rivalScore {
+			outcome.Rival, rivalScore = p.seeds[index].ID, score
+		}
+	}
+	return outcome
+}
+
+func (p *Pool) measureSquaredDistance(signature []float32, index int) float64 {
+	return clampStatistic(tensor.SquaredDistance(signature, p.seeds[index].GetCentroid()), minDivisor)
+}
+
+// crossBoundaries moves from the group at index current to the adjacent group with the best
+// positive log-odds, until there is none, and returns that group's index.
+func (p *Pool) crossBoundaries(signature []float32, current int, squaredDistance float64) int {
+	for range maxBoundaryCrossings {
+		best, bestLogOdds := current, 0.0
+		for _, sides := range p.boundaries[current] {
+			owner := p.seeds[sides.owner]
+			product := float64(tensor.Dot(signature, owner.getDiscriminant()))
+			logOdds := (product-owner.state.Boundary.Offset)/squaredDistance + owner.state.Boundary.LogPrior
+			other := sides.owner
+			if other == current {
+				other, logOdds = sides.neighbor, -logOdds
+			}
+			if logOdds > bestLogOdds {
+				best, bestLogOdds = other, logOdds
+			}
+		}
+		if best == current {
+			break
+		}
+		current = best
+	}
+	return current
+}

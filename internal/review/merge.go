@@ -1,0 +1,167 @@
+package review
+
+import (
+	"slices"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/grouping"
+)
+
+const (
+	// quickTestClients is the size of each side in the first, cheap pair test.
+	quickTestClients = 96
+	// clearSeparationMultiple is the multiple of split_separation at which the cheap test suffices.
+	clearSeparationMultiple = 1.75
+	// representativeShare is the share of a group's confirmed clients that the sample must
+	// account for before a failed test counts against the group.
+	representativeShare = 0.75
+	// retireGapMultiple is the multiple of a group's longest recent gap that its clients must be absent for.
+	retireGapMultiple = 4
+	// minSpareSupport is the support below which a spare has faded, and maxSpareMass the mass at
+	// which it is taken to follow a part of an existing group.
+	minSpareSupport = 0.25
+	maxSpareMass    = 200
+)
+
+// testPair compares group with the nearest group that has more support. A group that passes gets
+// a new boundary, and one that fails is merged.
+func (r *round) testPair(group *grouping.Seed) {
+	sample, mark := r.refreshSample(group)
+	neighbor := r.findLargerNeighbor(group)
+	if neighbor == nil {
+		sample.pair, sample.departureCount = mark, 0
+		return
+	}
+	other := r.getSample(neighbor.ID)
+	mark.neighbor, mark.neighborArrivalCount = neighbor.ID, other.arrivalCount
+	sample.pair = mark
+	sample.movedCount, sample.departureCount = sample.movedCount+sample.departureCount, 0
+
+	passes := func(c *candidate) bool {
+		if c == nil || group.GetState().ConfirmedClients == 0 {
+			return c != nil && c.evidence.supportsSplit(r.config)
+		}
+		return c.evidence.supportsKeeping(r.config)
+	}
+	inside := sample.getLatest(min(quickTestClients, r.getCohortLimit()/2))
+	result := r.comparePair(inside, other.getLatest(min(quickTestClients, r.getCohortLimit()/2)))
+	isClear := passes(result) && result.evidence.Separation >= clearSeparationMultiple*r.config.SplitSeparation
+	if !isClear && max(len(sample.members), len(other.members)) > quickTestClients {
+		// An unconfirmed group is merged on less evidence, since a split can undo that at no cost.
+		limit := r.getCohortLimit()
+		if group.GetState().ConfirmedClients == 0 {
+			limit = min(limit, 4*quickTestClients)
+		}
+		inside = sample.getLatest(limit / 4)
+		result = r.comparePair(inside, other.getLatest(limit*3/4))
+	}
+	switch {
+	case passes(result):
+		sample.movedCount = 0
+		r.refitGroup(group, neighbor, result, len(inside) == len(sample.members))
+	case r.isRepresentative(group, sample, other):
+		r.mergeGroup(group, neighbor, result)
+	}
+}
+
+func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
+	support := group.GetState().Support
+	return r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
+		otherSupport := other.GetState().Support
+		isLarger := otherSupport > support || otherSupport == support && other.ID < group.ID
+		return isLarger && !other.Pinned && !r.isRemoved[other.ID] && len(r.getSample(other.ID).members) > 0
+	})
+}
+
+// isRepresentative reports whether the samples are complete enough to overturn the group's last
+// confirmation. They are not just after a leader change, or while the group's clients are silent.
+func (r *round) isRepresentative(group *grouping.Seed, sample, other *groupSample) bool {
+	required := representativeShare * float64(min(int(group.GetState().ConfirmedClients), quickTestClients, r.getCohortLimit()/2))
+	isComplete := float64(len(sample.members)+sample.movedCount) >= required || r.lastSeenAt-r.firstSeenAt > r.getAbsenceLimit(group)
+	return isComplete && float64(len(other.members)) >= required
+}
+
+func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate, isWholeSample bool) {
+	// Samples are capped and enriched, so the prior odds come from the supports.
+	priorOdds := (group.GetState().Support + 1) / (neighbor.GetState().Support + 1)
+	intent := grouping.Intent{
+		Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision,
+		Fit: result.makeFit(neighbor.ID, priorOdds),
+	}
+	if isWholeSample && result.inside.count >= int(group.GetState().ConfirmedClients) {
+		// The running mean counts a client at each report, and so underrates a small group's noise.
+		intent.Estimate = result.cohort.estimateSide(result.labels, true)
+	}
+	r.intents = append(r.intents, intent)
+}
+
+func (r *round) mergeGroup(group, successor *grouping.Seed, result *candidate) {
+	clientCount := len(r.getSample(group.ID).members)
+	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID}
+	switch {
+	case clientCount < max(minSideClients, int(group.GetState().ConfirmedClients)/4):
+		intent.Type = api.EventRetire
+		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": clientCount})
+	case result == nil:
+		intent.Evidence = encodeEvidence(map[string]any{"reason": "no stable boundary", "client_count": clientCount})
+	default:
+		intent.Evidence = encodeEvidence(result.evidence)
+	}
+	r.addRemoval(intent)
+}
+
+func (r *round) addRemoval(intent grouping.Intent) {
+	r.intents = append(r.intents, intent)
+	r.isRemoved[intent.Group], r.isChanged[intent.Group], r.isChanged[intent.Successor] = true, true, true
+}
+
+// getAbsenceLimit returns the time after which a client of group is taken to have left.
+func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
+	return max(r.config.RetireAfterSeconds, retireGapMultiple*group.GetState().LongestGap)
+}
+
+// retireAbsentGroups expires old members, and retires the groups that have had no update for their
+// absence limit. Absence is measured up to the last update of any group, so an outage retires none.
+func (r *round) retireAbsentGroups() {
+	groups := r.pool.ListGroups()
+	for _, group := range groups {
+		sample, expiry := r.getSample(group.ID), r.lastSeenAt-r.getAbsenceLimit(group)
+		for _, m := range slices.Clone(sample.members) {
+			if m.seenAt < expiry {
+				r.removeMember(m)
+				sample.departureCount++
+			}
+		}
+		if group.Pinned || group.GetState().ActiveAt >= expiry || len(sample.members) > 0 {
+			continue
+		}
+		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
+			return !other.Pinned && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
+		})
+		if successor != nil {
+			r.addRemoval(grouping.Intent{
+				Type: api.EventRetire, Group: group.ID, Successor: successor.ID,
+				Evidence: encodeEvidence(map[string]any{"reason": "clients absent", "idle_s": r.lastSeenAt - group.GetState().ActiveAt}),
+			})
+		}
+	}
+}
+
+// renewSpares replaces the spares that have faded or settled, which keeps the pool over-specified.
+func (r *round) renewSpares(now float64) {
+	spareCount := 0
+	for _, seed := range r.pool.Seeds() {
+		if !seed.Spare {
+			continue
+		}
+		spareCount++
+		state := seed.GetState()
+		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && now-state.CreatedAt > r.config.SupportHalfLifeSeconds
+		if hasFaded || state.CentroidMass >= min(maxSpareMass, r.config.CentroidMemory) {
+			r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares, Group: seed.ID})
+		}
+	}
+	if spareCount != r.config.SpareSeeds {
+		r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares})
+	}
+}

@@ -1,0 +1,195 @@
+package review
+
+import (
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const (
+	// minSideClients is the fewest clients from which a side's mean and spread are estimated.
+	minSideClients = 4
+	// maxRelabelPasses bounds the search for a self-consistent partition.
+	maxRelabelPasses = 15
+)
+
+// partition labels some clients of a cohort as inside, and holds the regression of those labels.
+type partition struct {
+	cohort *cohort
+	labels []bool
+	// coefficients is precision times the targets, which are 1 / radius inside and 0 outside.
+	coefficients []float32
+	// scores[i] is the prediction of client i's label from all other clients.
+	scores          []float64
+	inside, outside sideMoments
+}
+
+// sideMoments describes the scores of one side. The variance is that of a client of median radius.
+type sideMoments struct {
+	count          int
+	mean, variance float64
+}
+
+// fitPartition starts from the clients at indexes and relabels every client by its cross-validated
+// log-odds until the labels are stable. It returns nil if a side vanishes.
+func (c *cohort) fitPartition(indexes []int) *partition {
+	p := c.newPartition(indexes)
+	for range maxRelabelPasses {
+		if !p.isSeparated() {
+			return nil
+		}
+		slope, midpoint := p.getDecisionLine()
+		logPrior := math.Log(float64(p.inside.count) / float64(p.outside.count))
+		isStable := true
+		for index, score := range p.scores {
+			if isInside := slope*(score-midpoint)*c.getWeight(index)+logPrior > 0; isInside != p.labels[index] {
+				p.toggleLabel(index)
+				isStable = false
+			}
+		}
+		if isStable {
+			break
+		}
+		p.updateScores()
+	}
+	if !p.isSeparated() || min(p.inside.count, p.outside.count) < minSideClients {
+		return nil
+	}
+	return p
+}
+
+// newPartition labels the clients at indexes, which are distinct, as inside.
+func (c *cohort) newPartition(indexes []int) *partition {
+	size := len(c.members)
+	p := &partition{cohort: c, labels: make([]bool, size), coefficients: make([]float32, size), scores: make([]float64, size)}
+	for _, index := range indexes {
+		p.toggleLabel(index)
+	}
+	p.updateScores()
+	return p
+}
+
+func (p *partition) toggleLabel(index int) {
+	change := float32(1 / p.cohort.radii[index])
+	if p.labels[index] {
+		change = -change
+	}
+	p.labels[index] = !p.labels[index]
+	tensor.Axpy(change, p.cohort.precision[index], p.coefficients)
+}
+
+func (p *partition) updateScores() {
+	for index, label := range p.labels {
+		p.scores[index] = -p.cohort.radii[index] * float64(p.coefficients[index]/p.cohort.precision[index][index])
+		if label {
+			p.scores[index]++
+		}
+	}
+	p.inside, p.outside = p.measureSide(true, p.cohort.getWeight), p.measureSide(false, p.cohort.getWeight)
+}
+
+func (p *partition) measureSide(side bool, getWeight func(index int) float64) sideMoments {
+	var count int
+	var totalWeight, sum, squareSum float64
+	for index, score := range p.scores {
+		if p.labels[index] == side {
+			weight := getWeight(index)
+			count, totalWeight, sum, squareSum = count+1, totalWeight+weight, sum+weight*score, squareSum+weight*score*score
+		}
+	}
+	if count == 0 {
+		return sideMoments{}
+	}
+	mean := sum / totalWeight
+	return sideMoments{count: count, mean: mean, variance: max((squareSum-mean*sum)/float64(count), minVariance)}
+}
+
+func (p *partition) isSeparated() bool {
+	return min(p.inside.count, p.outside.count) > 1 && p.inside.mean > p.outside.mean
+}
+
+// getDecisionLine returns the terms of the log-likelihood ratio slope * (score - midpoint) / radius^2.
+// It uses the variance of the larger side, whose errors would swamp the smaller one.
+func (p *partition) getDecisionLine() (slope, midpoint float64) {
+	variance := p.outside.variance
+	if p.inside.count > p.outside.count {
+		variance = p.inside.variance
+	}
+	return (p.inside.mean - p.outside.mean) / variance, (p.inside.mean + p.outside.mean) / 2
+}
+
+// listSide returns the indexes of the clients whose label equals side.
+func (p *partition) listSide(side bool) []int {
+	var indexes []int
+	for index, label := range p.labels {
+		if label == side {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// makeFit expresses the decision line in signature space. priorOdds is the ratio of the inside's
+// population to the outside's.
+func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
+	c := p.cohort
+	slope, midpoint := p.getDecisionLine()
+	discriminant := make([]float32, len(c.center))
+	intercept := 0.0
+	for index, coefficient := range p.coefficients {
+		tensor.Axpy(coefficient, c.units[index], discriminant)
+		intercept += float64(coefficient) * c.interceptBasis[index]
+	}
+	intercept *= interceptVariance * c.interceptBasis[0] * c.radii[0]
+	// So far, score(x) = discriminant . (x - center) / medianRadius + intercept.
+	tensor.Scale(float32(slope*c.medianRadius), discriminant)
+	offset := float64(tensor.Dot(discriminant, c.center)) + slope*c.medianRadius*c.medianRadius*(midpoint-intercept)
+	return &grouping.Fit{
+		Boundary:     &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: math.Log(priorOdds)},
+		Discriminant: discriminant,
+		ClientCount:  p.inside.count,
+	}
+}
+
+// measureResiduals returns each client's squared distance from its own side's centroid, relative
+// to the median of its side. Unlike the radius, it excludes the distance between the sides.
+func (p *partition) measureResiduals() []float64 {
+	c := p.cohort
+	residuals := make([]float64, len(p.labels))
+	for _, side := range []bool{true, false} {
+		indexes := p.listSide(side)
+		// products[i] / totalWeight is the inner product of unit i with the side's centroid.
+		products := make([]float32, len(p.labels))
+		var totalWeight, squaredNorm float64
+		for _, index := range indexes {
+			tensor.Axpy(float32(1/c.radii[index]), c.gram[index], products)
+			totalWeight += c.getWeight(index)
+		}
+		for _, index := range indexes {
+			squaredNorm += float64(products[index]) / c.radii[index] / (totalWeight * totalWeight)
+		}
+		values := make([]float64, len(indexes))
+		for position, index := range indexes {
+			radius := c.radii[index]
+			values[position] = radius*radius*float64(c.gram[index][index]) - 2*radius*float64(products[index])/totalWeight + squaredNorm
+		}
+		median := applyRadiusFloor(values)
+		for position, index := range indexes {
+			residuals[index] = values[position] / median
+		}
+	}
+	return residuals
+}
+
+// overlaps reports whether at least half of the inside is among indexes, which are sorted.
+func (p *partition) overlaps(indexes []int) bool {
+	count := 0
+	for _, index := range p.listSide(true) {
+		if _, found := slices.BinarySearch(indexes, index); found {
+			count++
+		}
+	}
+	return 2*count >= p.inside.count
+}

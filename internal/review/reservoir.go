@@ -1,0 +1,191 @@
+package review
+
+import (
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/grouping"
+)
+
+const (
+	// maxReservoirBytes bounds the stored signatures, at one byte for each element.
+	maxReservoirBytes = 160 << 20
+	// memberOverheadBytes is an upper estimate of a member's size without its signature.
+	memberOverheadBytes = 256
+	// maxCohortElements and maxCohortClients bound the matrices of one test.
+	maxCohortElements = 8 << 20
+	maxCohortClients  = 2048
+	// maxNewcomers is the number of recent new clients that are searched across groups.
+	maxNewcomers = 384
+)
+
+// member is the latest signature of one client, quantized to 8 bits.
+type member struct {
+	client grouping.ClientKey
+	values []int8
+	scale  float32
+	seenAt float64
+	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
+	group, spare uint64
+	// isRetained protects the member from eviction, because it resembles another member unusually well.
+	isRetained bool
+}
+
+func quantizeSignature(signature []float32) (values []int8, scale float32) {
+	var largest float32
+	for _, value := range signature {
+		if magnitude := math.Float32frombits(math.Float32bits(value) &^ (1 << 31)); magnitude > largest {
+			largest = magnitude
+		}
+	}
+	scale = max(largest/math.MaxInt8, minVariance)
+	values = make([]int8, len(signature))
+	for index, value := range signature {
+		values[index] = int8(int32(value/scale+128.5) - 128) // The offset makes truncation round to nearest.
+	}
+	return values, scale
+}
+
+func (m *member) decodeSignature(signature []float32) {
+	for index, value := range m.values {
+		signature[index] = m.scale * float32(value)
+	}
+}
+
+// decodeSignatures returns one row for each of members, which is not empty.
+func decodeSignatures(members []*member) matrix {
+	signatures := newMatrix(len(members), len(members[0].values))
+	for index, m := range members {
+		m.decodeSignature(signatures[index])
+	}
+	return signatures
+}
+
+// groupSample is the sampled clients of one group, with the state of its review schedule.
+type groupSample struct {
+	members []*member // oldest first
+	// arrivalCount counts the signatures that were new to this sample.
+	arrivalCount int
+	// departureCount counts the members that moved to another group since the last pair test.
+	departureCount int
+	// movedCount counts the earlier departures since the group last passed that test.
+	movedCount   int
+	search, pair reviewMark
+}
+
+// getLatest returns at most count members, in a slice that the caller must not modify.
+func (g *groupSample) getLatest(count int) []*member {
+	return g.members[max(len(g.members)-count, 0):]
+}
+
+// reservoir is a bounded sample of distinct clients. When it is full the largest group gives way,
+// so every small group is held whole.
+type reservoir struct {
+	members map[grouping.ClientKey]*member
+	groups  map[uint64]*groupSample
+	// newcomers are the members that most recently reported for the first time or changed.
+	newcomers     []*member
+	newcomerCount int
+	signatureSize int
+}
+
+func (r *reservoir) getSample(group uint64) *groupSample {
+	if r.groups[group] == nil {
+		r.groups[group] = &groupSample{}
+	}
+	return r.groups[group]
+}
+
+// getCohortLimit returns the most clients that one group's sample and one test may hold.
+func (r *reservoir) getCohortLimit() int {
+	return min(max(maxCohortElements/max(r.signatureSize, 1), 8*minSideClients), maxCohortClients)
+}
+
+func (r *reservoir) addSample(sample *Sample, now float64) {
+	values, scale := quantizeSignature(sample.Signature)
+	m, isKnown := r.members[sample.Client]
+	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
+		if isKnown {
+			if m.group != sample.Group {
+				r.groups[m.group].departureCount++
+			}
+			r.removeMember(m)
+		}
+		m = &member{client: sample.Client, values: values, scale: scale}
+		r.members[m.client] = m
+		if isKnown || sample.Balance == grouping.BalanceOne {
+			r.newcomers = append(r.newcomers, m)
+			r.newcomers = slices.Delete(r.newcomers, 0, max(len(r.newcomers)-min(maxNewcomers, r.getCohortLimit()), 0))
+			r.newcomerCount++
+		}
+	}
+	m.seenAt = now
+	r.assignMember(m, sample.Outcome)
+	if len(r.members)*(r.signatureSize+memberOverheadBytes) > maxReservoirBytes {
+		r.evictMember(r.findLargestSample())
+	}
+}
+
+// assignMember moves m into the sample of outcome's group.
+func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
+	m.spare = 0
+	if outcome.Winner != outcome.Group {
+		m.spare = outcome.Winner
+	}
+	if m.group == outcome.Group {
+		return
+	}
+	if previous := r.groups[m.group]; previous != nil {
+		previous.members = removePointer(previous.members, m)
+		previous.departureCount++
+	}
+	sample := r.getSample(outcome.Group)
+	if len(sample.members) >= r.getCohortLimit() {
+		r.evictMember(sample)
+	}
+	m.group, m.isRetained = outcome.Group, false
+	sample.members = append(sample.members, m)
+	sample.arrivalCount++
+}
+
+// reassignMembers lets members compete in pool, whose seeds may have changed since they reported.
+func (r *reservoir) reassignMembers(pool *grouping.Pool, members []*member) {
+	signature := make([]float32, r.signatureSize)
+	for _, m := range slices.Clone(members) {
+		if r.members[m.client] == m {
+			m.decodeSignature(signature)
+			r.assignMember(m, pool.Compete(signature))
+		}
+	}
+}
+
+func (r *reservoir) findLargestSample() *groupSample {
+	var largestID uint64
+	largestCount := 0
+	for id, sample := range r.groups {
+		if count := len(sample.members); count > largestCount || count == largestCount && id < largestID {
+			largestID, largestCount = id, count
+		}
+	}
+	return r.groups[largestID]
+}
+
+// evictMember removes the oldest member that is not retained, or else the oldest.
+func (r *reservoir) evictMember(sample *groupSample) {
+	index := slices.IndexFunc(sample.members, func(m *member) bool { return !m.isRetained })
+	r.removeMember(sample.members[max(index, 0)])
+}
+
+func (r *reservoir) removeMember(m *member) {
+	sample := r.groups[m.group]
+	sample.members = removePointer(sample.members, m)
+	r.newcomers = removePointer(r.newcomers, m)
+	delete(r.members, m.client)
+}
+
+func removePointer(members []*member, m *member) []*member {
+	if index := slices.Index(members, m); index >= 0 {
+		return slices.Delete(members, index, index+1)
+	}
+	return members
+}

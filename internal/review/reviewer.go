@@ -1,0 +1,217 @@
+// Package review decides when groups merge, split and retire, from a bounded sample of the latest
+// signatures of distinct clients. The sample is soft state that traffic rebuilds, so a missing
+// sample is never taken as evidence. docs/algorithm.md explains the tests.
+package review
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const (
+	// workPerReview is the number of multiply-adds after which a call starts no further test.
+	// One test costs at most about 13e9.
+	workPerReview = 4e9
+	// reviewGrowth is the share of new signatures in a sample that makes its tests due again. The
+	// total work is then a constant multiple of the last test's.
+	reviewGrowth = 0.25
+	// minReviewArrivals is the fewest new signatures that make a test due.
+	minReviewArrivals = 3
+	// warmUpUpdatesPerSeed and warmUpUpdatesPerClient end the warm-up, whichever comes first.
+	warmUpUpdatesPerSeed   = 10
+	warmUpUpdatesPerClient = 3
+)
+
+// Sample is an update with its signature.
+type Sample struct {
+	grouping.Update
+	Signature []float32
+}
+
+// Reviewer holds the sample and the schedule of the tests. It is not safe for concurrent use.
+type Reviewer struct {
+	reservoir
+	random *rand.Rand
+	// observedCount updates have been observed from firstSeenAt to lastSeenAt.
+	observedCount           int
+	firstSeenAt, lastSeenAt float64
+	// searchedNewcomerCount is newcomerCount at the last search of the newcomers.
+	searchedNewcomerCount int
+}
+
+// reviewMark records the state in which a test last ran.
+type reviewMark struct {
+	isSet        bool
+	revision     uint64
+	arrivalCount int
+	// neighbor and neighborArrivalCount describe the other group of a pair test.
+	neighbor             uint64
+	neighborArrivalCount int
+}
+
+// New returns a reviewer with an empty sample.
+func New(randomSeed uint64) *Reviewer {
+	return &Reviewer{
+		reservoir: reservoir{members: map[grouping.ClientKey]*member{}, groups: map[uint64]*groupSample{}},
+		random:    rand.New(rand.NewPCG(randomSeed, 0)),
+	}
+}
+
+// Observe adds samples, without keeping their slices. It ignores a signature that is not finite or
+// whose length differs from the first one's.
+func (r *Reviewer) Observe(samples []Sample, now float64) {
+	for index := range samples {
+		sample := &samples[index]
+		if r.observedCount == 0 {
+			r.signatureSize, r.firstSeenAt = len(sample.Signature), now
+		}
+		if r.signatureSize > 0 && len(sample.Signature) == r.signatureSize && sample.Group != 0 && tensor.IsFinite(sample.Signature) {
+			r.addSample(sample, now)
+			r.observedCount++
+			r.lastSeenAt = now
+		}
+	}
+}
+
+// Forget erases a client's signature.
+func (r *Reviewer) Forget(client grouping.ClientKey) {
+	if m := r.members[client]; m != nil {
+		r.removeMember(m)
+	}
+}
+
+// round is the state of one call of Review.
+type round struct {
+	*Reviewer
+	pool    *grouping.Pool
+	config  grouping.Config
+	intents []grouping.Intent
+	// isRemoved marks the groups that intents remove, and isChanged all that they merge or split.
+	isRemoved, isChanged map[uint64]bool
+	work                 float64
+}
+
+func (r *Reviewer) newRound(pool *grouping.Pool) *round {
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		if pool.GetSeed(id) == nil {
+			r.reassignMembers(pool, r.groups[id].members)
+			delete(r.groups, id)
+		}
+	}
+	return &round{Reviewer: r, pool: pool, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{}}
+}
+
+// Review runs the tests that are most overdue, within a fixed amount of work, and returns the
+// intents to apply in order. A group is not tested again until its sample or its revision changes,
+// so the intents may be applied some calls later, or lost.
+func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
+	current := r.newRound(pool)
+	current.renewSpares(now)
+	current.retireAbsentGroups()
+	// The seeds compete first. Before that, a group's sample says little about the group.
+	warmUpCount := min(warmUpUpdatesPerSeed*current.config.InitialSeeds, warmUpUpdatesPerClient*len(r.members))
+	if r.observedCount < max(warmUpCount, 2*current.config.MinGroupClients) {
+		return current.intents
+	}
+	current.searchNewcomers()
+	for _, test := range current.listDueTests() {
+		if current.work >= workPerReview {
+			break
+		}
+		if !current.isChanged[test.group.ID] {
+			test.run(test.group)
+		}
+	}
+	return current.intents
+}
+
+// dueTest is a test of one group. It is due at urgency 1.
+type dueTest struct {
+	group   *grouping.Seed
+	run     func(*grouping.Seed)
+	urgency float64
+}
+
+func (r *round) listDueTests() []dueTest {
+	var tests []dueTest
+	for _, group := range r.pool.ListGroups() {
+		if group.Pinned {
+			continue
+		}
+		sample := r.getSample(group.ID)
+		tests = append(tests,
+			dueTest{group, r.testPair, r.measurePairUrgency(group, sample)},
+			dueTest{group, r.searchGroup, r.measureUrgency(group, sample, sample.search)})
+	}
+	tests = slices.DeleteFunc(tests, func(test dueTest) bool { return test.urgency < 1 })
+	slices.SortStableFunc(tests, func(a, b dueTest) int { return cmp.Compare(b.urgency, a.urgency) })
+	return tests
+}
+
+func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark reviewMark) float64 {
+	urgency := r.measureGrowth(sample, mark.arrivalCount)
+	if !mark.isSet || mark.revision != group.GetState().Revision {
+		urgency++
+	}
+	return urgency
+}
+
+// measureGrowth returns 1 when the sample has changed enough since its arrivalCount was as given.
+func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
+	growth := reviewGrowth
+	if len(sample.members) >= r.getCohortLimit()-1 {
+		growth = 1 - maxRetainedShare // A full sample gains no power; each signature is examined once.
+	}
+	return float64(sample.arrivalCount-arrivalCount) / max(growth*float64(len(sample.members)), minReviewArrivals)
+}
+
+func (r *round) measurePairUrgency(group *grouping.Seed, sample *groupSample) float64 {
+	urgency := r.measureUrgency(group, sample, sample.pair) + float64(sample.departureCount)/float64(len(sample.members)/2+minReviewArrivals)
+	if sample.pair.neighbor == 0 {
+		return urgency
+	}
+	if r.pool.GetSeed(sample.pair.neighbor) == nil {
+		return urgency + 1
+	}
+	return max(urgency, r.measureGrowth(r.getSample(sample.pair.neighbor), sample.pair.neighborArrivalCount)/2)
+}
+
+// refreshSample reassigns the group's members and returns its sample with a mark of that state.
+func (r *round) refreshSample(group *grouping.Seed) (*groupSample, reviewMark) {
+	sample := r.getSample(group.ID)
+	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.Seeds()))
+	r.reassignMembers(r.pool, sample.members)
+	return sample, reviewMark{isSet: true, revision: group.GetState().Revision, arrivalCount: sample.arrivalCount}
+}
+
+// buildCohort accounts for the work of newCohort.
+func (r *round) buildCohort(members []*member, signatures matrix) *cohort {
+	size := float64(len(members))
+	// Decoding, centering and searching cost about as much as this many more clients would.
+	const overheadClients = 200
+	r.work += size * (size + overheadClients) * (size + float64(r.signatureSize)) / 2
+	return newCohort(members, signatures)
+}
+
+// comparePair fits a partition that starts from inside against outside, which are disjoint. It
+// returns nil if there is no stable one, or if the stable one is about other clients.
+func (r *round) comparePair(inside, outside []*member) *candidate {
+	if min(len(inside), len(outside)) < minSideClients {
+		return nil
+	}
+	members := slices.Concat(inside, outside)
+	start := make([]int, len(inside))
+	for index := range start {
+		start[index] = index
+	}
+	p := r.buildCohort(members, decodeSignatures(members)).fitPartition(start)
+	if p == nil || !p.overlaps(start) {
+		return nil
+	}
+	return &candidate{p, p.measureEvidence(len(members))}
+}

@@ -1,0 +1,112 @@
+package review
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+const (
+	// smallNeighborhood and largeNeighborhood are the sizes of the sets that a search starts from.
+	smallNeighborhood = 6
+	largeNeighborhood = 20
+	// startsPerKind is the number of disjoint neighborhoods that are tried, for each kind.
+	startsPerKind = 32
+)
+
+// candidate is a partition whose inside is the smaller side, with its evidence.
+type candidate struct {
+	*partition
+	evidence evidence
+}
+
+// searchCandidates returns the distinct stable partitions that grow from the tightest
+// neighborhoods and from the clients of each spare, strongest first.
+func (c *cohort) searchCandidates(populationSize int) []candidate {
+	var candidates []candidate
+	for _, start := range c.listStarts() {
+		p := c.fitPartition(start)
+		if p == nil {
+			continue
+		}
+		if p.inside.count > p.outside.count {
+			p = c.newPartition(p.listSide(false))
+		}
+		if !slices.ContainsFunc(candidates, func(other candidate) bool { return slices.Equal(other.labels, p.labels) }) {
+			candidates = append(candidates, candidate{p, p.measureEvidence(populationSize)})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.evidence.Strength, a.evidence.Strength) })
+	return candidates
+}
+
+func (c *cohort) listStarts() [][]int {
+	size := len(c.members)
+	whitened, plain := make([][]neighbor, size), make([][]neighbor, size)
+	c.visitPartialCorrelations(func(index int, correlations []float32) {
+		whitened[index] = findNeighbors(index, correlations, min(smallNeighborhood, size/3))
+		plain[index] = findNeighbors(index, c.gram[index], min(largeNeighborhood, size/2-1))
+	})
+	starts := slices.Concat(
+		selectTightest(whitened, smallNeighborhood),
+		selectTightest(plain, smallNeighborhood),
+		selectTightest(plain, largeNeighborhood))
+	bySpare := map[uint64][]int{}
+	for index, m := range c.members {
+		if m.spare != 0 {
+			bySpare[m.spare] = append(bySpare[m.spare], index)
+		}
+	}
+	for _, spare := range slices.Sorted(maps.Keys(bySpare)) {
+		starts = append(starts, bySpare[spare])
+	}
+	return starts
+}
+
+type neighbor struct {
+	index      int
+	similarity float32
+}
+
+// findNeighbors returns the count >= 1 most similar clients other than self, most similar first.
+func findNeighbors(self int, similarities []float32, count int) []neighbor {
+	neighbors := make([]neighbor, 0, count+1)
+	for index, similarity := range similarities {
+		if len(neighbors) == count && similarity <= neighbors[count-1].similarity || index == self {
+			continue
+		}
+		position := len(neighbors)
+		for position > 0 && neighbors[position-1].similarity < similarity {
+			position--
+		}
+		neighbors = slices.Insert(neighbors, position, neighbor{index, similarity})
+		neighbors = neighbors[:min(len(neighbors), count)]
+	}
+	return neighbors
+}
+
+// selectTightest returns the clients with the greatest total similarity to their first
+// neighborCount neighbors, each with those neighbors. It skips clients of earlier sets.
+func selectTightest(neighborLists [][]neighbor, neighborCount int) [][]int {
+	sets := make([][]int, len(neighborLists))
+	totals := make([]float32, len(neighborLists))
+	for index, neighbors := range neighborLists {
+		sets[index] = []int{index}
+		for _, n := range neighbors[:min(neighborCount, len(neighbors))] {
+			sets[index] = append(sets[index], n.index)
+			totals[index] += n.similarity
+		}
+	}
+	slices.SortStableFunc(sets, func(a, b []int) int { return cmp.Compare(totals[b[0]], totals[a[0]]) })
+	var starts [][]int
+	isCovered := make([]bool, len(sets))
+	for _, set := range sets {
+		if len(starts) < startsPerKind && !isCovered[set[0]] {
+			starts = append(starts, set)
+			for _, index := range set {
+				isCovered[index] = true
+			}
+		}
+	}
+	return starts
+}

@@ -1,0 +1,184 @@
+package review
+
+import (
+	"fmt"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const (
+	// retainedAffinity is the multiple of the median affinity at which a member is retained, and
+	// maxRetainedShare bounds the retained part of a sample.
+	retainedAffinity = 1.4
+	maxRetainedShare = 0.25
+	// newcomerSearchArrivals is the number of newcomers after which they are searched again.
+	newcomerSearchArrivals = 16
+	// confirmationClients is the number of a group's clients that a proposed child is compared with.
+	confirmationClients = 384
+	// maxConfirmations bounds the candidates of one search that are compared with another group.
+	maxConfirmations = 3
+)
+
+// searchGroup splits off the strongest subset of group that is a community of its own.
+func (r *round) searchGroup(group *grouping.Seed) {
+	sample, mark := r.refreshSample(group)
+	sample.search = mark
+	if len(sample.members) < 2*r.config.MinGroupClients || !r.canAddGroup() {
+		return
+	}
+	c := r.buildCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
+	retainClosePairs(c)
+	for _, found := range r.selectSupported(c.searchCandidates(sample.arrivalCount)) {
+		if intent := makeSplit(group, &found); r.isNewCommunity(group, &found, intent.ChildEstimate) {
+			intent.Estimate = c.estimateSide(found.labels, false)
+			r.addSplit(intent)
+			return
+		}
+	}
+}
+
+func (r *round) selectSupported(candidates []candidate) []candidate {
+	supported := slices.DeleteFunc(candidates, func(c candidate) bool { return !c.evidence.supportsSplit(r.config) })
+	return supported[:min(len(supported), maxConfirmations)]
+}
+
+func (r *round) canAddGroup() bool { return len(r.pool.ListGroups()) < r.config.MaxGroups }
+
+// retainClosePairs protects the members that resemble another far more than chance allows. A
+// dialect that is too rare for one sample then accumulates over successive ones.
+func retainClosePairs(c *cohort) {
+	threshold := retainedAffinity * max(grouping.ComputeMedian(c.affinities), 1)
+	for rank, index := range sortIndexes(c.affinities) {
+		isInTopShare := float64(rank) >= (1-maxRetainedShare)*float64(len(c.members))
+		c.members[index].isRetained = isInTopShare && c.affinities[index] > threshold
+	}
+}
+
+// isNewCommunity rejects a candidate that consists of misassigned clients of a third group.
+func (r *round) isNewCommunity(parent *grouping.Seed, found *candidate, child *grouping.Estimate) bool {
+	nearest := r.pool.FindNearestGroup(child.Centroid, func(*grouping.Seed) bool { return true })
+	if nearest == parent || nearest.GetState().ConfirmedClients == 0 {
+		return true
+	}
+	result := r.compareWithGroup(found.listMembers(), nearest)
+	return result != nil && result.evidence.supportsKeeping(r.config)
+}
+
+func (c *candidate) listMembers() []*member {
+	var members []*member
+	for _, index := range c.listSide(true) {
+		members = append(members, c.cohort.members[index])
+	}
+	return members
+}
+
+func (r *round) compareWithGroup(members []*member, group *grouping.Seed) *candidate {
+	limit := min(confirmationClients, r.getCohortLimit()/2)
+	members = members[:min(len(members), limit)]
+	others := slices.DeleteFunc(slices.Clone(r.getSample(group.ID).getLatest(limit)), func(m *member) bool {
+		return slices.Contains(members, m)
+	})
+	return r.comparePair(members, others)
+}
+
+// searchNewcomers looks for a community among the latest new clients of all groups. Its clients
+// may be spread over several groups, and too few in each to make that group's search due.
+func (r *round) searchNewcomers() {
+	if r.newcomerCount-r.searchedNewcomerCount < newcomerSearchArrivals || !r.canAddGroup() {
+		return
+	}
+	r.searchedNewcomerCount = r.newcomerCount
+	r.reassignMembers(r.pool, r.newcomers)
+	members := slices.Clone(r.newcomers)
+	if len(members) < 2*r.config.MinGroupClients {
+		return
+	}
+	residuals := decodeSignatures(members)
+	for index, m := range members {
+		tensor.Axpy(-1, r.pool.GetSeed(m.group).GetCentroid(), residuals[index])
+	}
+	candidates := r.buildCohort(members, residuals).searchCandidates(len(members))
+	// Residuals from different centroids blur a community, so these are only proposals.
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
+		return c.inside.count < r.config.MinGroupClients || c.evidence.Separation < r.config.MergeSeparation || c.evidence.SelectionRatio < 1
+	})
+	for _, proposal := range candidates[:min(len(candidates), maxConfirmations)] {
+		centroid := proposal.cohort.estimateSide(proposal.labels, true).Centroid
+		parent := r.pool.FindNearestGroup(centroid, func(*grouping.Seed) bool { return true })
+		if parent.Pinned || r.isChanged[parent.ID] {
+			continue
+		}
+		found := r.compareWithGroup(proposal.listMembers(), parent)
+		if found != nil && found.inside.count <= found.outside.count && found.evidence.supportsSplit(r.config) {
+			r.addSplit(makeSplit(parent, found))
+			return
+		}
+	}
+}
+
+func makeSplit(parent *grouping.Seed, found *candidate) grouping.Intent {
+	insideCount, outsideCount := float64(found.inside.count), float64(found.outside.count)
+	return grouping.Intent{
+		Type: api.EventSplit, Group: parent.ID, Revision: parent.GetState().Revision,
+		Evidence:      encodeEvidence(found.evidence),
+		Fit:           found.makeFit(parent.ID, insideCount/outsideCount),
+		ChildEstimate: found.cohort.estimateSide(found.labels, true),
+		ChildShare:    insideCount / (insideCount + outsideCount),
+	}
+}
+
+func (r *round) addSplit(intent grouping.Intent) {
+	r.intents = append(r.intents, intent)
+	r.isChanged[intent.Group] = true
+}
+
+// ForceSplit returns the best split of group, whether or not it passes the tests. Unless the
+// operator pins the child, a later review may merge it again.
+func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, error) {
+	group := pool.GetSeed(id)
+	if group == nil || group.Spare {
+		return grouping.Intent{}, fmt.Errorf("group %d is not live", id)
+	}
+	sample, _ := r.newRound(pool).refreshSample(group)
+	if len(sample.members) < 2*minSideClients {
+		return grouping.Intent{}, fmt.Errorf("group %d has %d sampled clients; a split needs at least %d", id, len(sample.members), 2*minSideClients)
+	}
+	c := newCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
+	var found candidate
+	if candidates := c.searchCandidates(len(c.members)); len(candidates) > 0 {
+		found = candidates[0]
+	} else {
+		found.partition = c.bisect(r.random.IntN(len(c.members)))
+		found.evidence = found.measureEvidence(len(c.members))
+	}
+	if !found.isSeparated() {
+		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d have no direction along which to split", len(c.members), id)
+	}
+	intent := makeSplit(group, &found)
+	intent.Estimate = c.estimateSide(found.labels, false)
+	return intent, nil
+}
+
+// bisect halves the cohort along its leading principal component, which power iteration finds from
+// the client at index start.
+func (c *cohort) bisect(start int) *partition {
+	const iterations = 20
+	component := make([]float64, len(c.members))
+	component[start] = 1
+	for range iterations {
+		next := make([]float32, len(component))
+		norm := max(floats.Norm(component, 2), minVariance)
+		for index, value := range component {
+			tensor.Axpy(float32(value/norm), c.gram[index], next)
+		}
+		for index, value := range next {
+			component[index] = float64(value)
+		}
+	}
+	return c.newPartition(sortIndexes(component)[:len(component)/2])
+}
