@@ -1,0 +1,236 @@
+/*
+ * The fences between the ledger, the payload store and the blob store.
+ *
+ * Raft is abstracted: each ledger command is one atomic step. One update is uploaded twice (two attempts),
+ * and two drivers publish at once (a leader and a deposed one). Any time may pass between an actor's steps.
+ *
+ * Invariants:
+ *   exactly once  the catalog holds the update once if its epoch is published, and otherwise not at all
+ *   durability    every quorum of voters has a holder of each unpublished payload and of the current blob
+ *
+ * -DRECONFIGURE adds two membership changes, and -DWIPE two disk losses with a rejoin between them;
+ * either takes the place of the second driver.
+ * -DREMOVED=FENCE removes one fence, and -DINVARIANT selects one invariant; fences_test.go shows that it then fails.
+ */
+
+mtype = {
+	DEDUPLICATION, ACCEPT_STAMP, ACCEPT_GENERATION, PUBLISH_EPOCH, PUBLISH_TALLY, PUBLISH_GENERATION,
+	PAYLOAD_WINDOW, BLOB_STAMP, STAMP_RAISE, RECONFIGURE_FLUSH, RECONFIGURE_BLOBS, REJOIN_FLUSH, REJOIN_WINDOW, REJOIN_BLOBS
+};
+#ifndef REMOVED
+#define REMOVED 0
+#endif
+#define FENCE(name, condition) (REMOVED == name || (condition))
+
+#define NODE_COUNT   4
+#define MAX_EPOCH    3
+#define STAMP_WINDOW 1
+#define NO_BLOB      255
+
+/* Sets of nodes are bit masks. */
+#define COUNT(set)             (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define IS_QUORUM(set, voters) (((set) & ~(voters)) == 0 && 2 * COUNT(set) > COUNT(voters))
+/* No quorum can be formed from nodes that vote and lack the data. */
+#define IS_DURABLE(holders)    (2 * COUNT(voters & ~recovering & ~(holders)) <= COUNT(voters))
+#define OPEN_EPOCH             (version + 1 + is_sealed)
+#define BLOB(digest, node)     blob_stamp[(digest) * NODE_COUNT + (node)]
+#define HOLDS(digest, node)    ((BLOB(digest, node) != NO_BLOB) << (node))
+#define BLOB_HOLDERS(digest)   (HOLDS(digest, 0) | HOLDS(digest, 1) | HOLDS(digest, 2) | HOLDS(digest, 3))
+#define IN_EPOCH(epoch)        ((accepted_epoch[0] == (epoch)) + (accepted_epoch[1] == (epoch)))
+#define IS_PUBLISHED(attempt)  (accepted_epoch[attempt] != 0 && accepted_epoch[attempt] <= version)
+#define IS_PENDING(attempt)    (accepted_epoch[attempt] > version)
+
+/* The ledger. There are only two digests, so that a blob's bytes can recur. */
+byte version, generation, voters = 7;
+bit is_sealed;
+bit catalog_digest[MAX_EPOCH + 1];
+byte applied_count;
+byte accepted_epoch[2];
+
+/* The disks. */
+byte payload_stamp[2], payload_holders[2];
+byte blob_stamp[2 * NODE_COUNT] = { 0, 0, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB };
+/* Voters that lost their disk. They store data, but take no part in a quorum. */
+byte recovering;
+
+hidden byte node;
+
+inline put_blob(digest, stamp, holders) {
+	for (node : 0 .. NODE_COUNT - 1) {
+		if
+		:: holders >> node & 1 && (BLOB(digest, node) == NO_BLOB || REMOVED != STAMP_RAISE && BLOB(digest, node) < stamp) ->
+			BLOB(digest, node) = stamp
+		:: else
+		fi
+	};
+	skip
+}
+
+/* Sets holders to any smallest quorum of members. Larger ones only add holders. */
+#define OPTION(set, members, holders) :: IS_QUORUM(set, members) && 2 * COUNT(set) <= COUNT(members) + 2 -> holders = set
+inline choose_holders(members, holders) {
+	if
+	OPTION(3, members, holders) OPTION(5, members, holders) OPTION(6, members, holders)
+	OPTION(10, members, holders) OPTION(12, members, holders)
+	OPTION(7, members, holders) OPTION(11, members, holders) OPTION(13, members, holders) OPTION(14, members, holders)
+	fi
+}
+
+proctype ingress(bit attempt) {
+	byte seen_generation;
+	atomic {
+		payload_stamp[attempt] = OPEN_EPOCH;
+		seen_generation = generation;
+		choose_holders(voters, payload_holders[attempt])
+	}
+	/* Accept */
+	d_step {
+		if
+		:: OPEN_EPOCH <= MAX_EPOCH &&
+			FENCE(DEDUPLICATION, accepted_epoch[1 - attempt] == 0) &&
+			FENCE(ACCEPT_STAMP, OPEN_EPOCH <= payload_stamp[attempt] + STAMP_WINDOW) &&
+			FENCE(ACCEPT_GENERATION, seen_generation == generation) ->
+			accepted_epoch[attempt] = OPEN_EPOCH
+		:: else -> payload_stamp[attempt] = 0; payload_holders[attempt] = 0
+		fi;
+		seen_generation = 0
+	}
+}
+
+proctype driver() {
+	byte epoch, seen_generation, base_count, summed_count, holders;
+	bit digest;
+	do
+	:: atomic { !is_sealed && version < MAX_EPOCH -> is_sealed = 1 }
+	:: atomic {
+		is_sealed ->
+		epoch = version + 1;
+		seen_generation = generation;
+		base_count = applied_count;
+		/* After a takeover, a slice may be left out or added twice. */
+		if
+		:: summed_count = IN_EPOCH(epoch)
+		:: IN_EPOCH(epoch) > 0 -> summed_count = 0
+		:: IN_EPOCH(epoch) > 0 -> summed_count = 2
+		fi;
+		if
+		:: digest = catalog_digest[version] /* An idle seed writes no blob. */
+		:: if :: digest = 0 :: digest = 1 fi;
+			choose_holders(voters, holders);
+			d_step { put_blob(digest, epoch, holders); holders = 0 }
+		fi
+	}
+	/* Publish */
+	d_step {
+		if
+		:: is_sealed &&
+			FENCE(PUBLISH_EPOCH, epoch == version + 1) &&
+			FENCE(PUBLISH_TALLY, summed_count == IN_EPOCH(version + 1)) &&
+			FENCE(PUBLISH_GENERATION, seen_generation == generation) ->
+			version++; is_sealed = 0; catalog_digest[version] = digest; applied_count = base_count + summed_count
+		:: else
+		fi;
+		epoch = 0; seen_generation = 0; base_count = 0; summed_count = 0; digest = 0
+	}
+	od
+}
+
+#define IS_COLLECTABLE(attempt) (payload_stamp[attempt] + (REMOVED == PAYLOAD_WINDOW -> 0 : STAMP_WINDOW) <= version)
+
+/* Deletes a blob on all nodes at once, as seen at version seen. Deleting on fewer nodes only adds holders. */
+inline collect_blob(seen) {
+	for (node : 0 .. NODE_COUNT - 1) {
+		if
+		:: FENCE(BLOB_STAMP, BLOB(1 - catalog_digest[seen], node) <= seen) -> BLOB(1 - catalog_digest[seen], node) = NO_BLOB
+		:: else
+		fi
+	};
+	skip
+}
+
+proctype collector() {
+	do
+	:: d_step { IS_COLLECTABLE(0) -> payload_holders[0] = 0 }
+	:: d_step { IS_COLLECTABLE(1) -> payload_holders[1] = 0 }
+	:: d_step { collect_blob(0) }
+	:: d_step { version >= 1 -> collect_blob(1) }
+	:: d_step { version >= 2 -> collect_blob(2) }
+	:: d_step { version >= 3 -> collect_blob(3) }
+	od
+}
+
+/* Reads the catalog and stores its blob on holders, which may finish several versions later. */
+inline ensure_blob(holders) {
+	d_step { seen_version = version };
+	d_step {
+		BLOB_HOLDERS(catalog_digest[seen_version]) != 0 ->
+		put_blob(catalog_digest[seen_version], seen_version, holders);
+		seen_version = 0
+	}
+}
+
+inline wait_for_publication(epoch) {
+	d_step { seen_version = epoch };
+	d_step { version >= seen_version -> seen_version = 0 }
+}
+
+/* Adds node 3, then removes node 0. One change keeps all quorums overlapping, so only the second needs preparation. */
+proctype reconfigure() {
+	byte seen_version, holders;
+	d_step { voters = 15; generation++ }
+	wait_for_publication((REMOVED == RECONFIGURE_FLUSH -> 0 : OPEN_EPOCH));
+	choose_holders(voters, holders);
+	ensure_blob((REMOVED == RECONFIGURE_BLOBS -> 0 : holders));
+	d_step { voters = 14; generation++; holders = 0 }
+}
+
+inline wipe_node(wiped) {
+	d_step {
+		recovering = 1 << wiped;
+		payload_holders[0] = payload_holders[0] & ~recovering;
+		payload_holders[1] = payload_holders[1] & ~recovering;
+		BLOB(0, wiped) = NO_BLOB;
+		BLOB(1, wiped) = NO_BLOB
+	}
+}
+
+/*
+ * A wiped node keeps its node ID, so the generation does not change, and an attempt that counted it before
+ * the wipe can still be accepted until its stamp expires. The node votes only after that epoch is published.
+ */
+proctype wipe() {
+	byte seen_version;
+	wipe_node(0);
+	wait_for_publication((REMOVED == REJOIN_FLUSH -> 0 : OPEN_EPOCH + (REMOVED == REJOIN_WINDOW -> 0 : STAMP_WINDOW)));
+	ensure_blob((REMOVED == REJOIN_BLOBS -> 0 : 1));
+	recovering = 0;
+	wipe_node(1)
+}
+
+#define IS_EXACTLY_ONCE (applied_count == (IS_PUBLISHED(0) || IS_PUBLISHED(1)))
+#define ARE_PAYLOADS_DURABLE ((!IS_PENDING(0) || IS_DURABLE(payload_holders[0])) && (!IS_PENDING(1) || IS_DURABLE(payload_holders[1])))
+#define IS_BLOB_DURABLE IS_DURABLE(BLOB_HOLDERS(catalog_digest[version]))
+#ifndef INVARIANT
+#define INVARIANT (IS_EXACTLY_ONCE && ARE_PAYLOADS_DURABLE && IS_BLOB_DURABLE)
+#endif
+
+proctype monitor() {
+	d_step { !INVARIANT -> assert(false) }
+}
+
+init {
+	atomic {
+		run monitor();
+		run collector();
+		run ingress(0);
+		run ingress(1);
+		run driver();
+#if defined(RECONFIGURE)
+		run reconfigure()
+#elif defined(WIPE)
+		run wipe()
+#else
+		run driver()
+#endif
+	}
+}
