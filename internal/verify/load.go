@@ -55,7 +55,7 @@ func (r *Run) generateLoad(loadContext context.Context) {
 			isParallel:    random.Float64() < parallelUploadShare,
 		}
 		if index%markStride == 0 {
-			next.mark = 1 + index/markStride
+			next.mark = r.allocateMark()
 		}
 		if !Sleep(loadContext, time.Until(next.intendedTime)) {
 			break
@@ -76,6 +76,23 @@ func (r *Run) generateLoad(loadContext context.Context) {
 	}
 	for range cap(slots) {
 		slots <- struct{}{}
+	}
+}
+
+// allocateMark returns an unused mark, or noMark if none is left.
+func (r *Run) allocateMark() int {
+	if mark := int(r.markCount.Add(1)); mark < r.options.ParameterCount {
+		return mark
+	}
+	return noMark
+}
+
+// SendUpdate makes one marked check-in and upload beside the load. It returns once the update is
+// acknowledged, the check-in has failed, or the run has ended.
+func (r *Run) SendUpdate(random *rand.Rand) {
+	if client := r.workload.acquireClient(random); client != nil {
+		defer client.updateLock.Unlock()
+		r.runArrival(arrival{client: client, intendedTime: time.Now(), mark: r.allocateMark()})
 	}
 }
 

@@ -67,6 +67,7 @@ type Run struct {
 	observers, attempts sync.WaitGroup
 
 	logicalClock atomic.Uint64
+	markCount    atomic.Int64
 	isReady      []atomic.Bool
 	// latestGroups holds the group of each community's last check-in.
 	latestGroups [communityCount]atomic.Uint64

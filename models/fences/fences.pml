@@ -4,22 +4,26 @@
  * Raft is abstracted: each ledger command is one atomic step. One update is uploaded twice (two attempts),
  * and two drivers publish at once (a leader and a deposed one). Any time may pass between an actor's steps.
  *
- * Invariants:
- *   exactly once  the catalog holds the update once if its epoch is published, and otherwise not at all
- *   durability    every quorum of voters has a holder of each unpublished payload and of the current blob
+ * -DCHECKED selects an invariant:
+ *   EXACTLY_ONCE  the catalog holds the update once if its epoch is published, and otherwise not at all
+ *   PAYLOADS      every quorum of voters has a holder of each accepted, unpublished payload
+ *   BLOBS         every quorum of voters has a holder of the current blob
  *
  * -DRECONFIGURE adds two membership changes, and -DWIPE two disk losses with a rejoin between them;
  * either takes the place of the second driver.
- * -DREMOVED=FENCE removes one fence, and -DINVARIANT selects one invariant; fences_test.go shows that it then fails.
+ * -DREMOVED=FENCE removes one fence; fences_test.go shows that an invariant then fails.
  */
 
 mtype = {
+	EXACTLY_ONCE, PAYLOADS, BLOBS,
 	DEDUPLICATION, ACCEPT_STAMP, ACCEPT_GENERATION, PUBLISH_EPOCH, PUBLISH_TALLY, PUBLISH_GENERATION,
 	PAYLOAD_WINDOW, BLOB_STAMP, STAMP_RAISE, RECONFIGURE_FLUSH, RECONFIGURE_BLOBS, REJOIN_FLUSH, REJOIN_WINDOW, REJOIN_BLOBS
 };
 #ifndef REMOVED
 #define REMOVED 0
 #endif
+/* Payloads and blobs do not affect each other, so each search leaves one of them out. */
+#define CHECKS_BLOBS (CHECKED == BLOBS)
 #define FENCE(name, condition) (REMOVED == name || (condition))
 
 #define NODE_COUNT   4
@@ -115,7 +119,8 @@ proctype driver() {
 		fi;
 		if
 		:: digest = catalog_digest[version] /* An idle seed writes no blob. */
-		:: if :: digest = 0 :: digest = 1 fi;
+		:: CHECKS_BLOBS ->
+			if :: digest = 0 :: digest = 1 fi;
 			choose_holders(voters, holders);
 			d_step { put_blob(digest, epoch, holders); holders = 0 }
 		fi
@@ -210,20 +215,18 @@ proctype wipe() {
 #define IS_EXACTLY_ONCE (applied_count == (IS_PUBLISHED(0) || IS_PUBLISHED(1)))
 #define ARE_PAYLOADS_DURABLE ((!IS_PENDING(0) || IS_DURABLE(payload_holders[0])) && (!IS_PENDING(1) || IS_DURABLE(payload_holders[1])))
 #define IS_BLOB_DURABLE IS_DURABLE(BLOB_HOLDERS(catalog_digest[version]))
-#ifndef INVARIANT
-#define INVARIANT (IS_EXACTLY_ONCE && ARE_PAYLOADS_DURABLE && IS_BLOB_DURABLE)
-#endif
-
 proctype monitor() {
-	d_step { !INVARIANT -> assert(false) }
+	d_step { !(CHECKS_BLOBS -> IS_BLOB_DURABLE : (CHECKED == PAYLOADS -> ARE_PAYLOADS_DURABLE : IS_EXACTLY_ONCE)) -> assert(false) }
 }
 
 init {
 	atomic {
 		run monitor();
 		run collector();
-		run ingress(0);
-		run ingress(1);
+		if
+		:: CHECKS_BLOBS
+		:: else -> run ingress(0); run ingress(1)
+		fi;
 		run driver();
 #if defined(RECONFIGURE)
 		run reconfigure()

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	exactlyOnce       = "IS_EXACTLY_ONCE"
-	payloadDurability = "ARE_PAYLOADS_DURABLE"
-	blobDurability    = "IS_BLOB_DURABLE"
+	exactlyOnce       = "EXACTLY_ONCE"
+	payloadDurability = "PAYLOADS"
+	blobDurability    = "BLOBS"
 )
 
 var stateCountPattern = regexp.MustCompile(`\S+ states, stored`)
@@ -47,7 +47,14 @@ func searchModel(t *testing.T, macros string) string {
 }
 
 func TestInvariantsHold(t *testing.T) {
-	for _, macros := range []string{"TWO_DRIVERS", "RECONFIGURE", "WIPE"} {
+	// The generation in Publish is a second safeguard: the flush before a change already outdates every earlier Publish.
+	searches := []string{"RECONFIGURE REMOVED=PUBLISH_GENERATION CHECKED=" + blobDurability}
+	for _, scenario := range []string{"TWO_DRIVERS", "RECONFIGURE", "WIPE"} {
+		for _, invariant := range []string{exactlyOnce, payloadDurability, blobDurability} {
+			searches = append(searches, scenario+" CHECKED="+invariant)
+		}
+	}
+	for _, macros := range searches {
 		t.Run(macros, func(t *testing.T) {
 			t.Parallel()
 			report := searchModel(t, macros)
@@ -61,24 +68,23 @@ func TestInvariantsHold(t *testing.T) {
 
 func TestEveryFenceIsNeeded(t *testing.T) {
 	for macros, invariant := range map[string]string{
-		"REMOVED=DEDUPLICATION":                  exactlyOnce,
-		"REMOVED=PUBLISH_EPOCH":                  exactlyOnce,
-		"REMOVED=PUBLISH_TALLY":                  exactlyOnce,
-		"REMOVED=ACCEPT_STAMP":                   payloadDurability,
-		"REMOVED=PAYLOAD_WINDOW":                 payloadDurability,
-		"REMOVED=BLOB_STAMP":                     blobDurability,
-		"REMOVED=STAMP_RAISE":                    blobDurability,
-		"RECONFIGURE REMOVED=ACCEPT_GENERATION":  payloadDurability,
-		"RECONFIGURE REMOVED=PUBLISH_GENERATION": blobDurability,
-		"RECONFIGURE REMOVED=RECONFIGURE_FLUSH":  payloadDurability,
-		"RECONFIGURE REMOVED=RECONFIGURE_BLOBS":  blobDurability,
-		"WIPE REMOVED=REJOIN_FLUSH":              payloadDurability,
-		"WIPE REMOVED=REJOIN_WINDOW":             payloadDurability,
-		"WIPE REMOVED=REJOIN_BLOBS":              blobDurability,
+		"REMOVED=DEDUPLICATION":                 exactlyOnce,
+		"REMOVED=PUBLISH_EPOCH":                 exactlyOnce,
+		"REMOVED=PUBLISH_TALLY":                 exactlyOnce,
+		"REMOVED=ACCEPT_STAMP":                  payloadDurability,
+		"REMOVED=PAYLOAD_WINDOW":                payloadDurability,
+		"REMOVED=BLOB_STAMP":                    blobDurability,
+		"REMOVED=STAMP_RAISE":                   blobDurability,
+		"RECONFIGURE REMOVED=ACCEPT_GENERATION": payloadDurability,
+		"RECONFIGURE REMOVED=RECONFIGURE_FLUSH": payloadDurability,
+		"RECONFIGURE REMOVED=RECONFIGURE_BLOBS": blobDurability,
+		"WIPE REMOVED=REJOIN_FLUSH":             payloadDurability,
+		"WIPE REMOVED=REJOIN_WINDOW":            payloadDurability,
+		"WIPE REMOVED=REJOIN_BLOBS":             blobDurability,
 	} {
 		t.Run(macros, func(t *testing.T) {
 			t.Parallel()
-			if report := searchModel(t, macros+" INVARIANT="+invariant); !strings.Contains(report, "pan:1: assertion violated 0 ") {
+			if report := searchModel(t, macros+" CHECKED="+invariant); !strings.Contains(report, "pan:1: assertion violated 0 ") {
 				t.Fatalf("expected a violation of %s, got:\n%s", invariant, report)
 			}
 		})
