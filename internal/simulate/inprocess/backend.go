@@ -1,0 +1,229 @@
+// Package inprocess is a coordinator in one process, without replication or HTTP. It runs the same
+// grouping and review code as a node, and is deterministic, so it suits experiments.
+package inprocess
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/review"
+	"github.com/acfl/acfl/internal/simulate"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+// Options describe the task and the method.
+type Options struct {
+	Config            grouping.Config
+	InitialParameters []float32
+	SignatureSize     int
+	Seed              uint64
+	// AssignGroup, if set, replaces the competition and turns the reviewer off. It returns an index
+	// below Config.InitialSeeds, and is called concurrently.
+	AssignGroup func(simulate.CheckIn) int
+}
+
+// Backend implements simulate.Backend, and relies on its rules for concurrency.
+type Backend struct {
+	options  Options
+	pool     *grouping.Pool
+	reviewer *review.Reviewer
+	groups   map[uint64]*groupModels
+	events   []api.Event
+	// lastIndexes holds the position of each client's last update among the acceptedCount so far.
+	lastIndexes                        map[int]uint64
+	acceptedCount, version, nextSeedID uint64
+	now                                float64
+
+	mutex   sync.Mutex
+	pending []pendingUpload // guarded by mutex
+}
+
+// groupModels holds a group's two models. Clients share served, so it is replaced and never modified.
+type groupModels struct {
+	working, served []float32
+	appliedCount    uint64
+	createdVersion  uint64
+	releasedVersion uint64
+}
+
+type pendingUpload struct {
+	simulate.Upload
+	update grouping.Update
+}
+
+// New returns a backend whose groups all hold the initial model.
+func New(options Options) *Backend {
+	if options.AssignGroup != nil {
+		options.Config.SpareSeeds = 0
+	}
+	seeds := grouping.NewInitialSeeds(options.Config, options.SignatureSize, options.Seed)
+	b := &Backend{
+		options: options, pool: grouping.NewPool(options.Config, seeds), reviewer: review.New(options.Seed),
+		groups: map[uint64]*groupModels{}, lastIndexes: map[int]uint64{}, nextSeedID: uint64(len(seeds) + 1),
+	}
+	for _, group := range b.pool.ListGroups() {
+		b.groups[group.ID] = &groupModels{working: slices.Clone(options.InitialParameters), served: options.InitialParameters}
+	}
+	return b
+}
+
+// GetServedModel returns the model of the group that Options.AssignGroup calls groupIndex.
+func (b *Backend) GetServedModel(groupIndex int) []float32 {
+	return b.groups[uint64(groupIndex+1)].served
+}
+
+func (b *Backend) compete(checkIn simulate.CheckIn) grouping.Outcome {
+	switch {
+	case checkIn.Signature == nil:
+		return grouping.Outcome{Group: b.pool.GetDefaultGroup()}
+	case b.options.AssignGroup != nil:
+		return grouping.Outcome{Group: uint64(b.options.AssignGroup(checkIn) + 1)}
+	default:
+		return b.pool.Compete(checkIn.Signature)
+	}
+}
+
+// CheckIn returns the served model of the client's group. The ticket is that group's absorbed mass.
+func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
+	group := b.compete(checkIn).Group
+	return simulate.Assignment{Group: group, Parameters: b.groups[group].served, Ticket: b.pool.GetSeed(group).GetAbsorbedMass()}, nil
+}
+
+// Upload queues the update for the next Flush.
+func (b *Backend) Upload(_ context.Context, upload simulate.Upload) error {
+	baseMass, _ := upload.Ticket.(float64)
+	update := grouping.Update{
+		Outcome: b.compete(upload.CheckIn), BaseGroup: upload.Group, BaseMass: baseMass,
+		StalenessSeconds: float32(upload.UploadSeconds - upload.AtSeconds),
+		DeltaNorm:        float32(math.Sqrt(float64(tensor.Dot(upload.Delta, upload.Delta)))),
+		ExampleCount:     uint32(upload.ExampleCount), ServedLoss: upload.ServedLoss, LocalLoss: upload.LocalLoss,
+	}
+	binary.LittleEndian.PutUint64(update.Client[:], uint64(upload.Client))
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pending = append(b.pending, pendingUpload{upload, update})
+	return nil
+}
+
+// Flush runs one epoch, and then the reviewer, whose intents it applies at once.
+func (b *Backend) Flush(_ context.Context, advanceSeconds float64) error {
+	b.now += advanceSeconds
+	b.version++
+	updates := b.acceptUpdates()
+	b.applyEpoch(updates)
+	if b.options.AssignGroup == nil {
+		var samples []review.Sample
+		for index, isSelected := range review.SelectSamples(b.pool, updates) {
+			if isSelected {
+				samples = append(samples, review.Sample{Update: updates[index], Signature: b.pending[index].Signature})
+			}
+		}
+		b.reviewer.Observe(samples, b.now)
+		for _, intent := range b.reviewer.Review(b.pool, b.now) {
+			b.applyIntent(intent)
+		}
+	}
+	b.pending = nil
+	return nil
+}
+
+// acceptUpdates orders the pending uploads and balances them, as the ledger does.
+func (b *Backend) acceptUpdates() []grouping.Update {
+	slices.SortFunc(b.pending, func(x, y pendingUpload) int { return cmp.Compare(x.Order, y.Order) })
+	updates := make([]grouping.Update, len(b.pending))
+	for index, upload := range b.pending {
+		b.acceptedCount++
+		lastIndex, isKnown := b.lastIndexes[upload.Client]
+		b.lastIndexes[upload.Client] = b.acceptedCount
+		updates[index] = upload.update
+		updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, uint64(len(b.lastIndexes)), !isKnown)
+	}
+	return updates
+}
+
+func (b *Backend) applyEpoch(updates []grouping.Update) {
+	plan := b.pool.PlanEpoch(updates, b.now)
+	centroidSums := map[uint64][]float32{}
+	addSignature := func(id uint64, coefficient float32, signature []float32) {
+		if id == 0 {
+			return
+		}
+		if centroidSums[id] == nil {
+			centroidSums[id] = make([]float32, len(signature))
+		}
+		tensor.Axpy(coefficient, signature, centroidSums[id])
+	}
+	for index, step := range plan.Steps {
+		upload, models := &b.pending[index], b.groups[step.Group]
+		tensor.Axpy(step.Model, upload.Delta, models.working)
+		models.appliedCount++
+		addSignature(step.Winner, step.Pull, upload.Signature)
+		addSignature(step.Rival, step.Push, upload.Signature)
+	}
+	var seeds []*grouping.Seed
+	for _, seed := range b.pool.Seeds() {
+		next, release := plan.AdvanceSeed(seed.ID, centroidSums[seed.ID])
+		seeds = append(seeds, next)
+		if release {
+			b.releaseModel(b.groups[seed.ID])
+		}
+	}
+	b.pool = grouping.NewPool(b.options.Config, seeds)
+}
+
+func (b *Backend) releaseModel(models *groupModels) {
+	models.served, models.releasedVersion = slices.Clone(models.working), b.version
+}
+
+// applyIntent drops an intent that no longer applies, as a node does.
+func (b *Backend) applyIntent(intent grouping.Intent) {
+	pool, change, err := b.pool.ApplyIntent(intent, b.nextSeedID, b.now)
+	if err != nil {
+		return
+	}
+	b.pool, b.nextSeedID = pool, max(b.nextSeedID, pool.Seeds()[len(pool.Seeds())-1].ID+1)
+	if change.Type == "" {
+		return
+	}
+	models := b.groups[change.Group]
+	if change.Child != 0 {
+		b.groups[change.Child] = &groupModels{
+			working: slices.Clone(models.working), served: models.served, createdVersion: b.version, releasedVersion: b.version,
+		}
+	}
+	if successor := b.groups[change.Successor]; successor != nil {
+		tensor.Scale(1-change.FoldWeight, successor.working)
+		tensor.Axpy(change.FoldWeight, models.working, successor.working)
+		successor.appliedCount += models.appliedCount
+		b.releaseModel(successor)
+		delete(b.groups, change.Group)
+	}
+	b.events = append(b.events, api.Event{
+		Sequence: uint64(len(b.events) + 1), Type: change.Type, Version: b.version, TaskTimeSeconds: b.now, Source: "reviewer",
+		Group: change.Group, Successor: change.Successor, Child: change.Child, Evidence: change.Evidence,
+	})
+}
+
+// ListGroups returns the live groups, without map positions or checkpoints.
+func (b *Backend) ListGroups(context.Context) (api.GroupList, error) {
+	list := api.GroupList{Version: b.version, SpareSeedCount: len(b.pool.Seeds()) - len(b.groups)}
+	for _, seed := range b.pool.ListGroups() {
+		models := b.groups[seed.ID]
+		list.Groups = append(list.Groups, api.Group{
+			ID: seed.ID, AppliedUpdateCount: models.appliedCount, CreatedVersion: models.createdVersion,
+			ReleasedVersion: models.releasedVersion, GroupStatistics: seed.Summarize(b.now),
+		})
+	}
+	return list, nil
+}
+
+// ListEvents returns all events so far.
+func (b *Backend) ListEvents(context.Context) ([]api.Event, error) {
+	return slices.Clone(b.events), nil
+}
