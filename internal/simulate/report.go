@@ -1,10 +1,6 @@
 package simulate
 
 import (
-	"fmt"
-	"io"
-	"text/tabwriter"
-
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/simulate/workload"
 )
@@ -27,11 +23,9 @@ type Baselines struct{ Local, Global, Oracle []Score }
 
 // Report is the JSON result of a simulation. docs/simulation.md defines its fields.
 type Report struct {
-	Workload          string  `json:"workload"`
-	GroupCount        int     `json:"group_count"`
+	Workload string `json:"workload"`
+	Partition
 	LiveGroupCount    int     `json:"live_group_count"`
-	RecoveredCount    int     `json:"recovered_count"`
-	AdjustedRandIndex float64 `json:"adjusted_rand_index"`
 	AcknowledgedCount uint64  `json:"acknowledged_count"`
 	AppliedCount      uint64  `json:"applied_count"`
 	DivergedCount     uint64  `json:"diverged_count"`
@@ -43,8 +37,26 @@ type Report struct {
 	IsSettled        bool     `json:"settled"`
 	// Verdicts is nil without baselines.
 	*Verdicts
+	Comparison  []MethodReport    `json:"comparison,omitempty"`
 	Communities []CommunityReport `json:"communities"`
 	Events      []EventReport     `json:"events"`
+}
+
+// Partition compares the final groups with the communities.
+type Partition struct {
+	GroupCount        int     `json:"group_count"`
+	RecoveredCount    int     `json:"recovered_count"`
+	AdjustedRandIndex float64 `json:"adjusted_rand_index"`
+}
+
+// MethodReport is one row of the comparison between methods.
+type MethodReport struct {
+	Method   string   `json:"method"`
+	Setting  string   `json:"setting"`
+	Accuracy *float64 `json:"accuracy,omitempty"`
+	// Partition is nil for the baselines.
+	*Partition
+	Verdicts
 }
 
 // Verdicts compare a run with the baselines.
@@ -105,17 +117,29 @@ func NewReport(w *workload.Workload, run *Run, baselines *Baselines) *Report {
 	report.IsSettled = report.RecentEventCount <= maxSettledEventCount
 	communities := listCommunities(w)
 	report.scoreGroups(w, run, communities)
+	report.scoreModels(communities, run.Scores, baselines)
+	return report
+}
+
+// NewMethodReport compares a method's scores with the baselines.
+func NewMethodReport(method, setting string, w *workload.Workload, scores []Score, baselines *Baselines) MethodReport {
+	communities := listCommunities(w)
+	report := &Report{Communities: make([]CommunityReport, len(communities))}
+	report.scoreModels(communities, scores, baselines)
+	return MethodReport{Method: method, Setting: setting, Accuracy: report.Accuracy, Verdicts: *report.Verdicts}
+}
+
+func (r *Report) scoreModels(communities []community, scores []Score, baselines *Baselines) {
 	var scoredClients []int
 	for i, c := range communities {
-		report.Communities[i].Loss = averageScores(run.Scores, c.clients).Loss
-		report.MeanLoss += report.Communities[i].Loss / float64(len(communities))
+		r.Communities[i].Loss = averageScores(scores, c.clients).Loss
+		r.MeanLoss += r.Communities[i].Loss / float64(len(communities))
 		scoredClients = append(scoredClients, c.clients...)
 	}
-	report.Accuracy = averageScores(run.Scores, scoredClients).Accuracy
+	r.Accuracy = averageScores(scores, scoredClients).Accuracy
 	if baselines != nil {
-		report.compareWithBaselines(communities, baselines)
+		r.compareWithBaselines(communities, baselines)
 	}
-	return report
 }
 
 func (r *Report) scoreGroups(w *workload.Workload, run *Run, communities []community) {
@@ -172,43 +196,4 @@ func (r *Report) compareWithBaselines(communities []community, baselines *Baseli
 	}
 	verdicts.IsNearOracle = verdicts.IsNearOracle && verdicts.MeanRegret <= max(maxMeanRegret, maxMeanRegretShare*verdicts.MeanGain)
 	r.Verdicts = verdicts
-}
-
-// WriteTable prints one row for each community, then the totals and verdicts.
-func (r *Report) WriteTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "COMMUNITY\tCLIENTS\tGROUP\tRECOVERED\tLOSS")
-	if r.Verdicts != nil {
-		fmt.Fprint(table, "\tLOCAL\tGLOBAL\tORACLE\tREGRET")
-	}
-	for _, c := range r.Communities {
-		recovery := "no"
-		if c.IsRecovered {
-			recovery = fmt.Sprintf("at %.1f h", *c.DiscoveredAtSeconds/secondsPerHour)
-		}
-		fmt.Fprintf(table, "\n%s\t%d\t%d\t%s\t%.3f", escapeName(c.Name), c.ClientCount, c.Group, recovery, c.Loss)
-		if c.BaselineLosses != nil {
-			fmt.Fprintf(table, "\t%.3f\t%.3f\t%.3f\t%+.3f", c.LocalLoss, c.GlobalLoss, c.OracleLoss, c.Regret)
-		}
-	}
-	fmt.Fprintf(table, "\n\nLosses are test cross-entropy in nats; lower is better.\n")
-	fmt.Fprintf(table, "Groups: %d. Communities recovered: %d of %d. Adjusted Rand index: %.3f.\n",
-		r.GroupCount, r.RecoveredCount, len(r.Communities), r.AdjustedRandIndex)
-	fmt.Fprintf(table, "Updates: %d acknowledged, %d applied. Replay rate: %.0f check-ins/s.\n",
-		r.AcknowledgedCount, r.AppliedCount, r.CheckInsPerSecond)
-	fmt.Fprintf(table, "Events: %d, of which %d in the last 24 h. Settled: %t.\n", len(r.Events), r.RecentEventCount, r.IsSettled)
-	if r.Accuracy != nil {
-		fmt.Fprintf(table, "Accuracy: %.2f%%.\n", 100**r.Accuracy)
-	}
-	if r.Verdicts != nil {
-		fmt.Fprintf(table, "Regret: mean %+.3f, worst %+.3f (%s). No harm: %t. Near oracle: %t.\n",
-			r.MeanRegret, r.WorstRegret, escapeName(r.WorstCommunity), r.HasNoHarm, r.IsNearOracle)
-	}
-	return table.Flush()
-}
-
-// escapeName keeps control characters of a workload's names out of the terminal.
-func escapeName(name string) string {
-	quoted := fmt.Sprintf("%q", name)
-	return quoted[1 : len(quoted)-1]
 }

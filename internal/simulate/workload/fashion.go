@@ -12,12 +12,14 @@ import (
 	"github.com/acfl/acfl/internal/simulate/model"
 )
 
+// RotationCount is the number of communities in a rotated image workload.
+const RotationCount = 4
+
 const (
 	imageSide       = 28
 	imageSize       = imageSide * imageSide
 	imageClassCount = 10
 	imageHiddenSize = 64
-	rotationCount   = 4
 	// imagesPerClient gives 2,400 clients for Fashion-MNIST's 60,000 training images.
 	imagesPerClient = 100
 	// idxUnsignedBytes is the magic number of an IDX file of bytes, without its dimension count.
@@ -34,7 +36,7 @@ var imageSchedule = model.Schedule{Rate: 0.3, PassCount: 2}
 func ReadRotatedImages(directory string, traffic Traffic, seed uint64) (*Workload, error) {
 	train, trainErr := readImages(filepath.Join(directory, "train"))
 	test, testErr := readImages(filepath.Join(directory, "t10k"))
-	if err := cmp.Or(traffic.validateTraffic(rotationCount), trainErr, testErr); err != nil {
+	if err := cmp.Or(traffic.validateTraffic(RotationCount), trainErr, testErr); err != nil {
 		return nil, err
 	}
 	communitySize := len(train) / imagesPerClient
@@ -48,7 +50,7 @@ func ReadRotatedImages(directory string, traffic Traffic, seed uint64) (*Workloa
 	w.SignatureScales = slices.Repeat([]float32{1}, len(w.InitialParameters))
 	random := rand.New(rand.NewPCG(seed, streamClients))
 	var memberships []int
-	for rotation := range rotationCount {
+	for rotation := range RotationCount {
 		random.Shuffle(len(train), func(i, j int) { train[i], train[j] = train[j], train[i] })
 		for i := range communitySize {
 			memberships = append(memberships, rotation)
@@ -60,7 +62,7 @@ func ReadRotatedImages(directory string, traffic Traffic, seed uint64) (*Workloa
 		}
 		train, test = rotateImages(train), rotateImages(test)
 	}
-	w.Trace = traffic.generateTrace(memberships, traffic.assignActivities(rotationCount, random), seed)
+	w.Trace = traffic.generateTrace(memberships, traffic.assignActivities(RotationCount, random), seed)
 	return w, nil
 }
 

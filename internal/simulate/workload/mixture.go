@@ -44,11 +44,25 @@ func DefaultMixture() Mixture {
 	}
 }
 
+// ResizeMixture returns the default mixture with communityCount communities, in the same proportions.
+func ResizeMixture(communityCount int) Mixture {
+	m := DefaultMixture()
+	for _, count := range []*int{&m.DialectCount, &m.SlowCommunityCount, &m.LateCommunityCount} {
+		*count = *count * communityCount / m.CommunityCount
+	}
+	if clientCount := communityCount * minMeanCommunitySize; clientCount > m.ClientCount {
+		m.ClientCount, m.CheckInCount = clientCount, m.CheckInCount/m.ClientCount*clientCount
+	}
+	m.CommunityCount = communityCount
+	return m
+}
+
 const (
-	dialectParentCount = 3
-	publicTokenCount   = 100_000
-	testTokenCount     = 200
-	quirkTokenCount    = 12
+	minMeanCommunitySize = 75
+	dialectParentCount   = 3
+	publicTokenCount     = 100_000
+	testTokenCount       = 200
+	quirkTokenCount      = 12
 	// Training data sizes are limited to this factor on either side of the median.
 	maxSizeFactor = 8
 )
