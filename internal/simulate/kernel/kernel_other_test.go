@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package kernel
+
+import "testing"
+
+func runWithEachInstructionSet(t *testing.T, test func(*testing.T)) { t.Run("portable", test) }
