@@ -40,10 +40,13 @@ func TestGradientMatchesFiniteDifferences(t *testing.T) {
 		"next token": {text.ListTensors(), text.NewDataset(sampleTokens(300, 101))},
 		"perceptron": {classifier.ListTensors(), classifier.NewDataset(sampleImages(37, 32, 10))},
 	} {
+		for i := range c.tensors {
+			c.tensors[i].InitialDeviation = 0.3
+		}
 		parameters := InitializeParameters(c.tensors, newRandom())
 		gradient, start := ComputeGradient(parameters, c.data), 0
 		for _, tensor := range c.tensors {
-			const step = 0.01
+			const step = 0.002 // Small enough that few ReLU inputs change sign.
 			end := start + tensor.CountElements()
 			var norm float64
 			for _, value := range gradient[start:end] {

@@ -14,14 +14,14 @@ const targetParameterCount = 50_000
 
 // NextToken is a factorized bigram model: logits = output embedding[previous token] + bias.
 type NextToken struct {
-	vocabularySize, width int
+	VocabularySize, width int
 	workspaces            sync.Pool
 }
 
 // NewNextToken returns the model whose width gives about 50,000 parameters: 48 for 512 tokens.
 func NewNextToken(vocabularySize int) *NextToken {
 	laneGroupCount := math.Round(targetParameterCount / float64(2*vocabularySize*kernel.Lanes))
-	m := &NextToken{vocabularySize: vocabularySize, width: int(laneGroupCount) * kernel.Lanes}
+	m := &NextToken{VocabularySize: vocabularySize, width: int(laneGroupCount) * kernel.Lanes}
 	m.workspaces.New = func() any {
 		return &textWorkspace{hidden: newBlock(m.width), hiddenRows: newBlock(m.width), logits: newBlock(vocabularySize)}
 	}
@@ -30,17 +30,17 @@ func NewNextToken(vocabularySize int) *NextToken {
 
 // ListTensors returns the model's tensors in name order.
 func (m *NextToken) ListTensors() []Tensor {
-	shape, deviation := []int{m.vocabularySize, m.width}, 0.3/math.Sqrt(float64(m.width))
+	shape, deviation := []int{m.VocabularySize, m.width}, 0.3/math.Sqrt(float64(m.width))
 	return []Tensor{
-		{Name: "bias", Shape: []int{m.vocabularySize}},
+		{Name: "bias", Shape: []int{m.VocabularySize}},
 		{Name: "embedding", Shape: shape, InitialDeviation: deviation},
 		{Name: "output", Shape: shape, InitialDeviation: deviation},
 	}
 }
 
 func (m *NextToken) splitParameters(parameters []float32) (bias, embedding, output []float32) {
-	outputStart := m.vocabularySize * (1 + m.width)
-	return parameters[:m.vocabularySize], parameters[m.vocabularySize:outputStart], parameters[outputStart:]
+	outputStart := m.VocabularySize * (1 + m.width)
+	return parameters[:m.VocabularySize], parameters[m.VocabularySize:outputStart], parameters[outputStart:]
 }
 
 // NewDataset returns the pairs of adjacent tokens within each sequence.

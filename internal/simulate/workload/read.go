@@ -38,12 +38,11 @@ type clientRecord struct {
 
 // directoryReader holds what the files that are read first tell about the later ones.
 type directoryReader struct {
-	vocabularySize int
-	architecture   *model.NextToken
-	public         [][]uint16
-	clients        []Client
-	clientIndexes  map[string]int
-	trace          []CheckIn
+	architecture  *model.NextToken
+	public        [][]uint16
+	clients       []Client
+	clientIndexes map[string]int
+	trace         []CheckIn
 }
 
 // Read loads a workload directory. The seed selects the initial model.
@@ -81,7 +80,7 @@ func (r *directoryReader) parseDataset(text io.Reader) error {
 	if err := checkRange("vocabulary_size", dataset.VocabularySize, minVocabularySize, model.MaxVocabularySize); err != nil {
 		return err
 	}
-	r.vocabularySize, r.architecture = dataset.VocabularySize, model.NewNextToken(dataset.VocabularySize)
+	r.architecture = model.NewNextToken(dataset.VocabularySize)
 	return nil
 }
 
@@ -148,8 +147,8 @@ func (r *directoryReader) convertTokens(field string, values []int) ([]uint16, e
 	}
 	tokens := make([]uint16, len(values))
 	for i, value := range values {
-		if value < 0 || value >= r.vocabularySize {
-			return nil, fmt.Errorf("%s[%d] is %d, outside the vocabulary of %d tokens", field, i, value, r.vocabularySize)
+		if value < 0 || value >= r.architecture.VocabularySize {
+			return nil, fmt.Errorf("%s[%d] is %d, outside the vocabulary of %d tokens", field, i, value, r.architecture.VocabularySize)
 		}
 		tokens[i] = uint16(value)
 	}

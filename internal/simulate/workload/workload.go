@@ -2,6 +2,7 @@
 package workload
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/acfl/acfl/internal/simulate/model"
@@ -90,8 +91,12 @@ const (
 	streamTrace
 )
 
-// textSchedule was tuned with the true groups; see journal/simulated-clients.md.
-var textSchedule = model.Schedule{Rate: 4, PassCount: 2}
+// selectTextSchedule returns the schedule that was best with the true groups (journal/simulated-clients.md).
+// A small vocabulary concentrates the loss on few contexts, which lowers the highest stable rate.
+func selectTextSchedule(vocabularySize int) model.Schedule {
+	const fullRate, fullRateVocabularySize, passCount = 4, 128, 2
+	return model.Schedule{Rate: float32(fullRate * min(math.Sqrt(float64(vocabularySize)/fullRateVocabularySize), 1)), PassCount: passCount}
+}
 
 // newTextWorkload returns a workload without clients, whose model is pre-trained on public.
 func newTextWorkload(name string, architecture *model.NextToken, public model.Dataset, seed uint64) *Workload {
@@ -102,6 +107,6 @@ func newTextWorkload(name string, architecture *model.NextToken, public model.Da
 		Tensors:           tensors,
 		InitialParameters: initial,
 		SignatureScales:   model.ComputeSignatureScales(initial, public),
-		Schedule:          textSchedule,
+		Schedule:          selectTextSchedule(architecture.VocabularySize),
 	}
 }
