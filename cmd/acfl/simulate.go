@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -65,7 +63,7 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 				return err
 			}
 			return s.runSimulation(command.Context(), w, command.ErrOrStderr(), func(report *simulate.Report) error {
-				return errors.Join(report.WriteTable(command.OutOrStdout()), writeSimulationReport(reportFile, report))
+				return errors.Join(report.WriteTable(command.OutOrStdout()), writeReport(reportFile, report))
 			})
 		},
 	}
@@ -162,12 +160,4 @@ func (s *simulation) buildReport(ctx context.Context, experiment baseline.Experi
 		report.Comparison, err = experiment.Compare(ctx, run, baselines)
 	}
 	return report, err
-}
-
-// checkReportDirectory reports a mistyped path before a long run, not after it.
-func checkReportDirectory(reportFile string) error {
-	if _, err := os.Stat(filepath.Dir(reportFile)); err != nil {
-		return fmt.Errorf("--report: %w", err)
-	}
-	return nil
 }
