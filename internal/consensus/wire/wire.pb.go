@@ -991,6 +991,7 @@ type SnapshotChunk struct {
 	PairsChecksum uint64 `protobuf:"fixed64,4,opt,name=pairs_checksum,json=pairsChecksum,proto3" json:"pairs_checksum,omitempty"`
 	// Set in the last chunk only.
 	Trailer       *SnapshotTrailer `protobuf:"bytes,5,opt,name=trailer,proto3" json:"trailer,omitempty"`
+	ToRaftId      uint64           `protobuf:"varint,6,opt,name=to_raft_id,json=toRaftId,proto3" json:"to_raft_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1059,13 @@ func (x *SnapshotChunk) GetTrailer() *SnapshotTrailer {
 		return x.Trailer
 	}
 	return nil
+}
+
+func (x *SnapshotChunk) GetToRaftId() uint64 {
+	if x != nil {
+		return x.ToRaftId
+	}
+	return 0
 }
 
 type SnapshotTrailer struct {
@@ -1259,14 +1267,16 @@ const file_wire_proto_rawDesc = "" +
 	"\x04JOIN\x10\x04\x12\v\n" +
 	"\aPROMOTE\x10\x05\"+\n" +
 	"\vChangeReply\x12\x1c\n" +
-	"\trejection\x18\x01 \x01(\tR\trejection\"\xc4\x01\n" +
+	"\trejection\x18\x01 \x01(\tR\trejection\"\xe2\x01\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x03 \x01(\fR\x05pairs\x12%\n" +
 	"\x0epairs_checksum\x18\x04 \x01(\x06R\rpairsChecksum\x129\n" +
-	"\atrailer\x18\x05 \x01(\v2\x1f.acfl.consensus.SnapshotTrailerR\atrailer\"\x90\x02\n" +
+	"\atrailer\x18\x05 \x01(\v2\x1f.acfl.consensus.SnapshotTrailerR\atrailer\x12\x1c\n" +
+	"\n" +
+	"to_raft_id\x18\x06 \x01(\x04R\btoRaftId\"\x90\x02\n" +
 	"\x0fSnapshotTrailer\x121\n" +
 	"\aapplied\x18\x01 \x01(\v2\x17.acfl.consensus.AppliedR\aapplied\x12:\n" +
 	"\n" +

@@ -1,0 +1,338 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/acfl/acfl/internal/consensus/store"
+	"github.com/acfl/acfl/internal/consensus/wire"
+)
+
+const (
+	// Many ticks per election timeout spread the randomized timeouts, which
+	// makes split votes rare even when every surviving vote is needed.
+	electionTicks  = 60
+	heartbeatTicks = 10
+
+	maxAppendBytes      = 1 << 20
+	maxApplyBytes       = 4 << 20
+	maxInflightAppends  = 1024
+	maxInflightBytes    = 16 << 20
+	maxUncommittedBytes = 128 << 20
+)
+
+// session is the life of one incarnation on one open store.
+type session struct {
+	*Replica
+	store       *store.Store
+	raftID      uint64
+	incarnation *wire.Incarnation
+
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	calls          chan func()
+	inbox          chan inboundEnvelope
+	newProposals   chan *proposal
+	proposalBudget *semaphore.Weighted
+	hashes         hashHistory
+	receiver       snapshotReceiver
+	reads          readQueue
+
+	// The remaining fields belong to the loop.
+	raft       *raft.RawNode
+	appender   worker[appendJob, []appendJob]
+	applier    worker[*raftpb.Message, *applyResult]
+	outbox     outbox
+	proposals  proposalTable
+	recovery   recoveryState
+	applied    *wire.Applied
+	membership *wire.Membership // as applied
+	// retainedBytes is the size of the applied entries that are still in the log.
+	retainedBytes     uint64
+	tickCount         uint64
+	lastHeartbeatTick uint64
+	alarms            map[alarmType]string
+	leadership        context.Context
+	endLeadership     context.CancelFunc
+	leadershipTerm    uint64
+}
+
+type alarmType int
+
+const (
+	unverifiedDiskAlarm alarmType = iota
+	promotionAlarm
+	stateHashAlarm
+)
+
+func newSession(r *Replica, opened *store.Store, contents *store.Contents) *session {
+	s := &session{
+		Replica:        r,
+		store:          opened,
+		raftID:         contents.Identity.RaftId,
+		incarnation:    contents.Identity.Incarnation,
+		calls:          make(chan func()),
+		inbox:          make(chan inboundEnvelope, maxInboxEnvelopes),
+		newProposals:   make(chan *proposal, maxQueuedProposals),
+		proposalBudget: semaphore.NewWeighted(maxPendingProposalBytes),
+		receiver:       snapshotReceiver{permit: semaphore.NewWeighted(1)},
+		reads:          readQueue{wake: make(chan struct{}, 1)},
+		outbox:         newOutbox(),
+		proposals:      proposalTable{pending: map[uint64]*proposal{}},
+		recovery:       newRecoveryState(contents),
+		applied:        contents.Applied,
+		membership:     contents.Membership,
+		alarms:         map[alarmType]string{},
+	}
+	s.ctx, s.stop = context.WithCancelCause(r.ctx)
+	s.retainedBytes = measureEntries(s.listAppliedEntries())
+	s.hashes.recordHash(s.applied.Position.GetIndex(), s.applied.StateHash)
+	s.buildRaft()
+	s.adoptMembership(contents.Membership)
+	s.publishState()
+	return s
+}
+
+func (s *session) buildRaft() {
+	// NewRawNode reports a bad configuration by panicking; its error is always nil.
+	s.raft, _ = raft.NewRawNode(&raft.Config{
+		ID:                        s.raftID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{s.store.Log, s},
+		Applied:                   s.applied.Position.GetIndex(),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(s.options.Logger),
+	})
+}
+
+// run returns the reason for the end of the session, with its store closed.
+func (s *session) run() error {
+	s.appender.start(s, s.runAppendJobs)
+	s.applier.start(s, s.applyMessages)
+	s.tasks.Go(s.runPolls)
+	s.tasks.Go(s.runPromotion)
+	s.tasks.Go(s.runAudits)
+	s.tasks.Go(s.runScrubs)
+	s.stop(s.runLoop())
+	s.tasks.Wait()
+	s.receiver.close()
+	s.store.Close()
+	if s.Replica.ctx.Err() != nil {
+		return errClosed
+	}
+	return cmp.Or(s.store.GetFailure(), context.Cause(s.ctx))
+}
+
+func (s *session) runLoop() (err error) {
+	ticker := time.NewTicker(s.options.ElectionTimeout / electionTicks)
+	defer ticker.Stop()
+	for err == nil {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-s.store.Failed():
+			return s.store.GetFailure()
+		case <-ticker.C:
+			s.handleTick()
+		case envelope := <-s.inbox:
+			s.stepEnvelope(envelope)
+		case next := <-s.newProposals:
+			s.proposals.addProposal(next)
+		case <-s.reads.wake:
+			s.reads.needsRequest = true
+		case <-s.outbox.timer.C:
+			s.flush()
+		case jobs := <-s.appender.results:
+			s.finishAppend(jobs)
+		case result := <-s.applier.results:
+			err = s.finishApply(result)
+		case call := <-s.calls:
+			call()
+		}
+		s.processReady()
+		s.scheduleFlush()
+		s.publishState()
+	}
+	return err
+}
+
+// runOnLoop returns the result of call, run on the loop. Once call has begun,
+// it is waited for regardless of ctx.
+func (s *session) runOnLoop(ctx context.Context, call func() error) error {
+	result := make(chan error, 1)
+	select {
+	case s.calls <- func() { result <- call() }:
+		return <-result
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+// waitForSignal returns nil once done is closed, unless ctx or the session ends first.
+func (s *session) waitForSignal(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+func (s *session) handleTick() {
+	if s.recovery.isAdmitted {
+		s.raft.Tick()
+	}
+	if s.tickCount++; s.tickCount%heartbeatTicks != 0 {
+		return
+	}
+	if s.tickCount-s.lastHeartbeatTick > 2*electionTicks && s.membership.FindMember(s.options.NodeID).GetVoterId() != s.raftID {
+		// A learner never campaigns, so nothing else clears its silent leader.
+		_ = s.raft.ForgetLeader()
+	}
+	deadline := time.Now().Add(-s.options.ElectionTimeout)
+	s.proposals.requeueSentBefore(deadline)
+	s.reads.retryIfSentBefore(deadline)
+	if s.appender.isBusy && time.Since(s.appender.busySince) > maxLeaderDiskStall {
+		s.beginTransfer()
+	}
+	s.compactLog()
+}
+
+// processReady hands Raft's output to the outbox and the workers.
+func (s *session) processReady() {
+	if s.raft.HasReady() {
+		s.dispatchReady(s.raft.Ready())
+	}
+	s.appender.dispatch()
+	s.applier.dispatch()
+}
+
+func (s *session) dispatchReady(ready raft.Ready) {
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			s.appender.queue = append(s.appender.queue, appendJob{message: message})
+		case raft.LocalApplyThread:
+			s.applier.queue = append(s.applier.queue, message)
+		default:
+			s.routeMessage(message)
+		}
+	}
+	for _, state := range ready.ReadStates {
+		s.resolveReads(state)
+	}
+}
+
+// routeMessage delivers an outgoing message of Raft, which may be for itself.
+func (s *session) routeMessage(message *raftpb.Message) {
+	switch {
+	case message.GetTo() == s.raftID:
+		s.stepMessage(message)
+	case message.GetType() == raftpb.MsgSnap:
+		s.beginSnapshotTransfer(message)
+	case !s.recovery.isBelowFloor(message):
+		s.outbox.addMessage(message)
+	}
+}
+
+// stepMessage ignores Raft's refusals: each is equivalent to a lost message.
+func (s *session) stepMessage(message *raftpb.Message) {
+	_ = s.raft.Step(message)
+}
+
+// publishState makes the loop's state visible, and then wakes the readers.
+func (s *session) publishState() {
+	s.Replica.applied.Store(s.applied)
+	status := s.raft.BasicStatus()
+	s.updateLeadership(&status)
+	next := view{
+		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
+		membership: s.membership, leadership: s.leadership,
+	}
+	if len(s.alarms) > 0 {
+		next.alarms = slices.Sorted(maps.Values(s.alarms))
+	}
+	current := s.view.Load()
+	isNewLeader := next.leaderNodeID != current.leaderNodeID || next.term != current.term
+	if isNewLeader && next.leaderNodeID != 0 {
+		s.options.Logger.Info("leader elected", "leader", next.leaderNodeID, "term", next.term)
+		s.metrics.leaderChanges.Inc()
+		s.proposals.requeueSentBefore(time.Now())
+		s.reads.retryIfSentBefore(time.Now())
+	}
+	if isNewLeader || current.session != s || next.state != current.state || next.membership != current.membership ||
+		next.leadership != current.leadership || !slices.Equal(next.alarms, current.alarms) {
+		s.publishView(new(next))
+	}
+	s.reads.releaseThrough(s.applied.Position.GetIndex())
+}
+
+func (s *session) computeState() string {
+	switch {
+	case !s.recovery.isAdmitted:
+		return StateStarting
+	case s.membership.FindMember(s.options.NodeID).GetVoterId() == s.raftID:
+		return StateServing
+	default:
+		return StateRecovering
+	}
+}
+
+// setAlarm raises an alarm, or clears it if text is empty.
+func (s *session) setAlarm(alarm alarmType, text string) {
+	if text == "" {
+		delete(s.alarms, alarm)
+	} else if s.alarms[alarm] != text {
+		s.options.Logger.Warn("alarm", "detail", text)
+		s.alarms[alarm] = text
+	}
+}
+
+// reportAlarm is setAlarm for goroutines other than the loop.
+func (s *session) reportAlarm(alarm alarmType, text string) {
+	_ = s.runOnLoop(s.ctx, func() error {
+		s.setAlarm(alarm, text)
+		return nil
+	})
+}
+
+// raftLogger demotes Raft's informational lines, which name Raft IDs, to debug level.
+type raftLogger struct {
+	*raft.DefaultLogger
+	logger *slog.Logger
+}
+
+func newRaftLogger(logger *slog.Logger) raftLogger {
+	return raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}, logger}
+}
+
+func (l raftLogger) Info(values ...any) { l.Infof("%s", fmt.Sprint(values...)) }
+
+func (l raftLogger) Infof(format string, values ...any) {
+	l.logger.Debug("raft", "detail", fmt.Sprintf(format, values...))
+}

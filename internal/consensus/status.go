@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/acfl/acfl/internal/consensus/wire"
+)
+
+// The values of Status.State.
+const (
+	// StateStarting: the replica is checking its disk against its peers.
+	StateStarting = "starting"
+	// StateRecovering: it is joining or catching up as a learner, or waits for disk space.
+	StateRecovering = "recovering"
+	// StateServing: it is a voter. It may still lack a leader.
+	StateServing = "serving"
+	// StateRemoved: it is no longer a member, and has stopped.
+	StateRemoved = "removed"
+	// StateFailed: it has stopped after a fatal error or Close.
+	StateFailed = "failed"
+)
+
+// Status is a replica's view of itself and the cluster.
+type Status struct {
+	State string
+	// LeaderID is the leader's node ID, or 0.
+	LeaderID uint64
+	// LeaderlessSince is zero while there is a leader.
+	LeaderlessSince time.Time
+	Term            uint64
+	AppliedIndex    uint64
+	// StateHash is the hexadecimal hash of all writes through AppliedIndex.
+	StateHash string
+	Members   []Member
+	Alarms    []string
+}
+
+// view is an immutable publication of the loop's state for other goroutines.
+type view struct {
+	replaced chan struct{} // closed when a newer view is published
+
+	session   *session // nil after stopCause
+	stopCause error
+
+	state           string
+	leaderNodeID    uint64
+	leaderlessSince time.Time
+	term            uint64
+	membership      *wire.Membership
+	alarms          []string
+	leadership      context.Context // nil unless this node leads
+}
+
+// publishView is called by one goroutine at a time: the loop or, between
+// sessions, the supervisor.
+func (r *Replica) publishView(next *view) {
+	previous := r.view.Load()
+	next.replaced = make(chan struct{})
+	if next.leaderNodeID == 0 {
+		if next.leaderlessSince = previous.leaderlessSince; next.leaderlessSince.IsZero() {
+			next.leaderlessSince = time.Now()
+		}
+	}
+	r.view.Store(next)
+	close(previous.replaced)
+}
+
+func (r *Replica) publishStop(state string, cause error) {
+	previous := r.view.Load()
+	r.publishView(&view{
+		state: state, stopCause: cause, alarms: []string{cause.Error()},
+		term: previous.term, membership: previous.membership,
+	})
+}
+
+// waitForView returns the first current view that satisfies isExpected.
+func (r *Replica) waitForView(ctx context.Context, isExpected func(*view) bool) (*view, error) {
+	for {
+		current := r.view.Load()
+		if isExpected(current) {
+			return current, nil
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.ctx.Done():
+			return nil, errClosed
+		}
+	}
+}
+
+// GetStatus returns the current status without taking a lock.
+func (r *Replica) GetStatus() Status {
+	current, applied := r.view.Load(), r.applied.Load()
+	status := Status{
+		State:           current.state,
+		LeaderID:        current.leaderNodeID,
+		LeaderlessSince: current.leaderlessSince,
+		Term:            current.term,
+		AppliedIndex:    applied.GetPosition().GetIndex(),
+		StateHash:       fmt.Sprintf("%016x", applied.GetStateHash()),
+		Members:         make([]Member, len(current.membership.GetMembers())),
+		Alarms:          append([]string(nil), current.alarms...),
+	}
+	for index, member := range current.membership.GetMembers() {
+		status.Members[index] = Member{NodeID: member.NodeId, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0}
+	}
+	return status
+}
