@@ -83,8 +83,11 @@ func (s *session) flushReads() {
 		q.sent, q.open = append(q.sent, q.open), nil
 	}
 	q.openMutex.Unlock()
-	request := binary.BigEndian.AppendUint64(make([]byte, 0, readContextBytes), s.incarnation.Nonce)
-	s.raft.ReadIndex(binary.BigEndian.AppendUint64(request, q.lastSequence))
+	s.raft.ReadIndex(formatReadContext(s.incarnation.Nonce, q.lastSequence))
+}
+
+func formatReadContext(nonce, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, readContextBytes), nonce), sequence)
 }
 
 // resolveReads gives the leader's answer to its request's batch and to all earlier ones.
