@@ -56,8 +56,8 @@ const (
 
 // TaskOptions are the optional settings of a new task.
 type TaskOptions struct {
-	// Frozen names tensors that are served verbatim. Tensors that are not floating point,
-	// or that hold a non-finite value, are frozen without being named.
+	// Frozen names tensors that are served verbatim. Tensors that are empty, are not
+	// floating point or hold an infinity are frozen without being named.
 	Frozen []string `json:"frozen,omitempty"`
 	// Aliases maps the name of a tied weight to the name of the tensor that stores it.
 	Aliases       map[string]string `json:"aliases,omitempty"`
