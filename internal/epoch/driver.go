@@ -1,0 +1,255 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/epoch/epochpb"
+	"github.com/acfl/acfl/internal/ledger"
+	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/transport"
+)
+
+const (
+	// A step's timeout doubles with each failed attempt of an epoch, so that a large epoch completes.
+	initialStepTimeout = 4 * time.Second
+	maxStepTimeout     = 2 * time.Minute
+	retryDelay         = 100 * time.Millisecond
+	maxRetryDelay      = 2 * time.Second
+	// suspicionDuration is how long a node that failed a step is passed over for that step.
+	suspicionDuration = 10 * time.Second
+	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
+	stalledAttemptCount = 5
+)
+
+// driver seals and publishes epochs during one period of leadership.
+type driver struct {
+	*Runner
+	reviewer                      *backgroundReviewer
+	suspectWorkers, suspectOwners suspects
+	// lastSealTime is the monotonic time up to which task time has been counted.
+	lastSealTime time.Time
+}
+
+// suspects maps a node to the time of its last failure.
+type suspects map[uint64]time.Time
+
+// selectNodes returns the candidates that did not fail recently, or all of them if every one did.
+func (s suspects) selectNodes(candidates []uint64) []uint64 {
+	trusted := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool {
+		return time.Since(s[node]) < suspicionDuration
+	})
+	if len(trusted) == 0 {
+		return candidates
+	}
+	return trusted
+}
+
+// Run drives the epochs whenever this node leads, until ctx ends.
+func (r *Runner) Run(ctx context.Context) {
+	for {
+		leadership, err := r.Ledger.Replica.WaitForLeadership(ctx)
+		if err != nil {
+			return
+		}
+		leadership, cancel := context.WithCancel(leadership)
+		stop := context.AfterFunc(ctx, cancel)
+		r.leadEpochs(leadership)
+		stop()
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (r *Runner) leadEpochs(ctx context.Context) {
+	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
+		return
+	}
+	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
+	r.reviewer.Store(d.reviewer)
+	defer r.reviewer.Store(nil)
+	defer d.reviewer.running.Wait()
+	for ctx.Err() == nil {
+		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
+			d.publishEpoch(ctx, seal.Epoch)
+		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
+			r.Logger.Warn("cannot seal the open epoch", "error", err)
+			sleep(ctx, retryDelay)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
+
+// sealEpoch seals the open epoch when the interval has passed or an operation waits, unless a flush seals it first.
+// Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
+func (d *driver) sealEpoch(ctx context.Context) error {
+	waitContext, cancel := context.WithDeadline(ctx, d.lastSealTime.Add(d.Interval))
+	defer cancel()
+	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
+		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
+	})
+	view := d.Ledger.GetView()
+	if view.Control.Sealed != nil {
+		return nil
+	}
+	now := time.Now()
+	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(now.Sub(d.lastSealTime).Milliseconds())}
+	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
+	if errors.Is(err, ledger.ErrRejected) {
+		return nil
+	}
+	if err == nil {
+		d.lastSealTime = now
+	}
+	return err
+}
+
+// publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
+func (d *driver) publishEpoch(ctx context.Context, number uint64) {
+	startTime, timeout, delay := time.Now(), initialStepTimeout, retryDelay
+	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
+		err := d.attemptEpoch(ctx, number, timeout)
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil {
+			d.duration.Observe(time.Since(startTime).Seconds())
+			return
+		}
+		d.failureCount.Inc()
+		if attempt < stalledAttemptCount {
+			d.Logger.Warn("epoch attempt failed", "epoch", number, "attempt", attempt, "error", err)
+		} else {
+			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempt, "error", err)
+		}
+		sleep(ctx, delay)
+		timeout, delay = min(2*timeout, maxStepTimeout), min(2*delay, maxRetryDelay)
+	}
+}
+
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration) error {
+	// The three steps each have the timeout; this one bounds the leader's own work between them.
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout)
+	defer cancel()
+	sealed, err := d.loadSealedEpoch(ctx, number)
+	if err != nil {
+		return err
+	}
+	control := d.Ledger.GetView().Control
+	reachable := slices.DeleteFunc(slices.Clone(control.Voters), func(node uint64) bool {
+		return node != d.NodeID && !d.Transport.IsReachable(node)
+	})
+	if len(reachable) == 0 {
+		return errors.New("no voter is reachable")
+	}
+	candidates := d.suspectWorkers.selectNodes(reachable)
+	workers, samples, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	if err != nil {
+		return err
+	}
+	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters}
+	advanced, err := d.advanceSeeds(ctx, sealed, request, d.suspectOwners.selectNodes(candidates), timeout)
+	if err != nil {
+		return err
+	}
+	publish, err := d.editCatalog(ctx, sealed, advanced, control)
+	if err != nil {
+		return err
+	}
+	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}}); err != nil {
+		return fmt.Errorf("propose Publish: %w", err)
+	}
+	for _, event := range publish.Events {
+		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
+			"successor", event.Successor, "child", event.Child, "by_operator", event.ByOperator)
+	}
+	state, err := d.Catalog.Load(ctx, d.Ledger.GetView())
+	if err != nil {
+		return err
+	}
+	return d.reviewer.startReview(state, sealed, samples)
+}
+
+// peerCall is one request of a step.
+type peerCall struct {
+	node           uint64
+	request, reply proto.Message
+}
+
+// callPeers makes the calls in parallel and adds the nodes that fail to failed.
+func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	errs := make([]error, len(calls))
+	var running sync.WaitGroup
+	for index, call := range calls {
+		running.Go(func() {
+			errs[index] = transport.CallProto(ctx, d.Transport, call.node, method, call.request, call.reply)
+		})
+	}
+	running.Wait()
+	for index, call := range calls {
+		if errs[index] != nil {
+			failed[call.node] = time.Now()
+			errs[index] = fmt.Errorf("%s on node %d: %w", method.Name, call.node, errs[index])
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// sumSlices returns the worker of each ingress, and the samples for the reviewer.
+func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, []*epochpb.Sample, error) {
+	workers := map[uint64]uint64{}
+	var calls []peerCall
+	for ingress := range sealed.slices {
+		worker := ingress
+		if !slices.Contains(candidates, ingress) {
+			worker = candidates[ingress%uint64(len(candidates))]
+		}
+		workers[ingress] = worker
+		calls = append(calls, peerCall{worker, &epochpb.SumSliceRequest{Epoch: sealed.number, Ingress: ingress}, &epochpb.SumSliceReply{}})
+	}
+	if err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout); err != nil {
+		return nil, nil, err
+	}
+	var samples []*epochpb.Sample
+	for _, call := range calls {
+		samples = append(samples, call.reply.(*epochpb.SumSliceReply).Samples...)
+	}
+	return workers, samples, nil
+}
+
+// advanceSeeds spreads the seeds over owners, and returns their combined replies.
+func (d *driver) advanceSeeds(ctx context.Context, sealed *sealedEpoch, template *epochpb.AdvanceSeedsRequest, owners []uint64, timeout time.Duration) (*epochpb.AdvanceSeedsReply, error) {
+	seeds := sealed.view.Catalog.Seeds
+	var calls []peerCall
+	for ownerIndex, owner := range owners[:min(len(owners), len(seeds))] {
+		request := proto.CloneOf(template)
+		for seedIndex := ownerIndex; seedIndex < len(seeds); seedIndex += len(owners) {
+			request.Seeds = append(request.Seeds, seeds[seedIndex].Id)
+		}
+		calls = append(calls, peerCall{owner, request, &epochpb.AdvanceSeedsReply{}})
+	}
+	if err := d.callPeers(ctx, methodAdvanceSeeds, calls, d.suspectOwners, timeout); err != nil {
+		return nil, err
+	}
+	combined := &epochpb.AdvanceSeedsReply{}
+	for _, call := range calls {
+		proto.Merge(combined, call.reply)
+	}
+	return combined, nil
+}

@@ -1,0 +1,123 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/catalog"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
+	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/tensor"
+	"github.com/acfl/acfl/internal/transport"
+)
+
+// maxChunkBytes bounds the models that an owner advances at a time, and so each reply of partial sums.
+const maxChunkBytes = 4 << 20
+
+func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
+	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	reply := &epochpb.AdvanceSeedsReply{}
+	chunkLength := max(1, maxChunkBytes/(4*sealed.state.Task.ParameterCount))
+	for seeds := range slices.Chunk(request.Seeds, chunkLength) {
+		sums, err := r.gatherPartialSums(ctx, request, seeds)
+		if err != nil {
+			return nil, err
+		}
+		var batch catalog.Batch
+		for _, id := range seeds {
+			sum := sums.getSum(id)
+			record, err := r.advanceSeed(ctx, sealed, id, sum, &batch)
+			if err != nil {
+				return nil, fmt.Errorf("advance seed %d: %w", id, err)
+			}
+			reply.Seeds = append(reply.Seeds, record)
+			if sum.tally.AppliedCount+sum.tally.DiscardedCount > 0 {
+				reply.Tallies = append(reply.Tallies, sum.tally)
+			}
+		}
+		if err := r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+// gatherPartialSums adds exactly one partial sum for each slice of the epoch.
+func (r *Runner) gatherPartialSums(ctx context.Context, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (seedSums, error) {
+	sums := seedSums{}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for ingress, worker := range request.Workers {
+		group.Go(func() error {
+			var reply epochpb.GetPartialSumsReply
+			query := &epochpb.GetPartialSumsRequest{Epoch: request.Epoch, Ingress: ingress, Seeds: seeds}
+			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
+				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, partial := range reply.Sums {
+				if err := sums.getSum(partial.Tally.GetGroup()).addPartialSum(partial); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return sums, group.Wait()
+}
+
+func (s *seedSum) addPartialSum(partial *epochpb.PartialSum) error {
+	s.tally.AppliedCount += partial.Tally.GetAppliedCount()
+	s.tally.DiscardedCount += partial.Tally.GetDiscardedCount()
+	s.tally.Checksum += partial.Tally.GetChecksum()
+	return errors.Join(addEncodedVector(&s.model, partial.Model), addEncodedVector(&s.centroid, partial.Centroid))
+}
+
+func addEncodedVector(sum *[]float32, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	values, err := tensor.DecodeFloats(encoded)
+	if err == nil {
+		tensor.Axpy(1, values, allocateVector(sum, len(values)))
+	}
+	return err
+}
+
+// advanceSeed returns the seed's next record, and adds its new blobs to batch.
+func (r *Runner) advanceSeed(ctx context.Context, sealed *sealedEpoch, id uint64, sum *seedSum, batch *catalog.Batch) (*ledgerpb.Seed, error) {
+	record := proto.CloneOf(sealed.view.FindSeed(id))
+	next, isReleased := sealed.plan.AdvanceSeed(id, sum.centroid)
+	record.State = next.MarshalState()
+	var err error
+	if sum.centroid != nil {
+		if record.Centroid, err = batch.AddVector(next.Centroid); err != nil {
+			return nil, fmt.Errorf("centroid: %w", err)
+		}
+	}
+	if sum.model != nil {
+		model, err := r.Catalog.ReadVector(ctx, record.WorkingModel)
+		if err != nil {
+			return nil, err
+		}
+		tensor.Axpy(1, sum.model, model)
+		if record.WorkingModel, err = batch.AddVector(model); err != nil {
+			return nil, fmt.Errorf("model: %w", err)
+		}
+	}
+	if isReleased {
+		addPeriodicCheckpoint(record, sealed.view.Catalog)
+		record.ServedModel, record.ReleasedVersion = record.WorkingModel, sealed.number
+	}
+	return record, nil
+}
