@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"github.com/acfl/acfl/internal/ledger"
+	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+)
+
+const (
+	// proposerCount is the number of AcceptBatch commands that a node has in flight.
+	// Updates that arrive meanwhile share the next one.
+	proposerCount        = 2
+	maxAcceptBatchLength = 1024
+)
+
+type pendingAccept struct {
+	accept *ledgerpb.Accept
+	// verdict and err are set before done is closed.
+	verdict ledger.Verdict
+	err     error
+	done    chan struct{}
+}
+
+func (c *Coordinator) proposeAccept(ctx context.Context, accept *ledgerpb.Accept) (ledger.Verdict, error) {
+	pending := &pendingAccept{accept: accept, done: make(chan struct{})}
+	select {
+	case c.acceptQueue <- pending:
+	case <-ctx.Done():
+		return ledger.Verdict{}, ctx.Err()
+	}
+	select {
+	case <-pending.done:
+		return pending.verdict, pending.err
+	case <-ctx.Done():
+		return ledger.Verdict{}, ctx.Err()
+	}
+}
+
+// Run proposes the queued updates until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	var proposers sync.WaitGroup
+	for range proposerCount {
+		proposers.Go(func() {
+			for {
+				select {
+				case first := <-c.acceptQueue:
+					c.proposeBatch(ctx, c.extendBatch(first))
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	proposers.Wait()
+}
+
+func (c *Coordinator) extendBatch(batch ...*pendingAccept) []*pendingAccept {
+	for len(batch) < maxAcceptBatchLength {
+		select {
+		case pending := <-c.acceptQueue:
+			batch = append(batch, pending)
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+func (c *Coordinator) proposeBatch(ctx context.Context, batch []*pendingAccept) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	accepts := make([]*ledgerpb.Accept, len(batch))
+	for index, pending := range batch {
+		accepts[index] = pending.accept
+	}
+	result, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: &ledgerpb.AcceptBatch{Accepts: accepts}}})
+	for index, pending := range batch {
+		if pending.err = err; err == nil {
+			pending.verdict = result.Verdicts[index]
+		}
+		close(pending.done)
+	}
+}

@@ -1,0 +1,113 @@
+// Package coordinator implements the API on one node, apart from HTTP and authentication.
+// An error that is not an *api.Problem means that the cluster is unavailable and the outcome is unknown.
+//
+// A check-in is in checkin.go and an upload in upload.go; package epoch applies what is accepted.
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/catalog"
+	"github.com/acfl/acfl/internal/epoch"
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/ledger"
+	"github.com/acfl/acfl/internal/ledger/replicated"
+	"github.com/acfl/acfl/internal/payload"
+	"github.com/acfl/acfl/internal/ticket"
+	"github.com/acfl/acfl/internal/transport"
+)
+
+const (
+	// requestTimeout bounds a client's request once its body has arrived. It outlasts an election.
+	requestTimeout = 5 * time.Second
+	// operatorTimeout bounds a request that waits for a publication or for large blobs.
+	operatorTimeout = 2 * time.Minute
+)
+
+// Options are the dependencies and settings of a Coordinator.
+type Options struct {
+	ClusterID      string
+	NodeID         uint64
+	TicketKeys     ticket.Keys
+	TicketLifetime time.Duration
+	// Grouping becomes the cluster's setting if this node creates the task.
+	Grouping grouping.Config
+	// Now is the wall clock. Only ticket expiry and the numbering after a restore depend on it.
+	Now        func() time.Time
+	Ledger     *replicated.Ledger
+	Catalog    *catalog.Store
+	Payloads   *payload.Store
+	Epochs     *epoch.Runner
+	Transport  *transport.Transport
+	Registerer prometheus.Registerer
+}
+
+// Coordinator serves the requests that reach this node.
+type Coordinator struct {
+	Options
+	acceptQueue chan *pendingAccept
+	// requestsInFlight counts the check-ins and uploads in progress.
+	requestsInFlight atomic.Int64
+	isDraining       atomic.Bool
+
+	encodeReference sync.Once
+	reference       api.Model
+}
+
+// New returns a coordinator. The caller runs Run.
+func New(options Options) *Coordinator {
+	coordinator := &Coordinator{Options: options, acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
+	if options.Registerer != nil {
+		options.Registerer.MustRegister(metricsCollector{coordinator})
+	}
+	return coordinator
+}
+
+// computeClientKey returns the fixed-size key by which the ledger and the reviewer know a client.
+func computeClientKey(clientID string) []byte {
+	digest := sha256.Sum256([]byte(clientID))
+	return digest[:len(grouping.ClientKey{})]
+}
+
+// readView returns a linearizable view, with or without a task.
+func (c *Coordinator) readView(ctx context.Context) (*ledger.View, error) {
+	if err := c.checkQuorum(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return c.Ledger.ReadView(ctx)
+}
+
+// readTaskView returns a linearizable view that has a task.
+func (c *Coordinator) readTaskView(ctx context.Context) (*ledger.View, error) {
+	view, err := c.readView(ctx)
+	if err == nil && !view.HasTask() {
+		return nil, api.NewProblem(api.CodeTaskNotFound, "the cluster has no task; create one with PUT /v1/task")
+	}
+	return view, err
+}
+
+// readState returns a catalog that is at least as new as any that a node served before the call (P3).
+func (c *Coordinator) readState(ctx context.Context) (*catalog.State, error) {
+	view, err := c.readTaskView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.Catalog.Load(ctx, view)
+}
+
+// getLocalState returns a catalog of at least minVersion, without asking the leader if this node has one.
+func (c *Coordinator) getLocalState(ctx context.Context, minVersion uint64) (*catalog.State, error) {
+	if state := c.Catalog.GetLoaded(); state != nil && state.GetVersion() >= minVersion {
+		return state, nil
+	}
+	return c.readState(ctx)
+}

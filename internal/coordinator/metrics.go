@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metricsCollector reports the node's status and the statistics of each group.
+type metricsCollector struct {
+	*Coordinator
+}
+
+// Describe describes nothing, which registers the collector as unchecked: its groups come and go.
+func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	emit := func(name, help string, valueType prometheus.ValueType, value float64, labels prometheus.Labels) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), valueType, value)
+	}
+	counter, gauge, status := prometheus.CounterValue, prometheus.GaugeValue, c.GetStatus()
+	emit("acfl_accepted_updates_total", "Updates that the cluster accepted.", counter, float64(status.AcceptedUpdateCount), nil)
+	emit("acfl_applied_updates_total", "Updates that the cluster applied and published.", counter, float64(status.AppliedUpdateCount), nil)
+	emit("acfl_discarded_updates_total", "Unrecoverable updates that an operator discarded.", counter, float64(status.DiscardedUpdateCount), nil)
+	emit("acfl_events_total", "Events that the cluster published.", counter, float64(status.EventCount), nil)
+	emit("acfl_clients", "Clients with an accepted update.", gauge, float64(status.ClientCount), nil)
+	emit("acfl_catalog_version", "The last epoch that this node knows to be published.", gauge, float64(status.Version), nil)
+	emit("acfl_groups", "Live groups.", gauge, float64(status.GroupCount), nil)
+	emit("acfl_alarms", "Alarms in this node's status.", gauge, float64(len(status.Alarms)), nil)
+	emit("acfl_publication_delay_seconds", "Age of the sealed, unpublished epoch.", gauge, c.Ledger.GetPublicationDelay().Seconds(), nil)
+	emit("acfl_requests_in_flight", "Check-ins and uploads in progress on this node.", gauge, float64(c.requestsInFlight.Load()), nil)
+
+	state := c.Catalog.GetLoaded()
+	if state == nil {
+		return
+	}
+	for _, seed := range state.Pool.Seeds() {
+		if seed.Spare {
+			continue
+		}
+		emitGroup := func(name, help string, value *float64) {
+			if value != nil {
+				emit(name, help, gauge, *value, prometheus.Labels{"group": strconv.FormatUint(seed.ID, 10)})
+			}
+		}
+		statistics := seed.Summarize(state.GetTaskTime())
+		emitGroup("acfl_group_support", "Decaying sum of the group's balance weights.", &statistics.Support)
+		emitGroup("acfl_group_staleness_seconds", "Mean time from check-in to upload.", &statistics.MeanStalenessSeconds)
+		emitGroup("acfl_group_served_loss", "Mean held-out loss under the served model.", statistics.ServedLoss)
+		emitGroup("acfl_group_local_loss", "Mean held-out loss under local training.", statistics.LocalLoss)
+		emitGroup("acfl_group_worse_than_local_share", "Share of clients that do worse than local training.", statistics.WorseThanLocalShare)
+	}
+}
