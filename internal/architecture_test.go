@@ -1,0 +1,69 @@
+package internal
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modulePath = "github.com/acfl/acfl/"
+
+// layers lists the top-level packages, lowest first. docs/architecture.md has the same table.
+var layers = [][]string{
+	{"api", "client", "task", "tensor", "transport", "bufferpool", "textfile"},
+	{"grouping", "review"},
+	{"ledger", "consensus", "payload", "blob", "segment", "holder", "storetest"},
+	{"epoch", "catalog"},
+	{"coordinator", "backup", "ticket"},
+	{"config", "server", "auth", "dashboard", "node", "provision"},
+	{"simulate", "bench", "verify", "faulttest", "localcluster"},
+	{"cmd", "examples", "models", "internal"},
+}
+
+// listImports returns the direct imports of each package of the module, tests excluded.
+func listImports(t *testing.T) map[string][]string {
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePath+"...").Output()
+	if err != nil {
+		t.Fatalf("go list: %v", err)
+	}
+	imports := map[string][]string{}
+	for line := range strings.Lines(string(output)) {
+		fields := strings.Fields(line)
+		imports[fields[0]] = fields[1:]
+	}
+	return imports
+}
+
+func findLayer(importPath string) int {
+	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePath), "internal/"), "/")
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for importer, imports := range listImports(t) {
+		layer := findLayer(importer)
+		if layer < 0 {
+			t.Errorf("%s is in no layer", importer)
+			continue
+		}
+		for _, imported := range imports {
+			if strings.HasPrefix(imported, modulePath) && findLayer(imported) > layer {
+				t.Errorf("%s imports %s, which is in a higher layer", importer, imported)
+			}
+		}
+	}
+}
+
+func TestLedgerImportsNoSourceOfNondeterminism(t *testing.T) {
+	imports := listImports(t)[modulePath+"internal/ledger"]
+	if len(imports) == 0 {
+		t.Fatal("go list reported no imports of the ledger")
+	}
+	for _, imported := range imports {
+		root, _, _ := strings.Cut(imported, "/")
+		if slices.Contains([]string{"time", "os", "net", "sync", "context", "math", "crypto"}, root) {
+			t.Errorf("the ledger imports %s", imported)
+		}
+	}
+}
