@@ -1,0 +1,259 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/bench/fakecluster"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+func assertNear(t *testing.T, actual, expected []float32, tolerance float64) {
+	t.Helper()
+	if !slices.EqualFunc(actual, expected, func(a, b float32) bool { return math.Abs(float64(a-b)) <= tolerance }) {
+		t.Errorf("values = %v, expected %v within %v", actual, expected, tolerance)
+	}
+}
+
+func TestSignatureMatchesVector(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		assertNear(h.T, h.newUpdate().Signature, readFloatVectors("signature.safetensors")[api.SignatureTensor], 1e-5)
+	})
+}
+
+func TestTrainedModelArrivesInEveryEncoding(t *testing.T) {
+	for encoding, tolerance := range map[api.Encoding]float64{"f32": 1e-6, "f16": 0.004, "bf16": 0.03, "i8": 0.04} {
+		runWithHarness(t, Options{Encoding: encoding}, func(h *harness) {
+			c, update := h.newClient(nil), h.newUpdate()
+			assignment := h.checkIn(c)
+			trained := assignment.Parameters.Clone()
+			for name, delta := range update.Delta {
+				tensor.Axpy(1, delta, trained[name])
+			}
+			update.Delta, update.Trained = nil, trained
+			must(c.Upload(h.Context(), assignment, update))
+			served := h.checkIn(c)
+			for name, expected := range trained {
+				assertNear(h.T, served.Parameters[name], expected, tolerance)
+			}
+			if stepCount := served.Frozen["step_count"]; stepCount.DType != "I64" || stepCount.Data[0] != 7 {
+				h.Errorf("frozen tensor = %+v", stepCount)
+			}
+			h.fake.AccessState(func(state *fakecluster.State) {
+				if !strings.Contains(string(state.Uploads["user/1 é"].Body), `"`+strings.ToUpper(string(encoding))+`"`) {
+					h.Errorf("the upload has no %s tensor", encoding)
+				}
+			})
+		})
+	}
+}
+
+func TestClientsShareModelsAndSkipKnownDownloads(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		c := h.newClient(nil)
+		first, second, other := h.checkIn(c), h.checkIn(c), h.checkIn(h.newClient(nil))
+		if first.Model != second.Model || first.Model != other.Model {
+			h.Error("equal models are not shared")
+		}
+		if requests := h.findRequests("checkins"); requests[1].Header.Get(api.HeaderHave) == "" || requests[2].Header.Get(api.HeaderHave) != "" {
+			h.Error("expected Acfl-Have on the second check-in only")
+		}
+	})
+}
+
+func TestCrashBeforeReceiptContributesOnce(t *testing.T) {
+	for _, wasReceived := range []bool{true, false} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			store := FileStore{filepath.Join(h.TempDir(), "new", "state.json")}
+			c := h.newClient(store)
+			assignment := h.checkIn(c)
+			h.setFault("/updates/", -1, map[bool]fault{true: h.dropReply, false: resetConnection}[wasReceived])
+			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); !errors.Is(err, ErrUploadPending) {
+				h.Fatalf("error = %v, expected ErrUploadPending", err)
+			}
+			h.clearFault()
+			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil {
+				h.Error("a second upload replaced the pending one")
+			}
+			if restarted := h.checkIn(h.newClient(store)); restarted.LastSequence != 1 {
+				h.Errorf("LastSequence = %d after the restart", restarted.LastSequence)
+			}
+			if receipt := must(h.newClient(store).Resume(h.Context())); receipt != nil {
+				h.Errorf("the outbox still held %+v", receipt)
+			}
+			h.assertAppliedCount(1)
+		})
+	}
+}
+
+func TestReinstalledClientContinuesItsSequence(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		old := h.newClient(nil)
+		must(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
+		reinstalled := h.newClient(nil)
+		assignment := h.checkIn(reinstalled)
+		// The old installation's last upload arrives after the new one's check-in, and takes sequence 2.
+		must(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
+		update := h.newUpdate()
+		update.Signature[0]++
+		if receipt := must(reinstalled.Upload(h.Context(), assignment, update)); receipt.Sequence != 3 || receipt.Duplicate {
+			h.Errorf("receipt = %+v, expected a new sequence 3", receipt)
+		}
+		h.assertAppliedCount(3)
+	})
+}
+
+func TestOnlyDefiniteRefusalEmptiesOutbox(t *testing.T) {
+	replyWithHTML := func(status int) fault {
+		return func(w http.ResponseWriter, _ *http.Request) error { http.Error(w, "<html>", status); return nil }
+	}
+	for name, test := range map[string]struct {
+		reply     fault
+		isPending bool
+	}{
+		"superseded":      {replyWithProblem(api.CodeSequenceSuperseded, ""), false},
+		"expired ticket":  {replyWithProblem(api.CodeTicketExpired, ""), false},
+		"expired token":   {replyWithProblem(api.CodeUnauthenticated, ""), true},
+		"truncated":       {replyWithProblem(api.CodeTruncatedBody, ""), true},
+		"proxy error":     {replyWithHTML(http.StatusNotFound), true},
+		"captive portal":  {replyWithHTML(http.StatusOK), true},
+		"unrelated reply": {func(w http.ResponseWriter, _ *http.Request) error { return json.NewEncoder(w).Encode(struct{}{}) }, true},
+	} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			c := h.newClient(nil)
+			assignment := h.checkIn(c)
+			h.setFault("/updates/", -1, test.reply)
+			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil || errors.Is(err, ErrUploadPending) != test.isPending {
+				h.Errorf("%s: error = %v, expected pending = %v", name, err, test.isPending)
+			}
+			if len(h.findRequests("/updates/2")) > 0 {
+				h.Errorf("%s: the upload was renumbered", name)
+			}
+			h.clearFault()
+			if receipt := must(c.Resume(h.Context())); (receipt != nil) != test.isPending {
+				h.Errorf("%s: Resume returned %+v", name, receipt)
+			}
+		})
+	}
+}
+
+func TestInvalidUpdateIsRefusedBeforeItIsStored(t *testing.T) {
+	for code, corrupt := range map[api.Code]func(*Update){
+		api.CodeNaNValue:            func(u *Update) { u.Delta["output.bias"][3] = float32(math.NaN()) },
+		api.CodeMissingTensor:       func(u *Update) { delete(u.Delta, "output.bias") },
+		api.CodeUnknownTensor:       func(u *Update) { u.Delta["mask"] = make([]float32, 9) },
+		api.CodeShapeMismatch:       func(u *Update) { u.Signature = u.Signature[1:] },
+		api.CodeInvalidExampleCount: func(u *Update) { u.ExampleCount = 0 },
+	} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			c, update := h.newClient(nil), h.newUpdate()
+			corrupt(&update)
+			if _, err := c.Upload(h.Context(), h.checkIn(c), update); !HasCode(err, code) || len(h.findRequests("/updates/")) > 0 {
+				h.Errorf("error = %v, expected a local %s", err, code)
+			}
+		})
+	}
+}
+
+func TestVersionFloorSurvivesRestartAndRedirect(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
+		setVersion := func(version uint64) { h.fake.AccessState(func(state *fakecluster.State) { state.Version = version }) }
+		setVersion(9)
+		h.setFault("/groups/7/", -1, func(w http.ResponseWriter, r *http.Request) error {
+			http.Redirect(w, r, "/v1/groups/1/model", http.StatusPermanentRedirect)
+			return nil
+		})
+		if model := must(h.newClient(store).GetGroupModel(h.Context(), 7)); model.Group != 1 || model.Version != 9 {
+			h.Errorf("model of group %d at version %d, expected the successor's", model.Group, model.Version)
+		}
+		h.setFault("checkins", 1, func(w http.ResponseWriter, r *http.Request) error {
+			setVersion(8)
+			defer setVersion(10)
+			return h.serve(w, r)
+		})
+		if version := h.checkIn(h.newClient(store)).Version; version != 10 {
+			h.Errorf("version = %d, expected the stale reply to be discarded", version)
+		}
+	})
+}
+
+func TestClientConfigFollowsSettingsVersion(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		h.fake.AccessState(func(state *fakecluster.State) { state.ClientConfig, state.SettingsVersion = []byte(`{"steps":3}`), 1 })
+		h.clearFault()
+		for range 2 {
+			if config := string(h.checkIn(h.newClient(nil)).ClientConfig); config != `{"steps":3}` {
+				h.Errorf("ClientConfig = %s", config)
+			}
+		}
+		if count := len(h.findRequests("/v1/task")); count != 1 {
+			h.Errorf("the task was downloaded %d times", count)
+		}
+	})
+}
+
+func TestClientSendsItsOwnToken(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		c := must(h.cluster.NewClient("a", ClientOptions{Token: func(context.Context) (string, error) { return "secret", nil }}))
+		assignment := must(c.CheckIn(h.Context(), nil))
+		if header := h.findRequests("checkins")[0].Header.Get("Authorization"); header != "Bearer secret" {
+			h.Errorf("Authorization = %q", header)
+		}
+		if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil {
+			h.Error("a check-in without a signature permitted an upload")
+		}
+	})
+}
+
+func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
+		for content, expected := range map[string]string{
+			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":2}`: "format version 2", `{"format_`: "corrupt",
+		} {
+			if err := os.WriteFile(store.Path, []byte(content), 0o600); err != nil {
+				h.Fatal(err)
+			}
+			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {
+				h.Errorf("state %s: error = %v, expected %q", content, err, expected)
+			}
+		}
+	})
+}
+
+func TestRunRoundKeepsBestModelAndReportsLosses(t *testing.T) {
+	// The loss of a model is its scalar parameter.
+	const scalar = "température"
+	for expected, offsets := range map[ModelSource][2]float32{SourceServed: {1, 2}, SourceFineTuned: {-2, -1}, SourceLocal: {-1, -2}} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			local := h.cluster.GetReference().Parameters.Clone()
+			servedLoss := local[scalar][0]
+			local[scalar][0] += offsets[1]
+			round := must(h.newClient(nil).RunRound(h.Context(), Trainer{
+				ComputeGradient: func(Parameters) (Parameters, error) { return h.newUpdate().Delta, nil },
+				Train:           func(p Parameters, _ json.RawMessage) (int, error) { p[scalar][0] += offsets[0]; return 5, nil },
+				Evaluate:        func(p Parameters) (float32, error) { return p[scalar][0], nil },
+				LocalModel:      local,
+			}))
+			if round.BestSource != expected || round.Best[scalar][0] != servedLoss+min(0, offsets[0], offsets[1]) {
+				h.Errorf("best model is %s with loss %v, expected %s", round.BestSource, round.Best[scalar], expected)
+			}
+			h.fake.AccessState(func(state *fakecluster.State) {
+				metadata := must(tensor.Parse(state.Uploads["user/1 é"].Body)).Metadata
+				if metadata[api.MetadataServedLoss] != string(must(json.Marshal(servedLoss))) || metadata[api.MetadataLocalLoss] != string(must(json.Marshal(local[scalar][0]))) {
+					h.Errorf("metadata = %v", metadata)
+				}
+			})
+		})
+	}
+}

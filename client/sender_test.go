@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+)
+
+// Durations in these tests are on the fake clock.
+
+func TestUploadFailsOverFromBadNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault    fault
+		maxDelay time.Duration
+	}{
+		"dead":        {resetConnection, 0},
+		"paused":      {blockUntilCancelled, probeDelay + probeTimeout},
+		"partitioned": {replyWithProblem(api.CodeUnavailable, "2"), 0},
+	} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			c := h.newClient(nil)
+			assignment := h.checkIn(c)
+			host := h.findRequests("checkins")[0].URL.Host
+			h.setFault(host, -1, test.fault)
+			start := time.Now()
+			must(c.Upload(h.Context(), assignment, h.newUpdate()))
+			if delay := time.Since(start); delay > test.maxDelay || len(h.findRequests(host+"/v1")) != 1 {
+				h.Errorf("%s node: failover took %v and %d attempts there", name, delay, len(h.findRequests(host+"/v1")))
+			}
+			countCheckInsAtHost := func() int {
+				for range 200 {
+					h.checkIn(h.newClient(nil))
+					time.Sleep(50 * time.Millisecond)
+				}
+				return len(h.findRequests(host + "/v1"))
+			}
+			h.setFault(host, -1, test.fault)
+			if count := countCheckInsAtHost(); count != 0 {
+				h.Errorf("%s node: got %d requests while it was down", name, count)
+			}
+			h.clearFault()
+			if countCheckInsAtHost() == 0 {
+				h.Errorf("%s node: got no request after it recovered", name)
+			}
+		})
+	}
+}
+
+func TestSlowReadyNodeGetsNoSecondUpload(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		c := h.newClient(nil)
+		assignment := h.checkIn(c)
+		h.setFault("/updates/", -1, func(w http.ResponseWriter, r *http.Request) error {
+			if !sleep(r.Context(), 20*time.Second) {
+				return r.Context().Err()
+			}
+			return h.serve(w, r)
+		})
+		must(c.Upload(h.Context(), assignment, h.newUpdate()))
+		if count := len(h.findRequests("/updates/")); count != 1 {
+			h.Errorf("the upload was sent %d times", count)
+		}
+	})
+}
+
+func TestAttemptTimeoutEndsStalledRequestToReadyNode(t *testing.T) {
+	runWithHarness(t, Options{AttemptTimeout: 5 * time.Second}, func(h *harness) {
+		h.setFault("checkins", 1, blockUntilCancelled)
+		start := time.Now()
+		h.checkIn(h.newClient(nil))
+		if delay := time.Since(start); delay != 5*time.Second {
+			h.Errorf("the check-in took %v", delay)
+		}
+	})
+}
+
+func TestRetryWaitsForRetryAfter(t *testing.T) {
+	// Overload concerns the cluster. Unavailability does only once every node has reported it.
+	for code, count := range map[api.Code]int{api.CodeOverloaded: 1, api.CodeRateLimited: 1, api.CodeUnavailable: 3} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			h.setFault("checkins", count, replyWithProblem(code, "7"))
+			start := time.Now()
+			h.checkIn(h.newClient(nil))
+			if delay := time.Since(start); delay < 7*time.Second || delay > 8*time.Second {
+				h.Errorf("%s: the check-in took %v, expected 7 s and jitter", code, delay)
+			}
+		})
+	}
+}
+
+func TestRetriesBackOffAndEnd(t *testing.T) {
+	runWithHarness(t, Options{RetryTimeout: 30 * time.Second}, func(h *harness) {
+		h.setFault("", -1, resetConnection)
+		start := time.Now()
+		_, err := h.newClient(nil).CheckIn(h.Context(), nil)
+		if count := len(h.findRequests("checkins")); !errors.Is(err, errConnectionReset) || time.Since(start) > 30*time.Second || count < 10 || count > 30 {
+			h.Errorf("error = %v after %v and %d attempts", err, time.Since(start), count)
+		}
+		ctx, cancel := context.WithTimeout(h.Context(), time.Second)
+		defer cancel()
+		if _, err := h.newClient(nil).CheckIn(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
+			h.Errorf("error = %v, expected the context's", err)
+		}
+	})
+}
+
+func TestOperationAvoidsPausedNodesAndIsNeverRepeated(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		time.Sleep(time.Second)
+		h.setFault("", -1, func(w http.ResponseWriter, r *http.Request) error {
+			if r.URL.Host != "b.test" {
+				return blockUntilCancelled(w, r)
+			} else if r.URL.Path == "/readyz" {
+				return nil
+			}
+			return errConnectionReset
+		})
+		_, err := h.admin.Operate(h.Context(), api.Operation{Type: api.EventSplit, Group: 1})
+		if requests := h.findRequests("operations"); !errors.Is(err, errConnectionReset) || len(requests) != 1 || requests[0].Header.Get("Authorization") != "Bearer admin-token" {
+			h.Errorf("error = %v after %d requests", err, len(requests))
+		}
+	})
+}
+
+func TestListEventsFollowsPagination(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		pages := map[string]api.EventList{
+			"4": {Events: []api.Event{{Sequence: 5}, {Sequence: 6}}, HasMore: true}, "6": {Events: []api.Event{{Sequence: 7}}},
+		}
+		h.setFault("events", -1, func(w http.ResponseWriter, r *http.Request) error {
+			return json.NewEncoder(w).Encode(pages[r.URL.Query().Get("after")])
+		})
+		if events := must(h.admin.ListEvents(h.Context(), 4)); len(events) != 3 || events[2].Sequence != 7 {
+			h.Errorf("events = %+v", events)
+		}
+	})
+}
+
+func TestConnectReportsConfigurationErrorsWithoutRetrying(t *testing.T) {
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	for expected, options := range map[string]Options{
+		"at least one endpoint": {},
+		"not an http":           {Endpoints: []string{"node.test:8443"}},
+		"unknown encoding":      {Endpoints: []string{untrusted.URL}, DownloadEncoding: "f8"},
+		"certificate":           {Endpoints: []string{untrusted.URL}},
+	} {
+		options.OnRetry = func(_ string, err error) { t.Fatalf("retry after %v", err) }
+		if _, err := Connect(t.Context(), options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected %q", err, expected)
+		}
+	}
+}

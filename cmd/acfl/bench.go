@@ -1,0 +1,173 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/bench"
+	"github.com/acfl/acfl/internal/task"
+	"github.com/acfl/acfl/internal/tensor"
+	"github.com/acfl/acfl/internal/textfile"
+)
+
+// The generator allocates a body for each upload but retains little, so by default the collector
+// would run many times a second. These settings trade up to benchMemoryLimit for that CPU time.
+const (
+	benchGCPercent   = 800
+	benchMemoryLimit = 3 << 30
+)
+
+type benchFlags struct {
+	cluster                 clusterFlags
+	options                 bench.Options
+	encoding                api.Encoding
+	warmUp, duration, drain time.Duration
+	startUnixSeconds        int64
+	reportFile              string
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under open-loop check-in load, and verify its answers",
+		Long: `Measure a cluster under open-loop check-in load, and verify its answers.
+
+Each check-in downloads a full model and uploads an update. Latency counts from the time at which
+the check-in was due. The cluster must be new, or used only by this command. The exit status is 0
+unless a check fails. docs/benchmark.md defines the load, the checks and the report.`,
+		Example: `  acfl bench --nodes 3 --secure --rate 500 --duration 30s --report report.json
+  acfl bench --operator-dir D --rate 4000 --shard-count 4 --shard-index 0 --start-at UNIX_SECONDS --report 0.json
+  acfl bench merge 0.json 1.json 2.json 3.json --report report.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := cmp.Or(f.completeOptions(), checkReportDirectory(f.reportFile)); err != nil {
+				return err
+			}
+			f.options.Progress = command.ErrOrStderr()
+			report, err := f.runBenchmark(command.Context())
+			if report == nil {
+				return err
+			}
+			return errors.Join(err, presentBenchReport(command.OutOrStdout(), report, f.reportFile))
+		},
+	}
+	f.registerFlags(command)
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+func (f *benchFlags) registerFlags(command *cobra.Command) {
+	f.cluster.registerFlags(command, 3)
+	flags, config := command.Flags(), &f.options.Config
+	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report")
+	flags.Float64Var(&config.Rate, "rate", 667, "check-ins a second, of all shards together")
+	flags.DurationVar(&f.duration, "duration", 30*time.Second, "measured time, after the warm-up")
+	flags.DurationVar(&f.warmUp, "warm-up", 5*time.Second, "time under load before the measurement")
+	flags.DurationVar(&f.drain, "drain", time.Minute, "longest wait for outstanding uploads at the end")
+	flags.IntVar(&config.ClientCount, "clients", 2_000_000, "client count; 20% of them send 70% of the updates")
+	flags.IntVar(&config.GroupCount, "groups", 30, "number of hidden groups, with Zipf sizes")
+	flags.IntVar(&config.ParameterCount, "parameters", 50_000, "parameter count of the model")
+	flags.IntVar(&config.SignatureSize, "signature-size", task.DefaultSignatureSize, "element count of a signature")
+	flags.StringVar((*string)(&f.encoding), "encoding", "", "f32, f16, bf16 or i8, for all three kinds of body (default: the client library's)")
+	flags.StringVar((*string)(&config.UploadEncoding), "upload-encoding", "", "overrides --encoding for deltas")
+	flags.StringVar((*string)(&config.DownloadEncoding), "download-encoding", "", "overrides --encoding for models")
+	flags.StringVar((*string)(&config.SignatureEncoding), "signature-encoding", "", "overrides --encoding for signatures")
+	flags.StringVar((*string)(&config.Connections), "connections", string(bench.ConnectionsPooled),
+		"pooled; new (a connection and a full TLS handshake for each check-in); or resumed (new, with TLS resumption)")
+	flags.IntVar(&config.MaxInFlight, "max-in-flight", 0, "check-ins in flight in one shard, beyond which arrivals are dropped (default: 4096, or 1 GiB of bodies)")
+	flags.BoolVar(&config.Populate, "populate", false, "upload once from every client, at up to --rate, and stop when done or after --duration")
+	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of processes that share the load")
+	flags.IntVar(&f.options.ShardIndex, "shard-index", 0, "this process's shard, from 0")
+	flags.Int64Var(&f.startUnixSeconds, "start-at", 0, "start of the load in Unix `seconds`; required with several shards")
+	flags.Uint64Var(&config.Seed, "seed", 1, "random seed of the groups and the clients' signatures")
+}
+
+// completeOptions fills in defaults and validates the flags, before any cluster is started.
+func (f *benchFlags) completeOptions() error {
+	config := &f.options.Config
+	if f.warmUp%time.Second != 0 || f.duration%time.Second != 0 || f.drain%time.Second != 0 {
+		return errors.New("--warm-up, --duration and --drain must be whole seconds")
+	}
+	config.WarmUpSeconds, config.DurationSeconds, config.DrainSeconds = int(f.warmUp.Seconds()), int(f.duration.Seconds()), int(f.drain.Seconds())
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, bench.GetDefaultMaxInFlight(config.ParameterCount))
+	config.UploadEncoding = cmp.Or(config.UploadEncoding, f.encoding, client.DefaultUploadEncoding)
+	config.DownloadEncoding = cmp.Or(config.DownloadEncoding, f.encoding, client.DefaultDownloadEncoding)
+	config.SignatureEncoding = cmp.Or(config.SignatureEncoding, f.encoding, client.DefaultSignatureEncoding)
+	for _, encoding := range []api.Encoding{config.UploadEncoding, config.DownloadEncoding, config.SignatureEncoding} {
+		if _, err := tensor.GetDType(encoding); err != nil {
+			return err
+		}
+	}
+	if f.startUnixSeconds != 0 {
+		f.options.StartTime = time.Unix(f.startUnixSeconds, 0)
+	} else if config.ShardCount > 1 {
+		return errors.New("--start-at is required with --shard-count above 1")
+	}
+	return config.Validate()
+}
+
+func (f *benchFlags) runBenchmark(ctx context.Context) (*bench.Report, error) {
+	target, err := f.cluster.openTarget(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(benchGCPercent)
+		debug.SetMemoryLimit(benchMemoryLimit)
+	}
+	f.options.Endpoints, f.options.Credentials = target.Endpoints, target.Credentials
+	report, err := bench.Run(ctx, f.options)
+	return report, errors.Join(err, target.Close())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var reportFile string
+	command := &cobra.Command{
+		Use:   "merge REPORT...",
+		Short: "Merge the reports of all shards of one run, and complete their verification",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			reports := make([]*bench.Report, len(paths))
+			for i, path := range paths {
+				content, err := textfile.Read(path)
+				if err != nil {
+					return err
+				}
+				reports[i] = &bench.Report{}
+				if err := json.Unmarshal(content, reports[i]); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			merged, err := bench.MergeReports(reports)
+			if err != nil {
+				return err
+			}
+			return presentBenchReport(command.OutOrStdout(), merged, reportFile)
+		},
+	}
+	command.Flags().StringVar(&reportFile, "report", "", "`file` for the merged JSON report")
+	return command
+}
+
+func presentBenchReport(output io.Writer, report *bench.Report, reportFile string) error {
+	report.WriteSummary(output)
+	if err := writeReport(reportFile, report); err != nil {
+		return err
+	}
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("verification failed: %s", report.Violations[0])
+	}
+	return nil
+}

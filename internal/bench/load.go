@@ -1,0 +1,176 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/acfl/acfl/client"
+)
+
+const (
+	// downloadTimeout ends a check-in that has no model yet. An upload is instead retried until
+	// the drain ends, because the verification needs its outcome.
+	downloadTimeout = 10 * time.Second
+	// maxDrawCount bounds the search for a client that has no check-in in flight.
+	maxDrawCount = 32
+	exampleCount = 100
+)
+
+// clientState is what the verification knows about one client. The check-in that set isBusy owns it.
+type clientState struct {
+	isBusy       atomic.Bool
+	lastSequence uint64
+	versionFloor uint64
+}
+
+// generateLoad returns once every check-in has ended, or has been cancelled by the drain timeout.
+func (s *shard) generateLoad(ctx context.Context) {
+	config, startTime := s.Config, s.recorder.startTime
+	endTime := startTime.Add(time.Duration(config.WarmUpSeconds+config.DurationSeconds) * time.Second)
+	ctx, cancel := context.WithDeadline(ctx, endTime.Add(time.Duration(config.DrainSeconds)*time.Second))
+	defer cancel()
+	var checkIns sync.WaitGroup
+	defer checkIns.Wait()
+	slots := make(chan struct{}, config.MaxInFlight)
+	meanGap := float64(time.Second) * float64(config.ShardCount) / config.Rate
+	due := startTime
+	for arrivalIndex := 0; !config.Populate || arrivalIndex < len(s.clients); arrivalIndex++ {
+		due = due.Add(time.Duration(min(rand.ExpFloat64()*meanGap, float64(endTime.Sub(startTime)))))
+		if !due.Before(endTime) || !sleepUntil(ctx, due) {
+			return
+		}
+		index, found := arrivalIndex, true
+		if !config.Populate {
+			index, found = s.reserveClient(len(slots) < cap(slots))
+		}
+		if !found {
+			s.recorder.recordCounts(due, Counts{OfferedCount: 1, DroppedCount: 1})
+			continue
+		}
+		slots <- struct{}{} // Blocks only when populating.
+		if config.Populate && time.Now().After(endTime) {
+			return
+		}
+		s.recorder.recordCounts(due, Counts{OfferedCount: 1})
+		times := timeline{due: due}
+		checkIns.Go(func() {
+			s.runCheckIn(ctx, index, times)
+			s.clients[index].isBusy.Store(false)
+			<-slots
+		})
+	}
+}
+
+func (s *shard) reserveClient(hasFreeSlot bool) (index int, found bool) {
+	for drawCount := 0; hasFreeSlot && drawCount < maxDrawCount; drawCount++ {
+		if index = drawClient(len(s.clients)); s.clients[index].isBusy.CompareAndSwap(false, true) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// runCheckIn downloads a model and uploads an update. Its Client is new, so it sends no Acfl-Have
+// and has no version floor that would hide a stale reply from the checks here.
+func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
+	times.started = time.Now()
+	globalIndex := index*s.Config.ShardCount + s.ShardIndex
+	id, state := "bench-"+strconv.Itoa(globalIndex), &s.clients[index]
+	ctx, closeConnections := s.transport.scopeConnections(ctx)
+	defer closeConnections()
+	signature, _ := s.workload.drawSignature(globalIndex)
+
+	downloadContext, cancel := context.WithTimeout(ctx, downloadTimeout)
+	defer cancel()
+	var assignment *client.Assignment
+	participant, err := s.newClient(id)
+	if err == nil {
+		assignment, err = participant.CheckIn(downloadContext, signature)
+	}
+	if err != nil {
+		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
+		if downloadContext.Err() == nil {
+			s.recorder.recordViolation("client %s: valid check-in failed: %v", id, err)
+		}
+		return
+	}
+	times.downloaded = time.Now()
+	s.recorder.recordVersion(assignment.Version, times.downloaded)
+	if assignment.Version < state.versionFloor {
+		s.recorder.recordViolation("client %s: version fell from %d to %d", id, state.versionFloor, assignment.Version)
+	}
+	if state.lastSequence != 0 && assignment.LastSequence != state.lastSequence {
+		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", id, assignment.LastSequence, state.lastSequence)
+	}
+	state.versionFloor = assignment.Version
+	assignment.Model = nil // A Delta needs no base model, and an upload that is being retried must not retain one.
+
+	receipt, err := participant.Upload(ctx, assignment, client.Update{Delta: s.workload.drawDelta(), Signature: signature, ExampleCount: exampleCount})
+	times.acknowledged = time.Now()
+	switch {
+	case errors.Is(err, client.ErrUploadPending) && ctx.Err() != nil:
+		s.recorder.updateMeasurements(func(m *Measurements) { m.UnresolvedCount++ })
+	case err != nil:
+		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
+		s.recorder.recordViolation("client %s: valid upload failed: %v", id, err)
+	default:
+		if receipt.Sequence != assignment.LastSequence+1 || receipt.Epoch <= assignment.Version {
+			s.recorder.recordViolation("client %s: receipt %+v does not follow sequence %d and version %d", id, receipt, assignment.LastSequence, assignment.Version)
+		}
+		state.lastSequence = receipt.Sequence
+		s.recorder.recordReceipt(id, receipt, times)
+	}
+}
+
+func (s *shard) newClient(id string) (*client.Client, error) {
+	token, err := s.Credentials.IssueClientToken(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.cluster.NewClient(id, client.ClientOptions{Token: func(context.Context) (string, error) { return token, nil }})
+}
+
+// scopedTransport sends a request on the connections of its context's scope, or else on the shared ones.
+type scopedTransport struct {
+	shared *http.Transport
+	mode   ConnectionMode
+}
+
+type transportKey struct{}
+
+func (t scopedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if scoped, found := request.Context().Value(transportKey{}).(*http.Transport); found {
+		return scoped.RoundTrip(request)
+	}
+	return t.shared.RoundTrip(request)
+}
+
+// scopeConnections gives the requests of the returned context their own connections, unless they are pooled.
+func (t scopedTransport) scopeConnections(ctx context.Context) (scoped context.Context, closeConnections func()) {
+	if t.mode == ConnectionsPooled {
+		return ctx, func() {}
+	}
+	transport := t.shared.Clone()
+	if t.mode == ConnectionsNew {
+		transport.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	return context.WithValue(ctx, transportKey{}, transport), transport.CloseIdleConnections
+}
+
+// sleepUntil returns false if ctx has ended.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	if delay := time.Until(deadline); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
