@@ -43,7 +43,7 @@ Start with "acfl demo", or with "acfl cluster up" for a local cluster of your ow
 	addCommandGroup(root, "Run a cluster:")
 	addCommandGroup(root, "Operate a cluster:")
 
-	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand())
+	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand(), newBenchCommand())
 	return root
 }
 
