@@ -40,8 +40,11 @@ Start with "acfl demo", or with "acfl cluster up" for a local cluster of your ow
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
 	})
-	addCommandGroup(root, "Run a cluster:")
-	addCommandGroup(root, "Operate a cluster:")
+	addCommandGroup(root, "Run a cluster:", newClusterCommand(), newInitCommand(), newServeCommand(), newTokenCommand())
+	addCommandGroup(root, "Operate a cluster:",
+		newTaskCommand(), newStatusCommand(), newGroupsCommand(), newEventsCommand(), newModelCommand(), newGroupCommand(),
+		newSettingsCommand(), newClientCommand(), newEpochCommand(), newMemberCommand(), newBackupCommand(), newRestoreCommand(),
+	)
 
 	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand(), newBenchCommand())
 	return root

@@ -9,6 +9,8 @@ import (
 	"crypto/x509/pkix"
 	"net"
 	"time"
+
+	"github.com/acfl/acfl/internal/transport"
 )
 
 const (
@@ -53,7 +55,7 @@ func LoadAuthority(certificateFile, keyFile string) (*Authority, error) {
 
 // IssueNodeCertificate returns a certificate that identifies nodeID to its peers, and hosts to HTTP clients.
 func (a *Authority) IssueNodeCertificate(nodeID uint64, hosts []string) (KeyPair, error) {
-	name := formatServerName(nodeID)
+	name := transport.FormatServerName(nodeID)
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},
 		DNSNames:    []string{name},

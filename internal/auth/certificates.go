@@ -9,6 +9,7 @@ import (
 
 	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/textfile"
+	"github.com/acfl/acfl/internal/transport"
 )
 
 // Certificates holds a node's reloadable certificates. The authorities are read once, at start.
@@ -72,7 +73,7 @@ func (c *Certificates) verifyPeerCertificate(certificate *tls.Certificate) error
 		intermediates.AddCert(intermediate)
 	}
 	_, err := certificate.Leaf.Verify(x509.VerifyOptions{
-		DNSName: formatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates,
+		DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates,
 	})
 	return err
 }

@@ -30,7 +30,7 @@ func loadOperatorRoles(path string) (map[tokenDigest]Role, error) {
 		name, digestText, _ := strings.Cut(line, " ")
 		role := Role(name)
 		digest, err := hex.DecodeString(strings.TrimSpace(digestText))
-		if err != nil || len(digest) != sha256.Size || (role != RoleAdmin && role != RoleViewer) {
+		if err != nil || len(digest) != sha256.Size || !role.IsOperator() {
 			return nil, fmt.Errorf(`%s: entry %d is not "admin SHA256" or "viewer SHA256"`, path, index+1)
 		}
 		roles[tokenDigest(digest)] = role

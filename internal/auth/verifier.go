@@ -5,12 +5,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/config"
 )
 
@@ -30,6 +34,17 @@ const (
 	RoleViewer Role = "viewer"
 	RoleAdmin  Role = "admin"
 )
+
+// IsOperator reports whether r is the role of an operator token.
+func (r Role) IsOperator() bool { return r == RoleAdmin || r == RoleViewer }
+
+// ValidateClientID returns an *api.Problem unless clientID is a valid client ID.
+func ValidateClientID(clientID string) error {
+	if clientID == "" || len(clientID) > api.MaxClientIDLength || !utf8.ValidString(clientID) || strings.ContainsFunc(clientID, unicode.IsControl) {
+		return api.NewProblem(api.CodeInvalidRequest, "client_id must be 1 to %d bytes of UTF-8 without control characters", api.MaxClientIDLength)
+	}
+	return nil
+}
 
 // Identity is the holder of a verified token. ClientID is set only for RoleClient.
 type Identity struct {
@@ -104,8 +119,8 @@ func (v *Verifier) Verify(token string) (Identity, error) {
 		}
 		return Identity{}, err
 	}
-	if claims.Subject == "" {
-		return Identity{}, errors.New("token has no sub claim")
+	if ValidateClientID(claims.Subject) != nil {
+		return Identity{}, errors.New("the token's sub claim is not a valid client_id")
 	}
 	keys.cache.Add(digest, cachedToken{clientID: claims.Subject, expiry: claims.ExpiresAt.Add(clockLeeway)})
 	return Identity{Role: RoleClient, ClientID: claims.Subject}, nil

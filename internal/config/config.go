@@ -42,7 +42,7 @@ type Log struct {
 // HTTP is the [http] section.
 type HTTP struct {
 	ListenAddress   string   `toml:"listen_address" comment:"HOST:PORT for clients and operators."`
-	DrainTimeout    Duration `toml:"drain_timeout" comment:"Maximum time from SIGTERM to exit."`
+	DrainTimeout    Duration `toml:"drain_timeout" comment:"Maximum time that SIGTERM waits for requests in progress and the handover of leadership."`
 	EnableProfiling bool     `toml:"enable_profiling" comment:"Serve /debug/pprof/ to admins. Enable it to diagnose CPU or memory use; a running profile slows the node."`
 }
 

@@ -13,8 +13,10 @@ package provision
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -23,6 +25,11 @@ import (
 )
 
 const inventoryFormatVersion = 1
+
+// DefaultHTTPPort is the port of a host that is given without one.
+const DefaultHTTPPort = 8443
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
 // Paths relative to a cluster's, an operator's or a node's directory.
 const (
@@ -49,6 +56,25 @@ type Node struct {
 	Host     string `json:"host"`
 	HTTPPort int    `json:"http_port"`
 	PeerPort int    `json:"peer_port"`
+}
+
+// ParseNode parses HOST or HOST:PORT. The peer port follows the HTTP port.
+func ParseNode(nodeID uint64, text string) (Node, error) {
+	host, port := text, DefaultHTTPPort
+	if name, portText, err := net.SplitHostPort(text); err == nil {
+		if port, err = strconv.Atoi(portText); err != nil || port < 1 || port >= math.MaxUint16 {
+			return Node{}, fmt.Errorf("the port of %q must be from 1 to %d", text, math.MaxUint16-1)
+		}
+		host = name
+	}
+	return Node{ID: nodeID, Host: host, HTTPPort: port, PeerPort: port + 1}, validateHost(host)
+}
+
+func validateHost(host string) error {
+	if address := net.ParseIP(host); (address == nil && !hostNamePattern.MatchString(host)) || address.IsUnspecified() {
+		return fmt.Errorf("%q is not a DNS name or an IP address that others can dial", host)
+	}
+	return nil
 }
 
 // GetHTTPAddress returns the HOST:PORT that clients dial.
@@ -90,7 +116,7 @@ func (i *Inventory) save(operatorDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return WriteFiles(operatorDirectory, map[string][]byte{inventoryFile: append(content, '\n')})
+	return writeFiles(operatorDirectory, map[string][]byte{inventoryFile: append(content, '\n')})
 }
 
 // setNode adds node, or replaces the entry with its ID.

@@ -23,6 +23,11 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure) 
 	if len(inventory.Nodes) == 0 {
 		return errors.New("a cluster needs at least one node")
 	}
+	for _, name := range inventory.PublicNames {
+		if err := validateHost(strings.TrimPrefix(name, "*.")); err != nil {
+			return fmt.Errorf("public name: %w", err)
+		}
+	}
 	inventory.FormatVersion, inventory.ClusterID = inventoryFormatVersion, strings.ToLower(rand.Text())
 	operatorDirectory := filepath.Join(directory, OperatorDirectory)
 	if err := requireAbsent(operatorDirectory); err != nil {
@@ -39,7 +44,7 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure) 
 	if err != nil {
 		return err
 	}
-	if err := WriteFiles(operatorDirectory, files); err != nil {
+	if err := writeFiles(operatorDirectory, files); err != nil {
 		return err
 	}
 	for index, node := range inventory.Nodes {
@@ -69,23 +74,6 @@ func AddNode(directory string, node Node, configure Configure) (*Inventory, erro
 		return nil, err
 	}
 	return inventory, inventory.save(operatorDirectory)
-}
-
-// RenewCertificates writes a new certificate and key into the directory of every node.
-func RenewCertificates(directory string) (*Inventory, error) {
-	inventory, err := LoadInventory(filepath.Join(directory, OperatorDirectory))
-	if err != nil {
-		return nil, err
-	}
-	if !inventory.Secure {
-		return nil, fmt.Errorf("the cluster in %s does not use TLS", directory)
-	}
-	for _, node := range inventory.Nodes {
-		if err := inventory.writeCertificate(directory, node); err != nil {
-			return nil, err
-		}
-	}
-	return inventory, nil
 }
 
 // generateSecrets returns the files of a new operator directory.
@@ -168,7 +156,7 @@ func (i *Inventory) writeNode(directory string, node Node, settings config.Confi
 			return err
 		}
 	}
-	return WriteFiles(GetNodeDirectory(directory, node.ID), files)
+	return writeFiles(GetNodeDirectory(directory, node.ID), files)
 }
 
 func (i *Inventory) writeCertificate(directory string, node Node) error {
@@ -181,5 +169,5 @@ func (i *Inventory) writeCertificate(directory string, node Node) error {
 	if err != nil {
 		return err
 	}
-	return WriteFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
+	return writeFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
 }

@@ -9,7 +9,10 @@ import (
 	"github.com/acfl/acfl/api"
 )
 
-const binaryContentType = "application/octet-stream"
+const (
+	binaryContentType = "application/octet-stream"
+	modelCacheControl = "private, no-cache"
+)
 
 func (s *Server) getTask(e *exchange) error {
 	return e.writeResult(s.coordinator.GetTask(e.ctx))
@@ -101,23 +104,20 @@ func (e *exchange) writeGroupModel(getModel func(group uint64) (api.Model, error
 	if model.Group == group {
 		return e.writeModel(model, "If-None-Match", http.StatusNotModified)
 	}
-	e.setModelHeaders(model)
+	e.Header().Set("Cache-Control", modelCacheControl)
 	e.Header().Set("Location", path.Join("/v1/groups", strconv.FormatUint(model.Group, 10), path.Base(e.request.URL.Path)))
 	e.WriteHeader(http.StatusPermanentRedirect)
 	return nil
 }
 
-func (e *exchange) setModelHeaders(model api.Model) {
-	e.Header().Set("Cache-Control", "private, no-cache")
+// writeModel sends model, or only unchangedStatus if the request's validatorHeader lists the model's ETag.
+func (e *exchange) writeModel(model api.Model, validatorHeader string, unchangedStatus int) error {
+	e.Header().Set("Cache-Control", modelCacheControl)
+	// The reference model belongs to no group.
 	if model.Group != 0 {
 		e.setIntegerHeader(api.HeaderGroup, model.Group)
 		e.setIntegerHeader(api.HeaderVersion, model.Version)
 	}
-}
-
-// writeModel sends model, or only unchangedStatus if the request's validatorHeader lists the model's ETag.
-func (e *exchange) writeModel(model api.Model, validatorHeader string, unchangedStatus int) error {
-	e.setModelHeaders(model)
 	e.Header().Set("ETag", model.ETag)
 	// An ETag includes its quotes, so a substring is a whole entry of the list.
 	if strings.Contains(e.request.Header.Get(validatorHeader), model.ETag) {

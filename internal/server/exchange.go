@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/config"
@@ -139,11 +137,4 @@ func (e *exchange) parseEncoding() (api.Encoding, error) {
 		return encoding, nil
 	}
 	return "", api.NewProblem(api.CodeInvalidRequest, "%s must be f32, f16, bf16 or i8, got %.40q", api.HeaderEncoding, text)
-}
-
-func validateClientID(clientID string) error {
-	if len(clientID) > api.MaxClientIDLength || !utf8.ValidString(clientID) || strings.ContainsFunc(clientID, unicode.IsControl) {
-		return api.NewProblem(api.CodeInvalidRequest, "client_id must be 1 to %d bytes of UTF-8 without control characters", api.MaxClientIDLength)
-	}
-	return nil
 }

@@ -63,7 +63,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	e.isOperator = identity.Role != auth.RoleClient
+	e.isOperator = identity.Role.IsOperator()
 	if identity.ClientID != "" {
 		usage, err := s.clients.acquireSlot(identity.ClientID)
 		if err != nil {
@@ -98,7 +98,7 @@ func (s *Server) authorizeRequest(r route, e *exchange) (auth.Identity, error) {
 	if identity.Role == auth.RoleClient && identity.ClientID != e.clientID {
 		return identity, api.NewProblem(api.CodeForbidden, "the token's sub claim is not the client_id of the path")
 	}
-	return identity, validateClientID(e.clientID)
+	return identity, auth.ValidateClientID(e.clientID)
 }
 
 func (s *Server) authenticateRequest(r route, e *exchange) (auth.Identity, error) {

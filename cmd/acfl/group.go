@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+)
+
+func newGroupsCommand() *cobra.Command {
+	return defineOperatorCommand(&cobra.Command{Use: "groups", Short: "List the live groups"},
+		func(call operatorCall) (api.GroupList, error) { return call.admin.ListGroups(call.ctx) }, printGroups)
+}
+
+func printGroups(output io.Writer, list api.GroupList) {
+	fmt.Fprintln(output, "GROUP\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tIDLE\tPINNED\tCHECKPOINTS")
+	for _, group := range list.Groups {
+		var checkpoints []string
+		for _, checkpoint := range group.Checkpoints {
+			text := fmt.Sprint(checkpoint.Version)
+			if checkpoint.MergedGroup != 0 {
+				text += fmt.Sprintf("(before merge of %d)", checkpoint.MergedGroup)
+			}
+			checkpoints = append(checkpoints, text)
+		}
+		fmt.Fprintf(output, "%d\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\n", group.ID, group.AppliedUpdateCount, group.Support,
+			formatEstimate(group.ServedLoss), formatEstimate(group.LocalLoss), formatEstimate(group.WorseThanLocalShare),
+			formatSeconds(group.IdleSeconds), group.Pinned, cmp.Or(strings.Join(checkpoints, ","), "-"))
+	}
+	fmt.Fprintf(output, "Version %d: %d groups, %d spare seeds\n", list.Version, len(list.Groups), list.SpareSeedCount)
+}
+
+func formatEstimate(value *float64) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.3f", *value)
+}
+
+func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+func newEventsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "events", Short: "List merges, splits, retirements and other ordered events"}
+	after := command.Flags().Uint64("after", 0, "list only events with a higher `sequence` number")
+	return defineOperatorCommand(command, func(call operatorCall) (api.EventList, error) {
+		events, err := call.admin.ListEvents(call.ctx, *after)
+		return api.EventList{Events: events}, err
+	}, func(output io.Writer, list api.EventList) { printEvents(output, list.Events) })
+}
+
+func printEvents(output io.Writer, events []api.Event) {
+	fmt.Fprintln(output, "SEQUENCE\tVERSION\tTASK TIME\tSOURCE\tTYPE\tGROUP\tSUCCESSOR\tCHILD\tEVIDENCE")
+	for _, event := range events {
+		fmt.Fprintf(output, "%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", event.Sequence, event.Version, formatSeconds(event.TaskTimeSeconds),
+			event.Source, event.Type, formatID(event.Group), formatID(event.Successor), formatID(event.Child), cmp.Or(string(event.Evidence), "-"))
+	}
+}
+
+func printEvent(output io.Writer, event api.Event) { printEvents(output, []api.Event{event}) }
+
+// defineOperation makes command submit the operation that build returns, and print its event.
+func defineOperation(command *cobra.Command, build func(arguments []string) (api.Operation, error)) *cobra.Command {
+	return defineOperatorCommand(command, func(call operatorCall) (api.Event, error) {
+		operation, err := build(call.arguments)
+		if err != nil {
+			return api.Event{}, err
+		}
+		return call.admin.Operate(call.ctx, operation)
+	}, printEvent)
+}
+
+// newGroupOperationCommand returns "TYPE GROUP", and the operation to which further flags can be bound.
+func newGroupOperationCommand(eventType api.EventType, short string) (*cobra.Command, *api.Operation) {
+	operation := &api.Operation{Type: eventType}
+	return defineOperation(&cobra.Command{Use: string(eventType) + " GROUP", Short: short}, func(arguments []string) (_ api.Operation, err error) {
+		operation.Group, err = parseID("GROUP", arguments[0])
+		return *operation, err
+	}), operation
+}
+
+func newGroupCommand() *cobra.Command {
+	merge, operation := newGroupOperationCommand(api.EventMerge, "Merge a group into another, which takes over its clients and its updates")
+	merge.Flags().Uint64Var(&operation.Successor, "into", 0, "the successor `group`")
+	markRequired(merge, "into")
+
+	retire, operation := newGroupOperationCommand(api.EventRetire, "Retire a group")
+	retire.Flags().Uint64Var(&operation.Successor, "into", 0, "the successor `group` (default: the nearest)")
+
+	rollback, operation := newGroupOperationCommand(api.EventRollback, "Return a group's model to a checkpoint, under a new version")
+	rollback.Flags().Uint64Var(&operation.Version, "to-version", 0, "the checkpoint's `version`, as \"acfl groups\" lists it")
+	markRequired(rollback, "to-version")
+
+	split, _ := newGroupOperationCommand(api.EventSplit, "Split a group along the best division of its recent clients")
+	pin, _ := newGroupOperationCommand(api.EventPin, "Keep the reviewer from merging, splitting or retiring a group")
+	unpin, _ := newGroupOperationCommand(api.EventUnpin, "Reverse a pin")
+	return newParentCommand("group", "Merge, split, retire, pin or roll back a group", merge, split, retire, pin, unpin, rollback)
+}
+
+func newEpochCommand() *cobra.Command {
+	discard := defineOperation(&cobra.Command{
+		Use:   "discard EPOCH",
+		Short: "Declare the unrecoverable updates of a stalled epoch lost",
+		Long: `Declare the unrecoverable updates of a stalled epoch lost, so that publication resumes.
+This drops acknowledged updates. It is needed only after the permanent loss of every copy of a payload;
+the alarm in "acfl status" names the epoch.`,
+	}, func(arguments []string) (api.Operation, error) {
+		epoch, err := parseID("EPOCH", arguments[0])
+		return api.Operation{Type: api.EventDiscard, Version: epoch}, err
+	})
+	flush := defineOperatorCommand(&cobra.Command{Use: "flush", Short: "Wait until every acknowledged update is published"},
+		func(call operatorCall) (api.FlushReply, error) { return call.admin.Flush(call.ctx, api.FlushRequest{}) },
+		func(output io.Writer, reply api.FlushReply) {
+			fmt.Fprintf(output, "Published version %d\n", reply.Version)
+		})
+	return newParentCommand("epoch", "Flush or discard an epoch", flush, discard)
+}

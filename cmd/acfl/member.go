@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+)
+
+type memberList struct {
+	LeaderID uint64       `json:"leader_id"`
+	Members  []api.Member `json:"members"`
+}
+
+type memberChange struct {
+	NodeID uint64 `json:"node_id"`
+	Result string `json:"result"`
+}
+
+func newMemberCommand() *cobra.Command {
+	list := defineOperatorCommand(&cobra.Command{Use: "list", Short: "List the members"}, func(call operatorCall) (memberList, error) {
+		status, err := call.admin.GetStatus(call.ctx)
+		return memberList{LeaderID: status.LeaderID, Members: status.Members}, err
+	}, printMembers)
+	add := defineMemberChange(&cobra.Command{
+		Use:   "add NODE_ID PEER_ADDRESS",
+		Short: "Add a node",
+		Long:  `Add a node. Write its files with "acfl init node" and start it; it becomes a voter once it has caught up.`,
+	}, "added", func(call operatorCall, nodeID uint64) error {
+		return call.admin.AddMember(call.ctx, api.Member{NodeID: nodeID, PeerAddress: call.arguments[1]})
+	})
+	replace := defineMemberChange(&cobra.Command{
+		Use:   "replace NODE_ID PEER_ADDRESS",
+		Short: "Move a member to a new address and an empty disk",
+		Long: `Move a member to a new address and an empty disk. Write its files with "acfl init node" and start it.
+A node that keeps its address needs no command: with an empty data directory it rejoins by itself.`,
+	}, "replaced", func(call operatorCall, nodeID uint64) error {
+		return call.admin.ReplaceMember(call.ctx, api.Member{NodeID: nodeID, PeerAddress: call.arguments[1]})
+	})
+	remove := defineMemberChange(&cobra.Command{Use: "remove NODE_ID", Short: "Remove a node permanently"}, "removed",
+		func(call operatorCall, nodeID uint64) error { return call.admin.RemoveMember(call.ctx, nodeID) })
+	return newParentCommand("member", "List or change the nodes of the cluster", list, add, replace, remove)
+}
+
+func defineMemberChange(command *cobra.Command, result string, change func(call operatorCall, nodeID uint64) error) *cobra.Command {
+	return defineOperatorCommand(command, func(call operatorCall) (memberChange, error) {
+		nodeID, err := parseID("NODE_ID", call.arguments[0])
+		if err != nil {
+			return memberChange{}, err
+		}
+		return memberChange{NodeID: nodeID, Result: result}, change(call, nodeID)
+	}, func(output io.Writer, change memberChange) {
+		fmt.Fprintf(output, "Node %d is %s\n", change.NodeID, change.Result)
+	})
+}
+
+func printMembers(output io.Writer, list memberList) {
+	fmt.Fprintln(output, "NODE\tPEER ADDRESS\tROLE\tREACHABLE")
+	for _, member := range list.Members {
+		role := "learner"
+		if member.NodeID == list.LeaderID {
+			role = "leader"
+		} else if member.Voter {
+			role = "voter"
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%t\n", member.NodeID, member.PeerAddress, role, member.Reachable)
+	}
+}

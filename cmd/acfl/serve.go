@@ -1,0 +1,41 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/daemon"
+)
+
+func newServeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node, with logs on standard error. SIGHUP reloads certificates, client keys and operator tokens.
+SIGTERM and SIGINT drain the node and hand over its leadership. The exit status is 1 if the node failed.`,
+		Args: cobra.NoArgs,
+	}
+	path := command.Flags().String("config", "", "the node's TOML `file`, as \"acfl init\" writes it")
+	markRequired(command, "config")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		reloads := make(chan os.Signal, 1)
+		signal.Notify(reloads, syscall.SIGHUP)
+		defer signal.Stop(reloads)
+		settings, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		logOptions := &slog.HandlerOptions{Level: settings.Log.Level}
+		var handler slog.Handler = slog.NewJSONHandler(command.ErrOrStderr(), logOptions)
+		if settings.Log.Format == "text" {
+			handler = slog.NewTextHandler(command.ErrOrStderr(), logOptions)
+		}
+		return daemon.Run(command.Context(), daemon.Options{Config: settings, Version: getVersion(), Logger: slog.New(handler), Reloads: reloads})
+	}
+	return command
+}

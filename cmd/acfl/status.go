@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+)
+
+const nodeStatusTimeout = 3 * time.Second
+
+func newStatusCommand() *cobra.Command {
+	return defineOperatorCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show one node's view of the cluster",
+		Long:  `Show one node's view of the cluster. It needs no quorum. "acfl cluster status" asks every node.`,
+	}, func(call operatorCall) (api.Status, error) { return call.admin.GetStatus(call.ctx) }, printStatus)
+}
+
+func printStatus(output io.Writer, status api.Status) {
+	reachableCount := 0
+	for _, member := range status.Members {
+		if member.Reachable {
+			reachableCount++
+		}
+	}
+	fmt.Fprintf(output, "Cluster\t%s\n", status.ClusterID)
+	fmt.Fprintf(output, "Node\t%d (%s)\n", status.NodeID, status.State)
+	fmt.Fprintf(output, "Leader\t%s\n", formatID(status.LeaderID))
+	fmt.Fprintf(output, "Members\t%d of %d reachable\n", reachableCount, len(status.Members))
+	fmt.Fprintf(output, "Task\t%s\n", cmp.Or(status.TaskID, "-"))
+	fmt.Fprintf(output, "Version\t%d\n", status.Version)
+	fmt.Fprintf(output, "Updates\t%d accepted, %d applied, %d discarded\n", status.AcceptedUpdateCount, status.AppliedUpdateCount, status.DiscardedUpdateCount)
+	fmt.Fprintf(output, "Clients\t%d\nGroups\t%d\nEvents\t%d\n", status.ClientCount, status.GroupCount, status.EventCount)
+	for _, alarm := range status.Alarms {
+		fmt.Fprintf(output, "Alarm\t%s\n", alarm)
+	}
+}
+
+// formatID returns "-" for 0, which stands for no node or group.
+func formatID(id uint64) string {
+	if id == 0 {
+		return "-"
+	}
+	return fmt.Sprint(id)
+}
+
+// endpointStatus has either Status or Error.
+type endpointStatus struct {
+	Endpoint string      `json:"endpoint"`
+	Status   *api.Status `json:"status,omitempty"`
+	Error    string      `json:"error,omitempty"`
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	var failure error
+	command := defineOperatorCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the state of every endpoint; fail unless all are serving",
+	}, func(call operatorCall) ([]endpointStatus, error) {
+		statuses := make([]endpointStatus, len(call.target.Endpoints))
+		var requests sync.WaitGroup
+		for index, endpoint := range call.target.Endpoints {
+			requests.Go(func() { statuses[index] = getEndpointStatus(call, endpoint) })
+		}
+		requests.Wait()
+		for _, s := range statuses {
+			if s.Status == nil || s.Status.State != "serving" || s.Status.LeaderID == 0 {
+				failure = fmt.Errorf("%s is not serving", s.Endpoint)
+			}
+		}
+		return statuses, nil
+	}, printEndpointStatuses)
+	command.PostRunE = func(*cobra.Command, []string) error { return failure }
+	return command
+}
+
+func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {
+	// The shortest retry timeout allows one attempt.
+	admin, err := call.target.newAdmin([]string{endpoint}, time.Nanosecond)
+	if err != nil {
+		return endpointStatus{Endpoint: endpoint, Error: err.Error()}
+	}
+	defer admin.Close()
+	ctx, cancel := context.WithTimeout(call.ctx, nodeStatusTimeout)
+	defer cancel()
+	status, err := admin.GetStatus(ctx)
+	if err != nil {
+		return endpointStatus{Endpoint: endpoint, Error: err.Error()}
+	}
+	return endpointStatus{Endpoint: endpoint, Status: &status}
+}
+
+func printEndpointStatuses(output io.Writer, statuses []endpointStatus) {
+	fmt.Fprintln(output, "ENDPOINT\tNODE\tSTATE\tLEADER\tVERSION\tAPPLIED INDEX\tALARMS")
+	for _, s := range statuses {
+		if s.Status == nil {
+			fmt.Fprintf(output, "%s\t-\t-\t-\t-\t-\t%s\n", s.Endpoint, s.Error)
+			continue
+		}
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%d\t%d\t%s\n", s.Endpoint, s.Status.NodeID, s.Status.State,
+			formatID(s.Status.LeaderID), s.Status.Version, s.Status.AppliedIndex, cmp.Or(strings.Join(s.Status.Alarms, "; "), "-"))
+	}
+}

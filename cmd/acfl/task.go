@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/provision"
+	"github.com/acfl/acfl/internal/task"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+func newTaskCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use:   "create MODEL_FILE",
+		Short: "Create the task from an initial model in safetensors format",
+		Long: `Create the task from an initial model in safetensors format. A cluster trains one task:
+the same model again succeeds, and a different one is refused. The flags override the options in the file's metadata.`,
+	}
+	var options api.TaskOptions
+	flags := create.Flags()
+	flags.StringSliceVar(&options.Frozen, "frozen", nil, "`names` of tensors that are served but not trained")
+	flags.StringToStringVar(&options.Aliases, "alias", nil, "tied weights, as `ALIAS=TENSOR`")
+	flags.IntVar(&options.SignatureSize, "signature-size", 0, fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
+	clientConfig := flags.String("client-config", "", "`JSON` that clients receive with the task, or @FILE")
+	defineOperatorCommand(create, func(call operatorCall) (created api.Task, err error) {
+		if *clientConfig != "" {
+			if options.ClientConfig, err = readJSONArgument(*clientConfig); err != nil {
+				return created, fmt.Errorf("--client-config: %w", err)
+			}
+		}
+		body, err := os.ReadFile(call.arguments[0])
+		if err != nil {
+			return created, err
+		}
+		if body, err = overrideTaskOptions(body, options); err != nil {
+			return created, fmt.Errorf("%s: %w", call.arguments[0], err)
+		}
+		return call.admin.CreateTask(call.ctx, body)
+	}, printTask)
+	show := defineOperatorCommand(&cobra.Command{Use: "show", Short: "Show the task and its tensors"},
+		func(call operatorCall) (api.Task, error) { return call.admin.GetTask(call.ctx) }, printTask)
+	return newParentCommand("task", "Create or show the task", create, show)
+}
+
+// overrideTaskOptions returns the safetensors file body with the non-zero fields of overrides in its metadata.
+func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error) {
+	file, err := tensor.Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	encodedOverrides, err := json.Marshal(overrides)
+	if err != nil {
+		return nil, err
+	}
+	options := map[string]json.RawMessage{}
+	for _, layer := range []string{cmp.Or(file.Metadata[api.MetadataTaskOptions], "{}"), string(encodedOverrides)} {
+		if err := json.Unmarshal([]byte(layer), &options); err != nil {
+			return nil, fmt.Errorf("metadata %q: %w", api.MetadataTaskOptions, err)
+		}
+	}
+	encoded, err := json.Marshal(options)
+	if err != nil {
+		return nil, err
+	}
+	builder := tensor.Builder{Metadata: map[string]string{api.MetadataTaskOptions: string(encoded)}}
+	for _, t := range file.Tensors {
+		builder.AddTensor(t)
+	}
+	return builder.Encode(), nil
+}
+
+func printTask(output io.Writer, schema api.Task) {
+	fmt.Fprintf(output, "Task %s: %d trainable parameters, signature size %d\n", schema.TaskID, schema.ParameterCount, schema.SignatureSize)
+	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES")
+	for _, t := range schema.Tensors {
+		fmt.Fprintf(output, "%q\t%s\t%v\t%t\t%q\n", t.Name, t.DType, t.Shape, t.Trainable, t.Aliases)
+	}
+}
+
+type exportResult struct {
+	File string `json:"file"`
+	// Group is the successor if the requested group is gone.
+	Group   uint64 `json:"group"`
+	Version uint64 `json:"version"`
+}
+
+func newModelCommand() *cobra.Command {
+	export := &cobra.Command{Use: "export GROUP FILE", Short: "Write the model of a group, or of its successor, as float32 safetensors"}
+	working := export.Flags().Bool("working", false, "include the updates that are not yet released to clients")
+	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
+		group, err := parseID("GROUP", call.arguments[0])
+		if err != nil {
+			return exportResult{}, err
+		}
+		download := call.admin.ExportModel
+		if *working {
+			download = call.admin.ExportWorkingModel
+		}
+		model, err := download(call.ctx, group)
+		if err != nil {
+			return exportResult{}, err
+		}
+		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, provision.WriteBytes(call.arguments[1], model.Body)
+	}, func(output io.Writer, result exportResult) {
+		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
+	})
+	return newParentCommand("model", "Export a group's model", export)
+}
