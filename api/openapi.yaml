@@ -1,0 +1,568 @@
+openapi: 3.1.0
+info:
+  title: acfl
+  version: "1"
+  description: |
+    A replicated coordinator for asynchronous clustered federated learning. Any node answers any request.
+    Tensors travel as safetensors and are matched by name. docs/api.md says what a client does on each error code.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7400
+    description: Node 1 of `acfl cluster up`
+tags:
+  - {name: clients, description: The training protocol}
+  - {name: operators, description: Inspection and control}
+  - {name: probes, description: For process supervisors and load balancers}
+
+paths:
+  /v1/task:
+    get:
+      operationId: get_task
+      tags: [clients]
+      summary: Get the tensor schema, the limits and the operator's client_config
+      security: [client: [], viewer: [], admin: []]
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: create_task
+      tags: [operators]
+      summary: Create the task
+      description: |
+        The body is the initial model. A tensor `__signature_scale__.NAME` scales the gradient of NAME in signatures.
+        The `__metadata__` key `acfl` holds a TaskOptions object as a JSON string.
+        The same task again gives 200, and a different one `task_conflict`.
+      security: [admin: []]
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "201": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/task/reference:
+    get:
+      operationId: get_reference
+      tags: [clients]
+      summary: Get the frozen reference model and the signature's projection
+      description: |
+        Each trainable tensor NAME comes with `__bucket__.NAME` and `__weight__.NAME`. For each element of the mean
+        gradient at this model, `signature[bucket] += weight * gradient`.
+      security: [client: [], admin: []]
+      parameters: [$ref: "#/components/parameters/IfNoneMatch"]
+      responses:
+        "200":
+          description: The reference, which never changes
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/octet-stream: {}
+        "304": {$ref: "#/components/responses/NotModified"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/checkins:
+    post:
+      operationId: check_in
+      tags: [clients]
+      summary: Get the nearest group's model and a ticket
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+        - {name: Acfl-Task, in: header, required: true, description: The task_id, schema: {type: string}}
+        - {name: Acfl-Have, in: header, description: "The ETag of the model that the client holds, with its quotes", schema: {type: string}}
+        - $ref: "#/components/parameters/Encoding"
+      requestBody:
+        description: The tensor `__signature__`. An empty body gets a default model and no ticket.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The model
+          headers: &checkInHeaders
+            Acfl-Group: {$ref: "#/components/headers/Group"}
+            Acfl-Version: {$ref: "#/components/headers/Version"}
+            ETag: {$ref: "#/components/headers/ETag"}
+            Acfl-Ticket: {description: Opaque; valid on every node for limits.ticket_lifetime_s, schema: {type: string}}
+            Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
+            Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
+          content:
+            application/octet-stream: {}
+        "204":
+          description: The client already has these bytes
+          headers: *checkInHeaders
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/updates/{sequence}:
+    put:
+      operationId: upload
+      tags: [clients]
+      summary: Upload an update
+      description: |
+        The body has trained minus served for each trainable tensor, and `__signature__`, in F32, F16, BF16 or I8.
+        An I8 tensor NAME needs the F32 tensor `__scale__.NAME`. `__metadata__` may hold `served_loss` and `local_loss`.
+        The same sequence and body again returns the same receipt, even after the ticket has expired.
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+        - {name: sequence, in: path, required: true, description: Increases; gaps are allowed, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: Acfl-Ticket, in: header, required: true, schema: {type: string}}
+        - {name: Acfl-Example-Count, in: header, required: true, schema: {type: integer, minimum: 1, maximum: 4294967295}}
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/updates/latest:
+    get:
+      operationId: get_latest_receipt
+      tags: [clients]
+      summary: Get the receipt of the last accepted update
+      security: [client: []]
+      parameters: [$ref: "#/components/parameters/ClientID"]
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{id}/model:
+    get:
+      operationId: get_group_model
+      tags: [clients]
+      summary: Get the model that a group's clients are served
+      security: [client: [], admin: []]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses: &modelResponses
+        "200":
+          description: The model
+          headers:
+            Acfl-Group: {$ref: "#/components/headers/Group"}
+            Acfl-Version: {$ref: "#/components/headers/Version"}
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/octet-stream: {}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "308":
+          description: The group was merged or retired
+          headers:
+            Location: {description: The same endpoint of the final successor, schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{id}/working-model:
+    get:
+      operationId: get_working_model
+      tags: [operators]
+      summary: Get the F32 model that holds every applied update, released or not
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses: *modelResponses
+  /v1/status:
+    get:
+      operationId: get_status
+      tags: [operators]
+      summary: Get this node's local state; needs no quorum
+      security: [viewer: [], admin: []]
+      responses:
+        "200":
+          description: The status
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups:
+    get:
+      operationId: list_groups
+      tags: [operators]
+      summary: List the live groups
+      security: [viewer: [], admin: []]
+      responses:
+        "200":
+          description: The groups
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GroupList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      operationId: list_events
+      tags: [operators]
+      summary: List events in their total order
+      security: [viewer: [], admin: []]
+      parameters:
+        - {name: after, in: query, description: Only events with a higher sequence number, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: One page of events
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/EventList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/settings:
+    get:
+      operationId: get_settings
+      tags: [operators]
+      summary: Get the cluster-wide settings
+      security: [viewer: [], admin: []]
+      responses:
+        "200":
+          description: The settings
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Settings"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/operations:
+    post:
+      operationId: run_operation
+      tags: [operators]
+      summary: Change a group or the settings, as one ordered event
+      description: Not idempotent. After a 503 or a lost reply, read /v1/events before you repeat it.
+      security: [admin: []]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Operation"}}
+      responses:
+        "200": {$ref: "#/components/responses/Event"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/flush:
+    post:
+      operationId: flush_updates
+      tags: [operators]
+      summary: Wait until every acknowledged update is published
+      security: [admin: []]
+      requestBody:
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/FlushRequest"}}
+      responses:
+        "200":
+          description: The published version
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FlushReply"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members:
+    post:
+      operationId: add_member
+      tags: [operators]
+      summary: Add a node, which becomes a voter once it has caught up
+      security: [admin: []]
+      requestBody: {$ref: "#/components/requestBodies/Member"}
+      responses: &emptyResponses
+        "204": {description: The change is committed}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{id}:
+    parameters: [$ref: "#/components/parameters/ID"]
+    put:
+      operationId: replace_member
+      tags: [operators]
+      summary: Move a member to a new address and an empty disk
+      security: [admin: []]
+      requestBody: {$ref: "#/components/requestBodies/Member"}
+      responses: *emptyResponses
+    delete:
+      operationId: remove_member
+      tags: [operators]
+      summary: Remove a member
+      security: [admin: []]
+      responses: *emptyResponses
+  /v1/clients/{client_id}/block:
+    parameters: [$ref: "#/components/parameters/ClientID"]
+    put:
+      operationId: block_client
+      tags: [operators]
+      summary: Refuse a client's check-ins and uploads
+      security: [admin: []]
+      responses: *emptyResponses
+    delete:
+      operationId: unblock_client
+      tags: [operators]
+      summary: Reverse a block
+      security: [admin: []]
+      responses: *emptyResponses
+  /v1/clients/{client_id}:
+    delete:
+      operationId: erase_client
+      tags: [operators]
+      summary: Delete what the cluster holds about a client, except what deduplication needs
+      security: [admin: []]
+      parameters: [$ref: "#/components/parameters/ClientID"]
+      responses: *emptyResponses
+  /v1/backup:
+    get:
+      operationId: write_backup
+      tags: [operators]
+      summary: Stream a backup of every update acknowledged before the call
+      security: [admin: []]
+      responses:
+        "200":
+          description: The backup. A failure in mid-stream aborts the connection.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restore:
+    post:
+      operationId: restore_backup
+      tags: [operators]
+      summary: Load a backup into a cluster that has no task
+      security: [admin: []]
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "200": {$ref: "#/components/responses/Event"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: get_metrics
+      tags: [operators]
+      summary: Get this node's Prometheus metrics
+      security: [viewer: [], admin: []]
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: check_health
+      tags: [probes]
+      summary: Check that the process answers; succeeds without a quorum
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+  /readyz:
+    get:
+      operationId: check_ready
+      tags: [probes]
+      summary: Check that the node has caught up, reaches a quorum and is not draining
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    client:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: Signed with EdDSA, ES256 or RS256. It needs `kid` and `exp`, and its `sub` is the client_id.
+    viewer: {type: http, scheme: bearer, description: An operator token that reads state but no model}
+    admin: {type: http, scheme: bearer, description: An operator token for every operator endpoint}
+  parameters:
+    ClientID:
+      name: client_id
+      in: path
+      required: true
+      description: 1 to 128 bytes of UTF-8 without control characters, percent-encoded
+      schema: {type: string, minLength: 1, maxLength: 128}
+    ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    Encoding:
+      name: Acfl-Encoding
+      in: header
+      description: The element type of the reply's trainable tensors
+      schema: {type: string, enum: [f32, f16, bf16, i8], default: f32}
+    IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}}
+  headers:
+    Group: {description: The group that the model belongs to, schema: {type: integer}}
+    Version: {description: The catalog version; it compares across groups and never falls, schema: {type: integer}}
+    ETag: {description: Identifies the bytes of the body, schema: {type: string}}
+  requestBodies:
+    Binary:
+      required: true
+      content:
+        application/octet-stream: {}
+    Member:
+      required: true
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Member"}}
+  responses:
+    NotModified: {description: If-None-Match lists the current ETag}
+    Text:
+      description: Plain text
+      content:
+        text/plain: {}
+    Task:
+      description: The task
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Task"}}
+    Receipt:
+      description: The update is durable on a majority of nodes, and is applied exactly once
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Receipt"}}
+    Event:
+      description: The event that the request caused
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Event"}}
+    Problem:
+      description: An RFC 9457 problem document
+      headers:
+        Retry-After: {description: Seconds to wait; present on 429 and 503, schema: {type: integer, minimum: 1}}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+  schemas:
+    ID: {type: integer, minimum: 1, maximum: 9007199254740991}
+    Problem:
+      type: object
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: For people; it may change}
+        code:
+          type: string
+          enum:
+            - invalid_request
+            - malformed_body
+            - truncated_body
+            - unauthenticated
+            - forbidden
+            - client_blocked
+            - invalid_ticket
+            - not_found
+            - task_not_found
+            - group_not_found
+            - receipt_not_found
+            - method_not_allowed
+            - body_timeout
+            - task_mismatch
+            - task_conflict
+            - sequence_conflict
+            - sequence_superseded
+            - operation_rejected
+            - ticket_expired
+            - body_too_large
+            - missing_tensor
+            - unknown_tensor
+            - shape_mismatch
+            - unsupported_dtype
+            - nan_value
+            - infinite_value
+            - value_too_large
+            - invalid_example_count
+            - invalid_metadata
+            - invalid_settings
+            - rate_limited
+            - internal
+            - overloaded
+            - unavailable
+    TaskOptions:
+      type: object
+      properties:
+        frozen: {type: array, items: {type: string}, description: Tensors that are served verbatim and left out of updates}
+        aliases: {type: object, additionalProperties: {type: string}, description: Maps a tied weight to the tensor that stores it}
+        signature_size: {type: integer}
+        client_config: {description: Any JSON value}
+    Task:
+      type: object
+      properties:
+        task_id: {type: string}
+        tensors: {type: array, items: {$ref: "#/components/schemas/TensorSchema"}}
+        parameter_count: {type: integer, description: Elements of the trainable tensors}
+        signature_size: {type: integer}
+        limits: {$ref: "#/components/schemas/Limits"}
+        client_config: {description: Any JSON value; the cluster does not interpret it}
+        settings_version: {type: integer}
+    TensorSchema:
+      type: object
+      properties:
+        name: {type: string}
+        dtype: {type: string, description: A safetensors dtype}
+        shape: {type: array, items: {type: integer}}
+        trainable: {type: boolean}
+        aliases: {type: array, items: {type: string}}
+    Limits:
+      type: object
+      properties:
+        max_update_bytes: {type: integer}
+        max_absolute_value: {type: number}
+        ticket_lifetime_s: {type: number}
+    Receipt:
+      type: object
+      properties:
+        sequence: {type: integer}
+        group: {type: integer}
+        epoch: {type: integer, description: The epoch that applies the update}
+        index: {type: integer, description: "The position among all accepted updates, from 1"}
+        balance: {type: number, description: "The weight in (0, 1] that offsets frequent reporting"}
+        duplicate: {type: boolean}
+    GroupList:
+      type: object
+      properties:
+        version: {type: integer}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        spare_seed_count: {type: integer}
+    Group:
+      type: object
+      properties:
+        id: {type: integer}
+        applied_update_count: {type: integer, description: Includes the updates of predecessors}
+        created_version: {type: integer}
+        released_version: {type: integer, description: The version at which the served model last changed}
+        pinned: {type: boolean}
+        support: {type: number, description: Proportional to the count of active clients}
+        mean_staleness_s: {type: number}
+        idle_s: {type: number}
+        served_loss: {type: [number, "null"]}
+        local_loss: {type: [number, "null"]}
+        worse_than_local_share: {type: [number, "null"]}
+        map_position: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+        checkpoints: {type: array, items: {$ref: "#/components/schemas/Checkpoint"}}
+    Checkpoint:
+      type: object
+      properties:
+        version: {type: integer}
+        merged_group: {type: integer, description: Present if the checkpoint precedes the merge of that group}
+    EventList:
+      type: object
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        has_more: {type: boolean}
+    Event:
+      type: object
+      properties:
+        sequence: {type: integer}
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore]}
+        version: {type: integer}
+        task_time_s: {type: number}
+        source: {type: string, enum: [reviewer, operator]}
+        group: {type: integer}
+        successor: {type: integer}
+        child: {type: integer}
+        evidence: {type: object}
+    Operation:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard]}
+        group: {type: integer}
+        successor: {type: integer, description: Required for a merge; a retirement defaults to the nearest group}
+        version: {type: integer, description: "The checkpoint of a rollback, or the epoch of a discard"}
+        settings: {$ref: "#/components/schemas/Settings", description: Absent fields keep their values}
+    Settings:
+      type: object
+      properties:
+        client_config: {description: Any JSON value}
+        reviewer_paused: {type: boolean}
+        grouping: {type: object, description: "The keys of the configuration file's [grouping] section"}
+    FlushRequest:
+      type: object
+      properties:
+        advance_s: {type: number, minimum: 0, description: "Added to the task time, to replay a trace in compressed time"}
+    FlushReply:
+      type: object
+      properties:
+        version: {type: integer}
+    Status:
+      type: object
+      properties:
+        node_id: {type: integer}
+        leader_id: {type: integer, description: 0 if there is none}
+        cluster_id: {type: string}
+        state: {type: string, enum: [starting, recovering, serving, draining, removed, failed]}
+        task_id: {type: string}
+        version: {type: integer}
+        accepted_update_count: {type: integer}
+        applied_update_count: {type: integer}
+        discarded_update_count: {type: integer}
+        client_count: {type: integer}
+        group_count: {type: integer}
+        event_count: {type: integer}
+        applied_index: {type: integer}
+        state_hash: {type: string}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        alarms: {type: array, items: {type: string}}
+    Member:
+      type: object
+      required: [peer_address]
+      properties:
+        node_id: {type: integer}
+        peer_address: {type: string, description: "HOST:PORT"}
+        voter: {type: boolean, readOnly: true}
+        reachable: {type: boolean, readOnly: true}

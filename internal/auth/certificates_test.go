@@ -1,0 +1,97 @@
+package auth
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/internal/config"
+)
+
+// createAuthority returns a function that writes a new certificate of that authority for a node, always to the same files.
+func createAuthority(t *testing.T) func(nodeID uint64) config.TLS {
+	directory, root := t.TempDir(), requireValue(GenerateAuthority("test"))
+	write := func(name string, content []byte) string {
+		return writeEditedFile(t, filepath.Join(directory, name), string(content))
+	}
+	caFile := write("ca", root.Certificate)
+	authority := requireValue(LoadAuthority(caFile, write("ca-key", root.Key)))
+	return func(nodeID uint64) config.TLS {
+		pair := requireValue(authority.IssueNodeCertificate(nodeID, []string{"127.0.0.1", "localhost"}))
+		return config.TLS{CAFile: caFile, CertificateFile: write("node", pair.Certificate), KeyFile: write("node-key", pair.Key)}
+	}
+}
+
+// runHandshake returns the client's state once it has read the server's session ticket.
+func runHandshake(clientConfig, serverConfig *tls.Config) (tls.ConnectionState, error) {
+	listener := requireValue(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
+	defer listener.Close()
+	served := make(chan error)
+	go func() {
+		connection := requireValue(listener.Accept())
+		_, err := connection.Write([]byte{0})
+		connection.Close()
+		served <- err
+	}()
+	client := tls.Client(requireValue(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	defer client.Close()
+	_, err := io.ReadFull(client, make([]byte, 1))
+	return client.ConnectionState(), errors.Join(err, <-served)
+}
+
+func TestPeersNeedACertificateOfTheCluster(t *testing.T) {
+	issue := createAuthority(t)
+	server := requireValue(LoadCertificates(issue(1), 1))
+	member := requireValue(LoadCertificates(issue(2), 2)).NewPeerConfig()
+	stranger := requireValue(LoadCertificates(createAuthority(t)(2), 2)).NewPeerConfig()
+	for client, isAccepted := range map[*tls.Config]bool{member: true, stranger: false, {}: false} {
+		client.ServerName, client.RootCAs = "node-1.acfl", server.authorities
+		if _, err := runHandshake(client, server.NewPeerConfig()); (err == nil) != isAccepted {
+			t.Errorf("got error %v, expected accepted = %t", err, isAccepted)
+		}
+	}
+}
+
+func TestReloadServesOnlyAValidCertificate(t *testing.T) {
+	issue := createAuthority(t)
+	certificates := requireValue(LoadCertificates(issue(1), 1))
+	server := certificates.NewHTTPConfig([][]byte{{1}})
+	getSerial := func() string {
+		return requireValue(runHandshake(&tls.Config{ServerName: "localhost", RootCAs: certificates.authorities}, server)).PeerCertificates[0].SerialNumber.String()
+	}
+	first := getSerial()
+	issue(2)
+	if err := certificates.Reload(); err == nil || !strings.Contains(err.Error(), "node-1.acfl") || getSerial() != first {
+		t.Fatalf("another node's certificate gave the error %v", err)
+	}
+	issue(1)
+	if err := certificates.Reload(); err != nil || getSerial() == first {
+		t.Fatalf("the renewed certificate is not served; error %v", err)
+	}
+}
+
+func TestSessionsResumeOnNodesThatShareASecret(t *testing.T) {
+	issue := createAuthority(t)
+	first, second := requireValue(LoadCertificates(issue(1), 1)), requireValue(LoadCertificates(issue(2), 2))
+	for _, test := range []struct {
+		name     string
+		version  uint16
+		secrets  [][]byte
+		expected bool
+	}{
+		{"same secret", tls.VersionTLS13, [][]byte{{1}}, true},
+		{"secret in rotation", tls.VersionTLS13, [][]byte{{2}, {1}}, true},
+		{"another secret", tls.VersionTLS13, [][]byte{{2}}, false},
+		{"TLS 1.2", tls.VersionTLS12, [][]byte{{1}}, false},
+	} {
+		client := &tls.Config{ServerName: "127.0.0.1", RootCAs: first.authorities, MaxVersion: test.version, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+		requireValue(runHandshake(client, first.NewHTTPConfig([][]byte{{1}})))
+		if state := requireValue(runHandshake(client, second.NewHTTPConfig(test.secrets))); state.DidResume != test.expected {
+			t.Errorf("%s: resumed = %t", test.name, state.DidResume)
+		}
+	}
+}
