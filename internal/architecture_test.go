@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"ledger", "consensus", "payload", "blob", "segment", "holder", "storetest"},
 	{"epoch", "catalog"},
 	{"coordinator", "backup", "ticket"},
-	{"config", "server", "auth", "dashboard", "node", "provision"},
+	{"config", "server", "auth", "dashboard", "node", "provision", "daemon"},
 	{"simulate", "bench", "verify", "faulttest", "localcluster"},
 	{"cmd", "examples", "models", "internal"},
 }

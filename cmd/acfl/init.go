@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/acfl/acfl/internal/daemon"
 	"github.com/acfl/acfl/internal/provision"
 )
 
@@ -74,7 +75,7 @@ one directory for each node, and one for the operator. Existing files are never 
 				}
 				inventory.Nodes = append(inventory.Nodes, node)
 			}
-			return inventory, inventory.Nodes, provision.CreateCluster(directory, inventory, nil)
+			return inventory, inventory.Nodes, provision.CreateCluster(directory, inventory, nil, daemon.FormatData)
 		})
 }
 

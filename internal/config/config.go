@@ -98,16 +98,17 @@ type Limits struct {
 }
 
 // Duration is a time.Duration that is written as a string such as "2s".
-// It is a struct so that the decoder refuses a bare number, which has no unit.
+// It is a struct so that the decoder does not take a bare number as nanoseconds.
 type Duration struct{ time.Duration }
 
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
+// Invalid text gives 0, which Validate refuses by name; the decoder would report an error without the setting.
+func (d *Duration) UnmarshalText(text []byte) error {
+	d.Duration, _ = time.ParseDuration(string(text))
+	return nil
 }
 
 // NewDefault returns the values of the settings that a file may omit.

@@ -61,7 +61,7 @@ func TestErrorsNameTheSetting(t *testing.T) {
 		{minimalFile + "[limit]\nx = 1", "unknown setting limit"},
 		{minimalFile + "lifetime = 'a week'", "lifetime"},
 		{minimalFile + "lifetime = 3600", "lifetime"},
-		{minimalFile + "lifetime = '-1h'", "tickets.lifetime: must be positive"},
+		{minimalFile + "lifetime = '-1h'", "tickets.lifetime: must be a positive duration"},
 		{minimalFile + "[log]\nlevel = 'verbose'", "level"},
 		{minimalFile + "[log]\nformat = 'xml'", "log.format"},
 		{minimalFile + "[limits]\nmax_connections = 'many'", "max_connections"},

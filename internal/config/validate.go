@@ -20,6 +20,10 @@ func (v *validator) requireSet(setting, value string) {
 	v.require(value != "", setting, "is required")
 }
 
+func (v *validator) requireDuration(setting string, value Duration) {
+	v.require(value.Duration > 0, setting, `must be a positive duration with a unit, such as "500ms", "30s" or "168h"`)
+}
+
 func requirePositive[T ~int | ~int64 | ~uint64 | ~float64](v *validator, setting string, value T) {
 	v.require(value > 0, setting, "must be positive, got %v", value)
 }
@@ -54,12 +58,12 @@ func (c Config) Validate() error {
 	v.requireSet("cluster_id", c.ClusterID)
 	requirePositive(v, "node_id", c.NodeID)
 	v.requireSet("data_directory", c.DataDirectory)
-	requirePositive(v, "epoch_interval", c.EpochInterval.Duration)
+	v.requireDuration("epoch_interval", c.EpochInterval)
 	v.require(c.Log.Format == "json" || c.Log.Format == "text", "log.format", `must be "json" or "text", got %q`, c.Log.Format)
 	v.requireAddress("http.listen_address", c.HTTP.ListenAddress, c.TLS.IsEnabled())
-	requirePositive(v, "http.drain_timeout", c.HTTP.DrainTimeout.Duration)
+	v.requireDuration("http.drain_timeout", c.HTTP.DrainTimeout)
 	v.requireSet("tickets.keys_file", c.Tickets.KeysFile)
-	requirePositive(v, "tickets.lifetime", c.Tickets.Lifetime.Duration)
+	v.requireDuration("tickets.lifetime", c.Tickets.Lifetime)
 	c.validatePeer(v)
 	c.validateSecurity(v)
 	c.Limits.validate(v)
@@ -101,7 +105,7 @@ func (c Config) validateSecurity(v *validator) {
 func (l Limits) validate(v *validator) {
 	requirePositive(v, "limits.max_connections", l.MaxConnections)
 	requirePositive(v, "limits.max_buffered_bytes", l.MaxBufferedBytes)
-	requirePositive(v, "limits.transfer_timeout", l.TransferTimeout.Duration)
+	v.requireDuration("limits.transfer_timeout", l.TransferTimeout)
 	requirePositive(v, "limits.min_bytes_per_second", l.MinBytesPerSecond)
 	requirePositive(v, "limits.client_requests_per_second", l.ClientRequestsPerSecond)
 	requirePositive(v, "limits.client_request_burst", l.ClientRequestBurst)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/acfl/acfl/internal/auth"
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/daemon"
 	"github.com/acfl/acfl/internal/provision"
 )
 
@@ -167,7 +168,7 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 			ID: uint64(index + 1), Host: loopbackHost, HTTPPort: basePort + index, PeerPort: basePort + options.NodeCount + index,
 		})
 	}
-	return inventory, provision.CreateCluster(c.Directory, inventory, options.Configure)
+	return inventory, provision.CreateCluster(c.Directory, inventory, options.Configure, daemon.FormatData)
 }
 
 // checkPorts returns an error unless portCount loopback ports from basePort are free.

@@ -47,8 +47,8 @@ func WriteBytes(path string, content []byte) error {
 	})
 }
 
-// writeFiles calls WriteBytes for each relative path of files, and creates the missing directories.
-func writeFiles(directory string, files map[string][]byte) error {
+// WriteFiles calls WriteBytes for each relative path of files, and creates the missing directories.
+func WriteFiles(directory string, files map[string][]byte) error {
 	for name, content := range files {
 		path := filepath.Join(directory, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {

@@ -17,9 +17,9 @@ import (
 // Configure changes a node's configuration before it is written. It may be nil.
 type Configure func(*config.Config)
 
-// CreateCluster writes the operator's and every node's directory, and formats the nodes' data.
+// CreateCluster writes the operator's and every node's directory, and calls formatData for each node.
 // It assigns inventory a new cluster ID.
-func CreateCluster(directory string, inventory *Inventory, configure Configure) error {
+func CreateCluster(directory string, inventory *Inventory, configure Configure, formatData func(config.Config) error) error {
 	if len(inventory.Nodes) == 0 {
 		return errors.New("a cluster needs at least one node")
 	}
@@ -44,14 +44,19 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure) 
 	if err != nil {
 		return err
 	}
-	if err := writeFiles(operatorDirectory, files); err != nil {
+	if err := WriteFiles(operatorDirectory, files); err != nil {
 		return err
 	}
 	for index, node := range inventory.Nodes {
 		if err := inventory.writeNode(directory, node, configs[index]); err != nil {
 			return err
 		}
-		if err := formatData(filepath.Join(GetNodeDirectory(directory, node.ID), ConfigFile)); err != nil {
+		// Reading the file back resolves the data directory exactly as the node will.
+		settings, err := config.Load(filepath.Join(GetNodeDirectory(directory, node.ID), ConfigFile))
+		if err != nil {
+			return err
+		}
+		if err := formatData(settings); err != nil {
 			return fmt.Errorf("format node %d: %w", node.ID, err)
 		}
 	}
@@ -156,7 +161,7 @@ func (i *Inventory) writeNode(directory string, node Node, settings config.Confi
 			return err
 		}
 	}
-	return writeFiles(GetNodeDirectory(directory, node.ID), files)
+	return WriteFiles(GetNodeDirectory(directory, node.ID), files)
 }
 
 func (i *Inventory) writeCertificate(directory string, node Node) error {
@@ -169,5 +174,5 @@ func (i *Inventory) writeCertificate(directory string, node Node) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
+	return WriteFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
 }
