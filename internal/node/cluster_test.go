@@ -57,7 +57,7 @@ func startCluster(t *testing.T) *testCluster {
 		peers[id] = fmt.Sprintf("host%d:1", id)
 	}
 	config := grouping.DefaultConfig()
-	config.InitialSeeds = 8
+	config.InitialSeeds, config.SpareSeeds = 8, 0
 	t.Cleanup(func() {
 		for id := range c.nodes {
 			c.stopNode(id)
