@@ -103,23 +103,21 @@ func TestDiskFailureAtEveryStepOfRejoin(t *testing.T) {
 	})
 }
 
-// flipBit inverts a bit at fraction of the length of the store's largest file
-// whose name contains pattern.
+// flipBit inverts a bit at fraction of the length of each of the store's files
+// whose name contains pattern. Some of them may be obsolete.
 func flipBit(t *testing.T, disk *vfs.MemFS, pattern string, fraction float64) {
 	directory := disk.PathJoin(testDirectory, storeDirectoryName)
 	names, err := disk.List(directory)
 	requireNoError(t, err)
-	var largest []byte
 	for _, name := range names {
 		if strings.Contains(name, pattern) {
 			data, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(directory, name))
 			requireNoError(t, err)
-			if len(data) > len(largest) {
-				largest = data
+			if len(data) > 0 {
+				data[int(fraction*float64(len(data)))] ^= 0x10
 			}
 		}
 	}
-	largest[int(fraction*float64(len(largest)))] ^= 0x10
 }
 
 func TestBitFlipIsRepaired(t *testing.T) {
@@ -139,7 +137,10 @@ func TestBitFlipIsRepaired(t *testing.T) {
 					c.writeKeys(1, 1)
 					time.Sleep(firstScrubDelay + DefaultRecoveryGrace)
 					c.waitForConvergence()
-					t.Logf("discards: %v", c.nodes[3].countDiscards())
+					// The end of a file may be a torn tail or an unused footer field.
+					if fraction < 0.5 && c.nodes[3].countDiscards() != 1 {
+						t.Fatalf("the node discarded its disk %v times, expected 1", c.nodes[3].countDiscards())
+					}
 				})
 			})
 		}
