@@ -46,7 +46,7 @@ Start with "acfl demo", or with "acfl cluster up" for a local cluster of your ow
 		newSettingsCommand(), newClientCommand(), newEpochCommand(), newMemberCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 
-	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand(), newBenchCommand())
+	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand(), newBenchCommand(), newVerifyCommand())
 	return root
 }
 

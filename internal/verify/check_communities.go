@@ -36,24 +36,27 @@ func newWindow(updates []*Update) window {
 	return result
 }
 
+// computeShare returns the community's share of the group's updates.
+func (w window) computeShare(community int, group uint64) float64 {
+	counts, groupCount := w.counts[group], 0
+	if counts == nil {
+		return 0
+	}
+	for _, count := range counts {
+		groupCount += count
+	}
+	return float64(counts[community]) / float64(groupCount)
+}
+
 // countUpdates returns a community's updates to groups that belong to it, and to all groups.
 func (w window) countUpdates(community int) (ownCount, totalCount float64) {
-	for _, counts := range w.counts {
-		groupCount := 0
-		for _, count := range counts {
-			groupCount += count
-		}
-		count := float64(counts[community])
-		totalCount += count
-		if count >= ownedShare*float64(groupCount) {
-			ownCount += count
+	for group, counts := range w.counts {
+		totalCount += float64(counts[community])
+		if w.computeShare(community, group) >= ownedShare {
+			ownCount += float64(counts[community])
 		}
 	}
 	return ownCount, totalCount
-}
-
-func (w window) hasUpdates(community int, group uint64) bool {
-	return w.counts[group] != nil && w.counts[group][community] > 0
 }
 
 // isMergedByOperator reports whether the operator merged one of the community's groups during the two windows.
@@ -61,8 +64,8 @@ func isMergedByOperator(events []api.Event, community int, previous, current win
 	return slices.ContainsFunc(events, func(event api.Event) bool {
 		return event.Source == operatorSource && event.Successor != 0 &&
 			event.Version >= previous.firstEpoch && event.Version <= current.lastEpoch &&
-			(previous.hasUpdates(community, event.Group) || previous.hasUpdates(community, event.Successor) ||
-				current.hasUpdates(community, event.Group) || current.hasUpdates(community, event.Successor))
+			max(previous.computeShare(community, event.Group), previous.computeShare(community, event.Successor),
+				current.computeShare(community, event.Group), current.computeShare(community, event.Successor)) > lostShare
 	})
 }
 

@@ -111,17 +111,21 @@ func (h *History) groupMarkChanges() map[int][]MarkChange {
 	return changes
 }
 
-// weightTolerance is far above rounding error, and far below the factor 2 of a repeated update.
-const weightTolerance = 1.1
+// The bounds on the ratio of two step rates. Summing either update twice moves it by a factor of 2, out of these bounds.
+const minRateRatio, maxRateRatio = 0.99, 1.5
 
 // checkMarkWeights detects an update that was summed twice within its epoch.
 //
-// The load's updates have equal norms and example counts. So those with the same epoch, group and base
-// model differ only in their balance weights b1 <= b2, and their marks v1 and v2 satisfy
-// 1 <= v2/v1 <= b2/b1 under any step rule that is proportional to the balance weight up to a cap.
+// The load's updates have equal norms and example counts, so those with the same epoch, group and base model
+// differ only in their balance weights. A mark divided by its balance weight is the update's step rate.
+// An update's own weight does not count as staleness, so the heavier of two has from 1 to 1 + 1/step_damping
+// times the rate of the lighter; that is at most 1.25 with the default settings.
 func checkMarkWeights(history *History, result *CheckResult) {
 	type cohort struct{ epoch, group, baseGroup, baseVersion uint64 }
 	changes := history.groupMarkChanges()
+	computeRate := func(update *Update) float64 {
+		return float64(changes[update.Mark][0].Value) / update.Receipts[0].Balance
+	}
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
 		if len(changes[update.Mark]) > 0 {
@@ -134,10 +138,8 @@ func checkMarkWeights(history *History, result *CheckResult) {
 		for index := 1; index < len(updates); index++ {
 			result.ObservationCount++
 			lighter, heavier := updates[index-1], updates[index]
-			valueRatio := float64(changes[heavier.Mark][0].Value / changes[lighter.Mark][0].Value)
-			balanceRatio := heavier.Receipts[0].Balance / lighter.Receipts[0].Balance
-			if valueRatio < 1/weightTolerance || valueRatio > balanceRatio*weightTolerance {
-				result.addViolation("%v has %.3f times the weight of %v, expected 1 to %.3f", heavier, valueRatio, lighter, balanceRatio)
+			if ratio := computeRate(heavier) / computeRate(lighter); !(ratio >= minRateRatio && ratio <= maxRateRatio) {
+				result.addViolation("%v has %.3f times the step rate of %v", heavier, ratio, lighter)
 			}
 		}
 	}

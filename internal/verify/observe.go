@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -186,15 +187,19 @@ func (h *History) addWorkingModels(list api.GroupList, models map[uint64][]float
 	return values
 }
 
-// ChooseOperation returns a merge or a retirement of two fixed communities' groups, or a split if they share one.
-// The other communities are left alone, so that they must keep their groups.
+// ChooseOperation returns a merge of the groups of communities 1 and 2, or a split if they share one.
+// It merges no group that serves another community, so that the others must keep theirs.
 func (r *Run) ChooseOperation() api.Operation {
-	group, successor := r.latestGroups[2].Load(), r.latestGroups[1].Load()
+	var groups [communityCount]uint64
+	for community := range groups {
+		groups[community] = r.latestGroups[community].Load()
+	}
+	successor, group, others := groups[1], groups[2], append(groups[3:], groups[0], 0)
 	switch {
-	case group == successor || group == 0 || successor == 0:
-		return api.Operation{Type: api.EventSplit, Group: max(group, successor)}
-	case rand.N(4) == 0:
-		return api.Operation{Type: api.EventRetire, Group: group, Successor: successor}
+	case group == successor || slices.Contains(others, group):
+		return api.Operation{Type: api.EventSplit, Group: group}
+	case slices.Contains(others, successor):
+		return api.Operation{Type: api.EventSplit, Group: successor}
 	default:
 		return api.Operation{Type: api.EventMerge, Group: group, Successor: successor}
 	}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/verify"
+)
+
+const noFaults = "none"
+
+type verifyFlags struct {
+	cluster    clusterFlags
+	options    verify.Options
+	faultNames []string
+	reportFile string
+}
+
+func newVerifyCommand() *cobra.Command {
+	var f verifyFlags
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the guarantees under load and faults",
+		Long: `verify puts a cluster under load, records what the clients send and receive, and checks that
+history against the guarantees. The exit status is 0 only if all of them hold.
+
+By default it starts a local cluster and injects faults into it. With --endpoints or --operator-dir
+it injects none, so that faults can come from outside. That cluster must be new: verify creates its task.`,
+		Example: `  acfl verify --nodes 5 --seed 7 --duration 2m --report verify.json
+  acfl verify --operator-dir cluster/operator --rate 667 --parameters 50000 --duration 10m`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return f.runVerify(command.Context(), command.OutOrStdout())
+		},
+	}
+	f.cluster.registerFlags(command, 5)
+	flags := command.Flags()
+	flags.Uint64Var(&f.options.Seed, "seed", 1, "random seed of the clients and the faults")
+	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "duration of the load")
+	flags.Float64Var(&f.options.Rate, "rate", 100, "check-ins a second, open loop; each is followed by an upload")
+	flags.IntVar(&f.options.ParameterCount, "parameters", 10_000, "float32 parameters of the model; also the limit on marked updates")
+	flags.IntVar(&f.options.SignatureSize, "signature-size", 4096, "dimensions of a signature")
+	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
+	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")
+	flags.IntVar(&f.options.LostNodeCount, "lost-nodes", 0, "number of endpoints that may still be down at the end")
+	flags.StringSliceVar(&f.faultNames, "faults", listFaultNames(), "fault `names` for the command's own cluster, or "+noFaults)
+	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report, which has a series by second")
+	command.MarkFlagsMutuallyExclusive("faults", "endpoints")
+	command.MarkFlagsMutuallyExclusive("faults", "operator-dir")
+	return command
+}
+
+func listFaultNames() []string {
+	var names []string
+	for _, kind := range verify.ListProcessFaults() {
+		names = append(names, kind.Name)
+	}
+	return names
+}
+
+func (f *verifyFlags) selectFaults() ([]verify.FaultKind, error) {
+	const minNodeCount = 3
+	known := listFaultNames()
+	var kinds []verify.FaultKind
+	for _, name := range f.faultNames {
+		if index := slices.Index(known, name); index >= 0 {
+			kinds = append(kinds, verify.ListProcessFaults()[index])
+		} else if name != noFaults {
+			return nil, fmt.Errorf("--faults: unknown fault %q, expected %s or %s", name, strings.Join(known, ", "), noFaults)
+		}
+	}
+	if nodeCount := f.cluster.local.NodeCount; len(kinds) > 0 && nodeCount < minNodeCount {
+		return nil, fmt.Errorf("%d nodes tolerate no fault: pass --nodes %d or more, or --faults %s", nodeCount, minNodeCount, noFaults)
+	}
+	return kinds, nil
+}
+
+func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err error) {
+	const maxIdleConnectionsPerNode = 256
+	kinds, err := f.selectFaults()
+	if err = errors.Join(err, f.options.Validate(), checkReportDirectory(f.reportFile)); err != nil {
+		return err
+	}
+	target, err := f.cluster.openTarget(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	options := f.options
+	options.Endpoints, options.AdminToken = target.Endpoints, target.Credentials.AdminToken
+	options.MintClientToken = target.Credentials.IssueClientToken
+	options.HTTPClient = &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: target.Credentials.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
+	}}
+	run, err := verify.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "running %g check-ins a second against %d nodes for %v\n", options.Rate, len(options.Endpoints), options.Duration)
+	if target.Local == nil {
+		verify.Sleep(ctx, options.Duration)
+	} else {
+		verify.NewInjector(run, processCluster{target.Local}).InjectFaults(kinds)
+	}
+	report := run.Finish()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err = errors.Join(report.WriteSummary(output), writeReport(f.reportFile, report))
+	if !report.Passed {
+		err = errors.Join(err, errors.New("the history violates a guarantee"))
+	}
+	return err
+}
+
+// processCluster gives the fault injector access to the nodes' files.
+type processCluster struct{ *localcluster.Cluster }
+
+func (c processCluster) GetDataDirectory(nodeID uint64) (vfs.FS, string) {
+	return vfs.Default, c.GetNodes()[nodeID-1].DataDirectory
+}
