@@ -22,11 +22,22 @@ const (
 	maxTraceSeconds = 10 * 365 * 24 * 3600
 )
 
+// integer is a whole JSON number. Unlike int, it refuses null instead of reading it as 0.
+type integer int32
+
+func (i *integer) UnmarshalJSON(text []byte) error {
+	value, err := strconv.ParseFloat(string(text), 64)
+	if *i = integer(value); err != nil || float64(*i) != value {
+		return fmt.Errorf("a token is %.40s, expected an integer", text)
+	}
+	return nil
+}
+
 type phaseRecord struct {
-	AtSeconds float64 `json:"at_s"`
-	Community string  `json:"community"`
-	Train     []int   `json:"train"`
-	Test      []int   `json:"test"`
+	AtSeconds float64   `json:"at_s"`
+	Community string    `json:"community"`
+	Train     []integer `json:"train"`
+	Test      []integer `json:"test"`
 }
 
 type clientRecord struct {
@@ -87,7 +98,7 @@ func (r *directoryReader) parseDataset(text io.Reader) error {
 func (r *directoryReader) parsePublic(text io.Reader) error {
 	pairCount := 0
 	err := decodeJSONLines(text, func(record struct {
-		Tokens []int `json:"tokens"`
+		Tokens []integer `json:"tokens"`
 	}) error {
 		tokens, err := r.convertTokens("tokens", record.Tokens)
 		r.public = append(r.public, tokens)
@@ -141,13 +152,13 @@ func (r *directoryReader) convertPhase(record phaseRecord) (Phase, error) {
 	}, cmp.Or(trainErr, testErr)
 }
 
-func (r *directoryReader) convertTokens(field string, values []int) ([]uint16, error) {
+func (r *directoryReader) convertTokens(field string, values []integer) ([]uint16, error) {
 	if values == nil {
 		return nil, fmt.Errorf("%s is missing", field)
 	}
 	tokens := make([]uint16, len(values))
 	for i, value := range values {
-		if value < 0 || value >= r.architecture.VocabularySize {
+		if value < 0 || int(value) >= r.architecture.VocabularySize {
 			return nil, fmt.Errorf("%s[%d] is %d, outside the vocabulary of %d tokens", field, i, value, r.architecture.VocabularySize)
 		}
 		tokens[i] = uint16(value)

@@ -79,6 +79,8 @@ func TestReadNamesTheCauseOfAnError(t *testing.T) {
 		{"dataset.json", "4,", "513,", "vocabulary_size is 513"},
 		{"public.jsonl", ", 2, 3, 0, 1, 2, 3", "", "5 pairs of adjacent tokens"},
 		{"clients.jsonl", "[0, 1, 2]", "[0, 4, 2]", "line 1: train[1] is 4"},
+		{"clients.jsonl", "[0, 1, 2]", "[0, null]", "line 1: a token is null"},
+		{"clients.jsonl", "[0, 1, 2]", "[0, 1.5]", "line 1: a token is 1.5"},
 		{"clients.jsonl", "[3, 2]}", "[-1]}", "line 2: drift: test[0] is -1"},
 		{"clients.jsonl", `"id": "b"`, `"id": "a"`, `line 2: id "a" is repeated`},
 		{"clients.jsonl", `"train": [], `, "", "line 2: train is missing"},

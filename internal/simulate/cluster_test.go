@@ -1,0 +1,76 @@
+package simulate
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/simulate/model"
+	"github.com/acfl/acfl/internal/simulate/workload"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
+	m := workload.ResizeMixture(3)
+	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount, m.DurationHours = 240, 60, 64, 1500, 16
+	m.MaxStaleHours, m.CommunityDivergence = 1, 0.8
+	w, err := workload.Generate(m, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	population, err := NewPopulation(t.Context(), w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true})
+	backend, err := ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backend.Close()
+	requireClientLibrarySignature(t, backend.cluster, population)
+
+	// Every node is restarted in turn, so one of the faults hits the leader.
+	faultHours := []float64{4, 8, 12}
+	run, err := Replay(t.Context(), population, backend, ReplayOptions{EpochSeconds: 900, OnEpoch: func(p Progress) error {
+		if index := slices.Index(faultHours, p.AtSeconds/secondsPerHour); index >= 0 {
+			return cluster.Restart(uint64(index + 1))
+		}
+		return nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectedCount := len(slices.DeleteFunc(slices.Clone(w.Trace), func(row workload.CheckIn) bool { return row.IsDropOut }))
+	if run.AcknowledgedCount != uint64(expectedCount) || run.AppliedCount != run.AcknowledgedCount {
+		t.Errorf("%d updates are acknowledged and %d applied, expected %d", run.AcknowledgedCount, run.AppliedCount, expectedCount)
+	}
+	local, err := EvaluateLocal(t.Context(), w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := NewReport(w, run, &Baselines{Local: local, Global: local, Oracle: local})
+	if report.GroupCount != 3 || report.RecoveredCount != 3 || !report.HasNoHarm {
+		t.Errorf("partition is %+v with verdicts %+v, expected 3 recovered communities that beat local training", report.Partition, report.Verdicts)
+	}
+	for _, event := range report.Events {
+		if event.AtSeconds <= 0 || event.AtSeconds > w.ComputeDuration()+1 {
+			t.Errorf("event %d is at %g s, outside the trace", event.Sequence, event.AtSeconds)
+		}
+	}
+}
+
+func requireClientLibrarySignature(t *testing.T, cluster *client.Cluster, population *Population) {
+	t.Helper()
+	w := population.Workload
+	gradient := model.ComputeGradient(w.InitialParameters, w.Clients[0].Phases[0].Train)
+	expected, err := cluster.ComputeSignature(nameParameters(w.Tensors, gradient))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if distance := tensor.SquaredDistance(population.NewCheckIn(0, 0).Signature, expected); !(distance < 1e-9*tensor.Dot(expected, expected)) {
+		t.Fatalf("the simulated signature is at squared distance %g from the client library's", distance)
+	}
+}
