@@ -25,10 +25,24 @@ def encode_values(
     if encoding == "f32":
         return {name: values}
     if encoding == "f16":
-        limit = np.finfo(np.float16).max
-        return {name: np.clip(values, -limit, limit).astype(np.float16)}
+        return {name: _convert_to_float16(values)}
     if encoding == "bf16":
         return {name: BFloat16.from_float32(values)}
+    return _quantize_to_int8(name, values)
+
+
+def _convert_to_float16(values: NDArray[np.float32]) -> NDArray[np.float16]:
+    limits = np.finfo(np.float16)
+    rounded = np.clip(values.reshape(-1), limits.min, limits.max)
+    # NumPy raises the underflow flag for each inexact subnormal result, which makes converting a
+    # typical delta 20 times slower. Multiples of the smallest subnormal convert exactly.
+    rounded /= limits.smallest_subnormal
+    np.rint(rounded, out=rounded)
+    rounded *= limits.smallest_subnormal
+    return rounded.astype(np.float16).reshape(values.shape)
+
+
+def _quantize_to_int8(name: str, values: NDArray[np.float32]) -> dict[str, Array | BFloat16]:
     has_row_scales = values.ndim > 1 and values.size >= _MIN_SCALED_ROW_LENGTH * len(values) > 0
     rows = values.reshape(len(values) if has_row_scales else 1, -1)
     scales = np.abs(rows).max(axis=1, initial=0) / np.float32(_MAX_INT8)

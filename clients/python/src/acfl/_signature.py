@@ -13,6 +13,8 @@ Signature = NDArray[np.float32]
 
 _BUCKET_PREFIX = "__bucket__."
 _WEIGHT_PREFIX = "__weight__."
+# bincount widens both arguments to 64 bits. In blocks of this length the copies stay in the cache.
+_BLOCK_LENGTH = 1 << 15
 
 
 class Reference:
@@ -41,8 +43,12 @@ class Reference:
         """
         signature = np.zeros(self.signature_size)
         for name, gradient in self._task.select_trainable(mean_gradient):
-            products = gradient.reshape(-1) * self.weights[name].reshape(-1)
-            signature += np.bincount(self.buckets[name].reshape(-1), products, len(signature))
+            values = gradient.reshape(-1)
+            weights, buckets = self.weights[name].reshape(-1), self.buckets[name].reshape(-1)
+            for start in range(0, len(values), _BLOCK_LENGTH):
+                block = slice(start, start + _BLOCK_LENGTH)
+                products = values[block] * weights[block]
+                signature += np.bincount(buckets[block], products, len(signature))
         return signature.astype(np.float32)
 
 

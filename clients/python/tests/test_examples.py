@@ -1,0 +1,35 @@
+"""Runs the examples against local clusters."""
+
+import ast
+import json
+import re
+import subprocess
+import sys
+
+import pytest
+
+
+def test_next_word_example_finds_each_dialect(repository, start_cluster):
+    example = repository / "examples" / "next_word.py"
+    assert len(example.read_text().splitlines()) < 80
+    url = start_cluster(3)["nodes"][0]["url"]
+    output = subprocess.check_output([sys.executable, example, url], text=True)
+    print(output)
+    rows = re.findall(r"devices by group (\{.*\}), loss (.*), alone (.*)", output)
+    assert len(rows) == 3
+    groups = [group for row in rows for group in ast.literal_eval(row[0])]
+    assert len(groups) == len(set(groups)) == 3
+    for _, served_loss, local_loss in rows:
+        assert float(served_loss) < float(local_loss)
+
+
+def test_curl_example_applies_one_update(repository, node_url, cluster):
+    output = subprocess.check_output([repository / "examples" / "protocol.sh", node_url], text=True)
+    print(output)
+    receipt, resent_receipt = (json.loads(line) for line in re.findall(r"^\{.*", output, re.M))
+    assert not receipt["duplicate"]
+    assert resent_receipt == {**receipt, "duplicate": True}
+    first, second = map(float, output.split()[-2:])
+    assert first > 0
+    assert second == pytest.approx(2 * first)
+    assert cluster.get_status()["applied_update_count"] == 1

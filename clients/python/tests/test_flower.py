@@ -1,0 +1,117 @@
+"""acfl.flower against a real node, with a client written as Flower's tutorials write one."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import acfl
+from acfl.flower import FlowerLearner, encode_task
+
+
+def generate_examples(community, example_count):
+    """Return inputs and labels. Each community labels by another set of features."""
+    inputs = torch.randn(example_count, 12)
+    return inputs, inputs[:, 4 * community : 4 * community + 4].argmax(1)
+
+
+class TutorialClient:
+    """Trains with Adam, returns views of its tensors, and sums its loss over batches."""
+
+    def __init__(self, training_examples, held_out_examples):
+        self.module = nn.Sequential(nn.Linear(12, 16), nn.Tanh(), nn.Linear(16, 4))
+        self.training_examples = training_examples
+        self.held_out_examples = held_out_examples
+        self.evaluation_count = 0
+
+    def get_parameters(self, config):
+        return [tensor.numpy() for tensor in self.module.state_dict().values()]
+
+    def set_parameters(self, parameters):
+        tensors = map(torch.from_numpy, parameters)
+        self.module.load_state_dict(dict(zip(self.module.state_dict(), tensors, strict=True)))
+
+    def compute_batch_losses(self, examples):
+        for inputs, labels in zip(*(tensor.split(50) for tensor in examples), strict=True):
+            yield nn.functional.cross_entropy(self.module(inputs), labels)
+
+    def fit(self, parameters, config):
+        self.set_parameters(parameters)
+        optimizer = torch.optim.Adam(self.module.parameters(), lr=config["lr"])
+        for loss in self.compute_batch_losses(self.training_examples):
+            optimizer.zero_grad()
+            loss.backward()
+            optimizer.step()
+        return self.get_parameters(config), len(self.training_examples[0]), {}
+
+    def evaluate(self, parameters, config):
+        self.evaluation_count += 1
+        self.set_parameters(parameters)
+        with torch.no_grad():
+            loss = sum(loss.item() for loss in self.compute_batch_losses(self.held_out_examples))
+        return loss, len(self.held_out_examples[0]), {}
+
+
+def create_client(community, example_count):
+    return TutorialClient(*(generate_examples(community, example_count) for _ in range(2)))
+
+
+@pytest.fixture
+def reference(cluster):
+    torch.manual_seed(1)
+    arrays = create_client(0, 0).get_parameters({})
+    cluster.create_task(encode_task(arrays, signature_size=64, client_config={"lr": 0.02}))
+    return cluster.get_reference()
+
+
+def compute_signature(numpy_client, reference):
+    return FlowerLearner(numpy_client).compute_signature(reference, {})
+
+
+def test_signature_matches_autograd(reference):
+    numpy_client = create_client(0, 200)
+    signature = compute_signature(numpy_client, reference)
+    numpy_client.set_parameters([values.copy() for values in reference.parameters.values()])
+    sum(numpy_client.compute_batch_losses(numpy_client.held_out_examples)).log().backward()
+    expected = reference.compute_signature(
+        {str(index): tensor.grad for index, tensor in enumerate(numpy_client.module.parameters())}
+    )
+    assert np.linalg.norm(signature - expected) < 0.05 * np.linalg.norm(expected)
+
+
+def test_signature_does_not_depend_on_amount_of_data(reference):
+    def compute_mean_signature(community, client_count, example_count):
+        clients = (create_client(community, example_count) for _ in range(client_count))
+        return np.mean([compute_signature(client, reference) for client in clients], axis=0)
+
+    small_clients = compute_mean_signature(0, 80, 50)
+    large_clients = compute_mean_signature(0, 2, 2000)
+    other_community = compute_mean_signature(1, 2, 2000)
+    size_distance = np.linalg.norm(small_clients - large_clients)
+    assert size_distance < 0.15 * np.linalg.norm(other_community - large_clients)
+
+
+def test_signature_is_recomputed_only_for_new_data(reference):
+    numpy_client = create_client(0, 50)
+    learner = FlowerLearner(numpy_client)
+    signature = learner.compute_signature(reference, {})
+    numpy_client.evaluation_count = 0
+    np.testing.assert_array_equal(learner.compute_signature(reference, {}), signature)
+    assert numpy_client.evaluation_count == 1
+    numpy_client.held_out_examples = generate_examples(1, 50)
+    assert not np.allclose(learner.compute_signature(reference, {}), signature)
+
+
+def test_random_evaluation_is_rejected(reference):
+    numpy_client = create_client(0, 50)
+    numpy_client.module[1] = nn.Dropout()
+    with pytest.raises(ValueError, match="turn off dropout"):
+        compute_signature(numpy_client, reference)
+
+
+def test_round_uploads_result_of_fit(cluster, reference):
+    learner = FlowerLearner(create_client(0, 500))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), learner)
+    assert result.receipt.sequence == 1
+    assert result.losses["fine_tuned"] < result.losses["served"]
+    assert learner.evaluate(result.parameters, {}) == min(result.losses.values())

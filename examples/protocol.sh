@@ -1,0 +1,75 @@
+#!/usr/bin/env bash
+# The whole client protocol with curl alone, for a model with two parameters.
+#
+# Start a new cluster, then pass it the URL of any node:
+#   acfl cluster up
+#   examples/protocol.sh http://127.0.0.1:7400
+set -euo pipefail
+
+url=${1:?usage: protocol.sh NODE_URL}
+directory=$(mktemp -d)
+trap 'rm -r "$directory"' EXIT
+cd "$directory"
+
+# 429, 503 and timeouts mean "resend unchanged", which is what --retry does.
+send_request() {
+  curl --silent --show-error --fail-with-body --max-time 30 --retry 10 --dump-header headers "$@"
+}
+
+get_header() {
+  grep -i "^$1:" headers | tail -n 1 | cut -d ' ' -f 2 | tr -d '\r'
+}
+
+# A safetensors file is a little-endian 64-bit header length (here 256), a JSON header and the data.
+encode_safetensors() {
+  printf '\x00\x01\x00\x00\x00\x00\x00\x00%-256s%b' "$1" "$2"
+}
+
+# The two float32 parameters are the last 8 bytes of a model.
+print_weight() {
+  tail -c 8 model | od -An -t f4 | xargs
+}
+
+# Little-endian float32 values.
+zero='\x00\x00\x00\x00' one='\x00\x00\x80\x3f' two='\x00\x00\x00\x40'
+weight='"weight":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}'
+
+echo '1. The operator creates the task from an initial model.'
+encode_safetensors '{"__metadata__":{"acfl":"{\"signature_size\":2}"},'"$weight}" "$zero$zero" >task
+send_request --request PUT --data-binary @task --output /dev/null "$url/v1/task"
+
+echo '2. The client reads the task and the reference model.'
+task_id=$(send_request "$url/v1/task" | grep -o '"task_id": *"[^"]*"' | cut -d '"' -f 4)
+send_request --output reference "$url/v1/task/reference"
+echo "task $task_id"
+
+echo '3. It checks in with its signature, and receives a model and a ticket.'
+# A real client computes its mean gradient at the reference model. Then, for each element,
+# signature[__bucket__.weight] += __weight__.weight * gradient. This one uses a constant.
+signature=$one$zero
+encode_safetensors '{"__signature__":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}}' \
+  "$signature" >check-in
+send_request --header "Acfl-Task: $task_id" --data-binary @check-in --output model \
+  "$url/v1/clients/alice/checkins"
+ticket=$(get_header Acfl-Ticket)
+sequence=$(($(get_header Acfl-Last-Sequence) + 1))
+echo "group $(get_header Acfl-Group), weight $(print_weight)"
+
+echo '4. It uploads trained minus served, here (1, 2), and receives a receipt.'
+encode_safetensors "{$weight"',"__signature__":{"dtype":"F32","shape":[2],"data_offsets":[8,16]}}' \
+  "$one$two$signature" >update
+upload_update() {
+  send_request --request PUT --header "Acfl-Ticket: $ticket" --header 'Acfl-Example-Count: 10' \
+    --data-binary @update --output receipt "$url/v1/clients/alice/updates/$sequence"
+  echo "$(<receipt)"
+}
+upload_update
+
+echo '5. A resend returns the same receipt, marked as a duplicate, and is not applied again.'
+upload_update
+
+echo "6. The operator sees the update in the group's working model."
+group=$(grep -o '"group": *[0-9]*' receipt | tr -dc 0-9)
+send_request --data '{}' --output /dev/null "$url/v1/flush"
+send_request --location --output model "$url/v1/groups/$group/working-model"
+echo "weight $(print_weight)"

@@ -1,0 +1,42 @@
+# A signature from an unchanged Flower client
+
+## Problem
+
+A signature is the sketched gradient of the *mean* loss, so its expectation does not depend on how much
+data a client has. A Flower `NumPyClient` exposes no gradient. It has `fit`, which takes a number of
+optimizer steps that grows with the data, and `evaluate`, which returns a loss. A signature whose mean
+moves with the amount of data makes the reviewer split a community into its large and small clients.
+
+## Options
+
+The measure is the distance between the mean signature of 800 clients with 50 examples and that of 20
+clients with 2,000 examples of the same community, divided by the distance between two communities.
+The client trains a 12-16-4 network with Adam, and sums its loss over batches. One seed.
+
+    PYTHONPATH=clients/python/tests python clients/python/benchmarks/compare_flower_signatures.py
+
+| Signature | Size effect | Why |
+|---|---|---|
+| Delta of `fit` from the reference model | 0.67 | 40 steps go further than 1. |
+| Delta divided by the example count | 0.63 | Linear only for plain SGD with a tiny rate. Adam's first step has unit size, and later ones saturate. |
+| Delta of unit length | 0.46 | Noise takes a larger share of a small client's length, so its mean is shorter; and the path curves. |
+| Finite differences of `evaluate` | 0.57 | Exact if `evaluate` returns a mean. This client, like many, returns a sum. |
+| The same, divided by the loss | **0.03** | The gradient of the log of the loss: any factor cancels. The rest is sampling noise. |
+
+Not built: taking the direction from `fit` and its length from one finite difference. It needs two
+evaluations only, but by calculation it shrinks the mean by |g|² / (|g|² + |noise|²), which again depends on
+the amount of data.
+
+## Choice
+
+Finite differences of the log of the loss. Signature element b is the derivative along the sketch
+weights of bucket b, so it costs one `evaluate`. A finite difference of a mean is linear in the data for
+any step, so a one-sided difference is enough, at half the cost of a central one. Dividing by the loss adds a
+bias of order 1/n, below the noise of order 1/sqrt(n).
+
+The costs:
+
+- `signature_size` evaluations, so a Flower task defaults to 256 elements instead of 4,096, and separates
+  close communities less well. The signature is reused while the loss at the reference model is unchanged.
+- The signature comes from the data that `evaluate` uses, usually the smaller part.
+- `evaluate` must be deterministic. Dropout would swamp a difference, so two evaluations are compared first.
