@@ -1,0 +1,127 @@
+package deploy_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/localcluster/clustertest"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return string(content)
+}
+
+// requireSuccess runs a validator, or skips the test if it is not installed, and returns its output.
+func requireSuccess(t *testing.T, name string, arguments ...string) string {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skipf("%s is not on PATH", name)
+	}
+	output, err := exec.Command(name, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", name, err, output)
+	}
+	return string(output)
+}
+
+func TestAlertRules(t *testing.T) {
+	requireSuccess(t, "promtool", "check", "config", "--syntax-only", "prometheus/prometheus.yml")
+	requireSuccess(t, "promtool", "test", "rules", "prometheus/alerts_test.yml")
+}
+
+func TestSystemdUnit(t *testing.T) {
+	// The validator requires the executable to exist.
+	executable, err := os.Executable()
+	requireNoError(t, err)
+	unit := strings.ReplaceAll(readFile(t, "systemd/acfl.service"), "/usr/local/bin/acfl", executable)
+	path := filepath.Join(t.TempDir(), "acfl.service")
+	requireNoError(t, os.WriteFile(path, []byte(unit), 0o600))
+	// An unknown setting is only a warning, with exit status 0.
+	if output := requireSuccess(t, "systemd-analyze", "verify", path); strings.Contains(output, "acfl.service") {
+		t.Error(output)
+	}
+}
+
+func TestNodeExportsReferencedMetrics(t *testing.T) {
+	metrics := scrapeActiveNode(t)
+	// A reference is a metric name, followed in the alert rules by an optional route selector.
+	reference := regexp.MustCompile(`(acfl_\w+)(?:\{(route="\w+"))?`)
+	for _, path := range []string{"prometheus/alerts.yml", "../internal/dashboard/assets/metrics.js"} {
+		matches := reference.FindAllStringSubmatch(readFile(t, path), -1)
+		if len(matches) == 0 {
+			t.Errorf("%s references no metric", path)
+		}
+		for _, match := range matches {
+			if !regexp.MustCompile(`(?m)^` + match[1] + `(_bucket)?[{ ].*` + match[2]).MatchString(metrics) {
+				t.Errorf("%s references %s, which the node does not export", path, match[0])
+			}
+		}
+	}
+}
+
+// scrapeActiveNode returns the metrics of a secure node that has applied an update with losses.
+func scrapeActiveNode(t *testing.T) string {
+	ctx := t.Context()
+	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Secure: true})
+	options := client.Options{
+		Endpoints: nodes.Endpoints(),
+		RootCAs:   nodes.Credentials.RootCAs,
+		Token:     func(context.Context) (string, error) { return nodes.Credentials.IssueClientToken("device") },
+	}
+	admin, err := client.NewAdmin(options, nodes.Credentials.AdminToken)
+	requireNoError(t, err)
+	defer admin.Close()
+	parameters, signature := client.Parameters{"weight": {1}}, []float32{1}
+	task, err := client.EncodeTask(client.TaskSpec{Parameters: parameters, Options: api.TaskOptions{SignatureSize: 1}})
+	requireNoError(t, err)
+	_, err = admin.CreateTask(ctx, task)
+	requireNoError(t, err)
+
+	cluster, err := client.Connect(ctx, options)
+	requireNoError(t, err)
+	defer cluster.Close()
+	device, err := cluster.NewClient("device", client.ClientOptions{})
+	requireNoError(t, err)
+	assignment, err := device.CheckIn(ctx, signature)
+	requireNoError(t, err)
+	loss := float32(1)
+	_, err = device.Upload(ctx, assignment, client.Update{
+		Delta: parameters, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss,
+	})
+	requireNoError(t, err)
+	_, err = admin.Flush(ctx, api.FlushRequest{})
+	requireNoError(t, err)
+	// A read waits until the node has loaded the published groups.
+	_, err = admin.ListGroups(ctx)
+	requireNoError(t, err)
+
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, options.Endpoints[0]+"/metrics", nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+nodes.Credentials.AdminToken)
+	reply, err := client.NewTransport(options.RootCAs).RoundTrip(request)
+	requireNoError(t, err)
+	defer reply.Body.Close()
+	metrics, err := io.ReadAll(reply.Body)
+	requireNoError(t, err)
+	return string(metrics)
+}

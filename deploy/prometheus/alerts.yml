@@ -1,0 +1,105 @@
+groups:
+  - name: acfl
+    rules:
+      - alert: AcflNodeDown
+        expr: up{job="acfl"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} cannot be scraped.
+          description: Restart it. If its machine is lost, run "acfl member replace".
+
+      - alert: AcflNoFaultTolerance
+        expr: |
+          count(up{job="acfl"} == 0) > 0
+          and sum(up{job="acfl"}) <= floor(count(up{job="acfl"}) / 2) + 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: At most a bare majority of nodes is up.
+          description: Restore a node before any maintenance.
+
+      - alert: AcflNoLeader
+        expr: acfl_consensus_leader_id == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.instance }} knows no leader and refuses uploads.
+          description: Check that it can reach a majority of nodes on the peer port.
+
+      - alert: AcflFrequentLeaderChanges
+        expr: max(increase(acfl_consensus_leader_changes_total[15m])) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader changed more than 5 times in 15 minutes.
+          description: Look for packet loss, a slow disk or a lack of CPU.
+
+      - alert: AcflNodeAlarm
+        expr: acfl_alarms > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} reports an alarm.
+          description: Read it with "acfl status" or on that node's dashboard.
+
+      - alert: AcflPublicationStalled
+        expr: min(acfl_publication_delay_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Acknowledged updates are not being published.
+          description: The leader's log names the cause.
+
+      - alert: AcflSlowAcknowledgments
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(acfl_http_request_duration_seconds_bucket{route="upload"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The 99th percentile of upload latency is above 250 ms.
+          description: Compare acfl_storage_batch_duration_seconds and CPU use across nodes.
+
+      - alert: AcflUploadsRefused
+        expr: |
+          sum(rate(acfl_http_requests_total{route="upload",code=~"5.."}[5m]))
+          / sum(rate(acfl_http_requests_total{route="upload"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of uploads are refused as overloaded or unavailable.
+          description: Clients retry, so nothing is lost. Restore the quorum or add capacity.
+
+      - alert: AcflStorageFailures
+        expr: |
+          increase(acfl_storage_write_failures_total[15m]) > 0
+          or increase(acfl_storage_read_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.store }} store of node {{ $labels.instance }} had disk errors.
+          description: Check the free space and the health of its disk.
+
+      - alert: AcflGroupWorseThanLocal
+        expr: |
+          max by (group) (acfl_group_worse_than_local_share) > 0.5
+          and max by (group) (acfl_group_support) > 20
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Most clients of group {{ $labels.group }} would do better training alone.
+          description: Inspect its events, then consider "acfl group split" or "acfl group rollback".
+
+      - alert: AcflCertificateExpiring
+        expr: acfl_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate of node {{ $labels.instance }} expires within 14 days.
+          description: Run "acfl init renew".
+
+      - alert: AcflReloadFailed
+        expr: increase(acfl_reload_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} could not reload its credentials and keeps the previous ones.
+          description: Its log names the invalid file.

@@ -1,0 +1,44 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: no alert fires for 30 healthy minutes, and every alert fires once its condition holds
+    interval: 1m
+    input_series:
+      - {series: 'up{job="acfl",instance="1"}', values: 1x450}
+      - {series: 'up{job="acfl",instance="2"}', values: 1x450}
+      - {series: 'up{job="acfl",instance="3"}', values: 1x30 0x420}
+      - {series: acfl_consensus_leader_id, values: 1x30 0x420}
+      - {series: acfl_consensus_leader_changes_total, values: 1x30 2+1x420}
+      - {series: acfl_alarms, values: 0x30 1x420}
+      - {series: acfl_publication_delay_seconds, values: 1x30 61+60x420}
+      - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="0.25"}', values: 0+100x30 3090+90x420}
+      - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="0.5"}', values: 0+100x450}
+      - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="+Inf"}', values: 0+100x450}
+      - {series: 'acfl_http_requests_total{route="upload",code="200"}', values: 0+100x450}
+      - {series: 'acfl_http_requests_total{route="upload",code="503"}', values: 0+1x30 40+10x420}
+      - {series: acfl_storage_write_failures_total, values: 0x450}
+      - {series: acfl_storage_read_failures_total, values: 0x30 1+1x420}
+      - {series: 'acfl_group_worse_than_local_share{group="1"}', values: 0.1x30 0.9x420}
+      - {series: 'acfl_group_support{group="1"}', values: 100x450}
+      - {series: acfl_certificate_expiry_timestamp_seconds, values: 9000000x30 90000x420}
+      - {series: acfl_reload_failures_total, values: 0x30 1+1x420}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 30m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7h
+        exp_samples:
+          - {labels: '{alertname="AcflNodeDown"}', value: 1}
+          - {labels: '{alertname="AcflNoFaultTolerance"}', value: 1}
+          - {labels: '{alertname="AcflNoLeader"}', value: 1}
+          - {labels: '{alertname="AcflFrequentLeaderChanges"}', value: 1}
+          - {labels: '{alertname="AcflNodeAlarm"}', value: 1}
+          - {labels: '{alertname="AcflPublicationStalled"}', value: 1}
+          - {labels: '{alertname="AcflSlowAcknowledgments"}', value: 1}
+          - {labels: '{alertname="AcflUploadsRefused"}', value: 1}
+          - {labels: '{alertname="AcflStorageFailures"}', value: 1}
+          - {labels: '{alertname="AcflGroupWorseThanLocal"}', value: 1}
+          - {labels: '{alertname="AcflCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="AcflReloadFailed"}', value: 1}
