@@ -19,6 +19,9 @@ const (
 	IntentRefit api.EventType = "refit"
 )
 
+// minFoldWeight keeps the updates of a faded group in its successor's float32 parameters.
+const minFoldWeight = 1e-4
+
 // Intent is a change that the reviewer or the operator asks for.
 type Intent struct {
 	Type api.EventType
@@ -151,7 +154,7 @@ func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool,
 	next := successor.clone()
 	from, to := group.state, next.state
 	change.Successor = successorID
-	change.FoldWeight = float32(from.Support / max(from.Support+to.Support, minDivisor))
+	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
 	to.Support += from.Support
 	to.Contributors = nil
 	to.Revision++

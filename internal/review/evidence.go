@@ -24,8 +24,8 @@ type evidence struct {
 	// Dependence is 1 for independent clients. It is larger if the typical client has close
 	// neighbors, as when several clients share each topic.
 	Dependence float64 `json:"dependence"`
-	// Strength is the gap over the larger deviation, times the square root of the number of
-	// independent clients on the smaller side.
+	// Strength is Separation times the square root of the number of independent clients on the
+	// smaller side.
 	Strength float64 `json:"evidence"`
 	// ValleyRatio is the number of low-noise clients midway between the sides over the number
 	// around the smaller side's mean. It exceeds 1 for the tail of a single population.
@@ -60,11 +60,12 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 	dependence := max(grouping.ComputeMedian(affinities), 1)
 	// The densest m of n independent clients score about 2 sqrt(ln(e n / m)) deviations each.
 	chanceGap := 2 * largerDeviation * math.Sqrt(1+math.Log(float64(max(populationSize, len(p.labels)))/float64(smaller.count)))
+	separation := 2 * gap / (smallerDeviation + largerDeviation)
 	return evidence{
 		ClientCount: smaller.count, OtherClientCount: larger.count,
-		Separation:     2 * gap / (smallerDeviation + largerDeviation),
+		Separation:     separation,
 		Dependence:     dependence,
-		Strength:       gap / max(smallerDeviation, largerDeviation) * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
+		Strength:       separation * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
 		ValleyRatio:    valleyCount / modeCount,
 		SelectionRatio: gap / chanceGap,
 	}
@@ -73,7 +74,13 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 // supportsSplit reports whether the sides are two communities, to the standard of a new group.
 func (e evidence) supportsSplit(c grouping.Config) bool {
 	return e.ClientCount >= c.MinGroupClients && e.Separation >= c.SplitSeparation && e.Strength >= c.SplitEvidence &&
-		e.ValleyRatio < 1 && e.SelectionRatio > 1
+		e.hasValley(1) && e.SelectionRatio > 1
+}
+
+// hasValley reports whether ValleyRatio is below limit. Dependent clients come in clusters, between
+// which shallow valleys are common, so their limit is lower.
+func (e evidence) hasValley(limit float64) bool {
+	return e.ValleyRatio*e.Dependence*e.Dependence < limit
 }
 
 // supportsKeeping applies the lower standard of an existing group, so that decisions do not oscillate.

@@ -13,6 +13,9 @@ const (
 	minSideClients = 4
 	// maxRelabelPasses bounds the search for a self-consistent partition.
 	maxRelabelPasses = 15
+	// minorityErrorCost is the cost of giving a small group's client to a large one, relative to the
+	// reverse error. The aim is the worst community's loss, not the mean client's.
+	minorityErrorCost = 4
 )
 
 // partition labels some clients of a cohort as inside, and holds the regression of those labels.
@@ -40,24 +43,29 @@ func (c *cohort) fitPartition(indexes []int) *partition {
 		if !p.isSeparated() {
 			return nil
 		}
-		slope, midpoint := p.getDecisionLine()
-		logPrior := math.Log(float64(p.inside.count) / float64(p.outside.count))
-		isStable := true
-		for index, score := range p.scores {
-			if isInside := slope*(score-midpoint)*c.getWeight(index)+logPrior > 0; isInside != p.labels[index] {
-				p.toggleLabel(index)
-				isStable = false
-			}
-		}
-		if isStable {
+		if !p.relabel(math.Log(p.getPriorOdds())) {
 			break
 		}
-		p.updateScores()
 	}
 	if !p.isSeparated() || min(p.inside.count, p.outside.count) < minSideClients {
 		return nil
 	}
 	return p
+}
+
+func (p *partition) getPriorOdds() float64 { return float64(p.inside.count) / float64(p.outside.count) }
+
+// relabel gives every client the more probable label, and reports whether any changed.
+func (p *partition) relabel(logPrior float64) (hasChanged bool) {
+	slope, midpoint := p.getDecisionLine()
+	for index, score := range p.scores {
+		if isInside := slope*(score-midpoint)*p.cohort.getWeight(index)+logPrior > 0; isInside != p.labels[index] {
+			p.toggleLabel(index)
+			hasChanged = true
+		}
+	}
+	p.updateScores()
+	return hasChanged
 }
 
 // newPartition labels the clients at indexes, which are distinct, as inside.
@@ -135,6 +143,13 @@ func (p *partition) listSide(side bool) []int {
 // population to the outside's.
 func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
 	c := p.cohort
+	logPrior := math.Log(priorOdds)
+	logPrior -= min(max(logPrior, -math.Log(minorityErrorCost)), math.Log(minorityErrorCost))
+	// The discriminant reproduces the labels of the clients that it was fitted to, so they must use
+	// the same prior.
+	if relabeled := c.newPartition(p.listSide(true)); relabeled.relabel(logPrior) && relabeled.isSeparated() {
+		p = relabeled
+	}
 	slope, midpoint := p.getDecisionLine()
 	discriminant := make([]float32, len(c.center))
 	intercept := 0.0
@@ -147,7 +162,7 @@ func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
 	tensor.Scale(float32(slope*c.medianRadius), discriminant)
 	offset := float64(tensor.Dot(discriminant, c.center)) + slope*c.medianRadius*c.medianRadius*(midpoint-intercept)
 	return &grouping.Fit{
-		Boundary:     &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: math.Log(priorOdds)},
+		Boundary:     &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: logPrior},
 		Discriminant: discriminant,
 		ClientCount:  p.inside.count,
 	}

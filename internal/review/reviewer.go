@@ -20,6 +20,8 @@ const (
 	// reviewGrowth is the share of new signatures in a sample that makes its tests due again. The
 	// total work is then a constant multiple of the last test's.
 	reviewGrowth = 0.25
+	// maxReviewInterval is the number of calls after which a test is due however slowly its sample changes.
+	maxReviewInterval = 300
 	// minReviewArrivals is the fewest new signatures that make a test due.
 	minReviewArrivals = 3
 	// warmUpUpdatesPerSeed and warmUpUpdatesPerClient end the warm-up, whichever comes first.
@@ -42,6 +44,7 @@ type Reviewer struct {
 	firstSeenAt, lastSeenAt float64
 	// searchedNewcomerCount is newcomerCount at the last search of the newcomers.
 	searchedNewcomerCount int
+	reviewCount           int
 }
 
 // reviewMark records the state in which a test last ran.
@@ -49,6 +52,7 @@ type reviewMark struct {
 	isSet        bool
 	revision     uint64
 	arrivalCount int
+	reviewCount  int
 	// neighbor and neighborArrivalCount describe the other group of a pair test.
 	neighbor             uint64
 	neighborArrivalCount int
@@ -110,6 +114,7 @@ func (r *Reviewer) newRound(pool *grouping.Pool) *round {
 // intents to apply in order. A group is not tested again until its sample or its revision changes,
 // so the intents may be applied some calls later, or lost.
 func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
+	r.reviewCount++
 	current := r.newRound(pool)
 	current.renewSpares(now)
 	current.retireAbsentGroups()
@@ -155,6 +160,9 @@ func (r *round) listDueTests() []dueTest {
 
 func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark reviewMark) float64 {
 	urgency := r.measureGrowth(sample, mark.arrivalCount)
+	if sample.arrivalCount-mark.arrivalCount >= minReviewArrivals {
+		urgency += float64(r.reviewCount-mark.reviewCount) / maxReviewInterval
+	}
 	if !mark.isSet || mark.revision != group.GetState().Revision {
 		urgency++
 	}
@@ -186,7 +194,7 @@ func (r *round) refreshSample(group *grouping.Seed) (*groupSample, reviewMark) {
 	sample := r.getSample(group.ID)
 	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.Seeds()))
 	r.reassignMembers(r.pool, sample.members)
-	return sample, reviewMark{isSet: true, revision: group.GetState().Revision, arrivalCount: sample.arrivalCount}
+	return sample, reviewMark{isSet: true, revision: group.GetState().Revision, arrivalCount: sample.arrivalCount, reviewCount: r.reviewCount}
 }
 
 // buildCohort accounts for the work of newCohort.

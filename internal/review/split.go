@@ -17,7 +17,7 @@ const (
 	retainedAffinity = 1.4
 	maxRetainedShare = 0.25
 	// newcomerSearchArrivals is the number of newcomers after which they are searched again.
-	newcomerSearchArrivals = 16
+	newcomerSearchArrivals = 32
 	// confirmationClients is the number of a group's clients that a proposed child is compared with.
 	confirmationClients = 384
 	// maxConfirmations bounds the candidates of one search that are compared with another group.
@@ -33,7 +33,8 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	}
 	c := r.buildCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
 	retainClosePairs(c)
-	for _, found := range r.selectSupported(c.searchCandidates(sample.arrivalCount)) {
+	candidates := c.searchCandidates(sample.arrivalCount)
+	for _, found := range r.selectSupported(candidates) {
 		if intent := makeSplit(group, &found); r.isNewCommunity(group, &found, intent.ChildEstimate) {
 			intent.Estimate = c.estimateSide(found.labels, false)
 			r.addSplit(intent)
@@ -105,12 +106,12 @@ func (r *round) searchNewcomers() {
 	candidates := r.buildCohort(members, residuals).searchCandidates(len(members))
 	// Residuals from different centroids blur a community, so these are only proposals.
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return c.inside.count < r.config.MinGroupClients || c.evidence.Separation < r.config.MergeSeparation || c.evidence.SelectionRatio < 1
+		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || !c.evidence.hasValley(1) || c.evidence.SelectionRatio < 1
 	})
 	for _, proposal := range candidates[:min(len(candidates), maxConfirmations)] {
-		centroid := proposal.cohort.estimateSide(proposal.labels, true).Centroid
-		parent := r.pool.FindNearestGroup(centroid, func(*grouping.Seed) bool { return true })
-		if parent.Pinned || r.isChanged[parent.ID] {
+		estimate := proposal.cohort.estimateSide(proposal.labels, true)
+		parent := r.pool.FindNearestGroup(estimate.Centroid, func(*grouping.Seed) bool { return true })
+		if parent.Pinned || r.isChanged[parent.ID] || !r.fitsBetterTogether(proposal.listMembers(), estimate) {
 			continue
 		}
 		found := r.compareWithGroup(proposal.listMembers(), parent)
@@ -119,6 +120,24 @@ func (r *round) searchNewcomers() {
 			return
 		}
 	}
+}
+
+// fitsBetterTogether reports whether nearly all members are closer to the centroid of the others
+// than to their groups'. Clients of different communities that merely share a topic are not.
+func (r *round) fitsBetterTogether(members []*member, together *grouping.Estimate) bool {
+	const minShare = 0.8
+	count := 0
+	for index, signature := range decodeSignatures(members) {
+		squaredDistance := max(float64(tensor.SquaredDistance(signature, together.Centroid)), minVariance)
+		// The member has the share Noise / squaredDistance in the mean; leaving it out scales the distance.
+		remainder := max(1-together.Noise/squaredDistance, 0.5)
+		group := r.pool.GetSeed(members[index].group)
+		groupDistance := float64(tensor.SquaredDistance(signature, group.GetCentroid())) - group.GetState().CentroidNoise
+		if squaredDistance/(remainder*remainder)-together.Noise/remainder < groupDistance {
+			count++
+		}
+	}
+	return float64(count) >= minShare*float64(len(members))
 }
 
 func makeSplit(parent *grouping.Seed, found *candidate) grouping.Intent {
