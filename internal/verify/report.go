@@ -28,6 +28,7 @@ type Report struct {
 	Gaps []Gap `json:"ack_gaps"`
 	// EventCounts is keyed by source and type, such as "operator merge".
 	EventCounts map[string]int `json:"event_counts"`
+	Events      []api.Event    `json:"events"`
 	Refusals    []RefusalCount `json:"refusals"`
 	// FinalStatuses has the status of each node that served at the end.
 	FinalStatuses []api.Status `json:"final_statuses"`
@@ -143,6 +144,7 @@ func (r *Run) buildReport(loadDuration time.Duration) *Report {
 		Checks:        CheckHistory(&r.history),
 		Totals:        summarizeSeconds(r.timeline.seconds),
 		EventCounts:   map[string]int{},
+		Events:        r.history.Events,
 		FinalStatuses: r.history.FinalStatuses,
 		Faults:        r.history.Faults,
 	}
