@@ -20,7 +20,6 @@ const (
 	// defaultEndpoint is node 1 of "acfl cluster up".
 	defaultEndpoint           = "http://127.0.0.1:7400"
 	operatorDirectoryVariable = "ACFL_OPERATOR_DIR"
-	clusterDescriptionFile    = "cluster.json"
 )
 
 // clusterDescription is the content of cluster.json.
@@ -52,19 +51,13 @@ The same --data-dir again restarts the same cluster.`,
 }
 
 func runLocalCluster(command *cobra.Command, options localcluster.Options, asJSON bool) (err error) {
-	// A script waits for the file, so one from a killed run must not announce this one.
-	if options.DataDirectory != "" {
-		if err := removeStaleDescription(options.DataDirectory); err != nil {
-			return err
-		}
-	}
 	cluster, err := localcluster.Start(command.Context(), options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	description := clusterDescription{Nodes: cluster.GetNodes(), OperatorDirectory: cluster.GetOperatorDirectory(), CredentialFiles: cluster.CredentialFiles}
-	path := filepath.Join(cluster.Directory, clusterDescriptionFile)
+	path := filepath.Join(cluster.Directory, localcluster.DescriptionFile)
 	if err := provision.WriteFile(path, func(file io.Writer) error { return printJSON(file, description) }); err != nil {
 		return err
 	}
@@ -77,13 +70,6 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options, asJSO
 		<-command.Context().Done()
 	}
 	return errors.Join(err, os.Remove(path))
-}
-
-func removeStaleDescription(directory string) error {
-	if err := os.Remove(filepath.Join(directory, clusterDescriptionFile)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 func printClusterDescription(output io.Writer, description clusterDescription) {

@@ -23,6 +23,9 @@ import (
 	"github.com/acfl/acfl/internal/provision"
 )
 
+// DescriptionFile is the file in which `acfl cluster up` describes a ready cluster.
+const DescriptionFile = "cluster.json"
+
 const (
 	loopbackHost = "127.0.0.1"
 	maxNodeCount = 64
@@ -125,6 +128,10 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return fmt.Errorf("node %d: %w", node.ID, err)
 		}
 	}
+	// Scripts wait for this file, so one that a killed run left must not announce this run.
+	if err := os.RemoveAll(filepath.Join(c.Directory, DescriptionFile)); err != nil {
+		return err
+	}
 	for _, node := range inventory.Nodes {
 		if err := c.addProcess(inventory, node); err != nil {
 			return err
@@ -194,7 +201,8 @@ func findFreePorts(portCount int) (basePort int, err error) {
 	return 0, fmt.Errorf("find %d free ports: %w", portCount, err)
 }
 
-// AddNode starts a node with a new ID and no data. It becomes ready once it has been added as a member.
+// AddNode starts a node with no data on new ports. It becomes ready once it has been added as a member.
+// To replace a node, kill it and remove its directory first.
 func (c *Cluster) AddNode(nodeID uint64) (Node, error) {
 	port, err := findFreePorts(2)
 	if err != nil {

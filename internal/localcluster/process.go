@@ -49,7 +49,11 @@ func (c *Cluster) addProcess(inventory *provision.Inventory, node provision.Node
 	if err := c.launchProcess(p); err != nil {
 		return err
 	}
-	c.processes = append(c.processes, p)
+	if previous, err := c.findProcessLocked(node.ID); err == nil {
+		*previous = *p
+	} else {
+		c.processes = append(c.processes, p)
+	}
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +72,7 @@ func TestStalledBodyTimesOut(t *testing.T) {
 	runOverEachProtocol(t, &fakeCoordinator{}, setShortTimeout, func(f *fixture) {
 		reader, writer := io.Pipe()
 		defer writer.Close()
-		f.requireCode(f.sendRequest(uploadTarget, io.MultiReader(strings.NewReader("start"), reader)), api.CodeBodyTimeout)
+		f.requireCode(f.sendRequest(uploadTarget, reader), api.CodeBodyTimeout)
 		f.waitForBufferedBytes(0)
 	})
 }

@@ -1,0 +1,220 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/config"
+)
+
+func TestTaskAndSettingsCommands(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	c.requireFailure("task_not_found", "groups")
+	c.requireOutput("Node 1 (serving) Leader 1 Members 1 of 1 reachable Task -", "status")
+
+	directory := t.TempDir()
+	model := writeTestFile(t, filepath.Join(directory, "model"), encodeTensors(newWeight(1), newBias(2)))
+	clientConfig := writeTestFile(t, filepath.Join(directory, "client.json"), []byte("\ufeff{\r\n\"steps\": 3\r\n}\r\n"))
+	create := []any{"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--client-config", "@" + clientConfig}
+	c.requireFailure("absent", "task", "create", model, "--frozen", "absent")
+	c.requireFailure(clientConfig, "task", "create", clientConfig)
+	c.requireOutput(`"bias" F32 [2] false [] "weight" F32 [8] true ["output"]`, create...)
+	c.requireOutput("8 trainable parameters", create...)
+	c.requireFailure("task_conflict", "task", "create", model)
+	c.requireOutput(`client_config {"steps":3} reviewer_paused false`, "settings", "get")
+
+	before := queryCluster[api.Task](c, "task", "show")
+	c.requireOutput("operator settings", "settings", "set", `client_config={"text":"a=b,c"}`, "grouping.min_release_clients=7")
+	c.requireOutput("operator settings", "settings", "pause")
+	c.requireFailure("no_such_key", "settings", "set", "grouping.no_such_key=1")
+	c.requireFailure("min_release_clients", "settings", "set", "grouping.min_release_clients=0")
+	c.requireFailure("not JSON", "settings", "set", "reviewer_paused=yes")
+	c.requireOutput(`client_config {"text":"a=b,c"} reviewer_paused true`, "settings", "get")
+	c.requireOutput("grouping.min_release_clients 7", "settings", "get")
+	c.requireOutput("operator settings", "settings", "resume")
+	if queryCluster[api.Settings](c, "settings", "get").ReviewerPaused {
+		t.Error("the reviewer is still paused")
+	}
+	if after := queryCluster[api.Task](c, "task", "show"); after.SettingsVersion <= before.SettingsVersion || after.TaskID != before.TaskID {
+		t.Errorf("the task changed from %+v to %+v", before, after)
+	}
+}
+
+func TestGroupOperationsAreOrderedEvents(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, nil)
+	c.createTask()
+	_, receipt := c.contributeUpdate(0, "alice")
+	c.contributeUpdate(1, "bob")
+	c.requireAppliedCount(testMinClientCount)
+	trained := receipt.Group
+	_, trainedModel := c.exportModel(trained)
+	others := slices.DeleteFunc(queryCluster[api.GroupList](c, "groups").Groups, func(group api.Group) bool { return group.ID == trained })
+	first, second := others[0].ID, others[1].ID
+
+	c.requireOutput(fmt.Sprint("operator pin ", trained), "group", "pin", trained)
+	c.requireOutput("true", "groups")
+	c.requireOutput(fmt.Sprint("operator unpin ", trained), "group", "unpin", trained)
+	c.requireFailure("operation_rejected", "group", "merge", trained, "--into", trained)
+	c.requireFailure("operation_rejected", "group", "rollback", trained, "--to-version", 99_999)
+	c.requireFailure("operation_rejected", "epoch", "discard", 1)
+	c.requireFailure("group_not_found", "model", "export", 99_999, filepath.Join(t.TempDir(), "model"))
+
+	c.requireOutput(fmt.Sprint("operator retire ", second, " ", first), "group", "retire", second, "--into", first)
+	c.requireOutput(fmt.Sprint("operator merge ", first, " ", trained), "group", "merge", first, "--into", trained)
+	c.requireFailure("operation_rejected", "group", "pin", first)
+	if exported, _ := c.exportModel(second); exported.Group != trained {
+		t.Errorf("group %d leads to %d, expected %d", second, exported.Group, trained)
+	}
+	c.requireAppliedCount(testMinClientCount)
+
+	c.contributeUpdate(0, "carol")
+	c.contributeUpdate(1, "dave")
+	c.requireAppliedCount(2 * testMinClientCount)
+	changed, changedModel := c.exportModel(trained)
+	c.requireOutput("operator rollback", "group", "rollback", trained, "--to-version", findMergeCheckpoint(c, first))
+	if exported, model := c.exportModel(trained); !slices.Equal(model, trainedModel) || slices.Equal(model, changedModel) || exported.Version <= changed.Version {
+		t.Errorf("the rollback gave %v at version %d; it was %v at version %d, expected %v", model, exported.Version, changedModel, changed.Version, trainedModel)
+	}
+
+	events := queryCluster[api.EventList](c, "events")
+	for _, endpoint := range c.Endpoints() {
+		if local := queryCluster[api.EventList](c, "events", "--after", 2, "--endpoints", endpoint); len(local.Events) < 4 || !reflect.DeepEqual(local.Events, events.Events[2:]) {
+			t.Errorf("%s lists %+v, expected the end of %+v", endpoint, local, events)
+		}
+	}
+}
+
+func findMergeCheckpoint(c *testCluster, mergedGroup uint64) uint64 {
+	for _, group := range queryCluster[api.GroupList](c, "groups").Groups {
+		for _, checkpoint := range group.Checkpoints {
+			if checkpoint.MergedGroup == mergedGroup {
+				return checkpoint.Version
+			}
+		}
+	}
+	c.t.Fatalf("no checkpoint precedes the merge of group %d", mergedGroup)
+	return 0
+}
+
+func TestSplitSeparatesTwoCommunities(t *testing.T) {
+	t.Parallel()
+	const clientCount = 60
+	c := startTestCluster(t, 1, func(c *config.Config) { c.Grouping.InitialSeeds = 1 })
+	c.createTask()
+	group := queryCluster[api.GroupList](c, "groups").Groups[0].ID
+	c.requireFailure("operation_rejected", "group", "split", group)
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range clientCount {
+		participant, signature := c.newClient(fmt.Sprint(index)), newSignature(index%2)
+		for element := range signature.values {
+			signature.values[element] += 0.02 * float32(random.NormFloat64())
+		}
+		c.requireCode(participant.checkIn(signature), "")
+		c.requireReceipt(participant.sendUpdate(1, encodeTensors(newWeight(1), newBias(1), signature)))
+	}
+	// The reviewer samples an epoch after publishing it, and before it publishes the next.
+	c.requireAppliedCount(clientCount)
+	c.requireAppliedCount(clientCount)
+	event := queryCluster[api.Event](c, "group", "split", group)
+	probe := c.newClient("probe")
+	assigned := []string{probe.checkIn(newSignature(0)).Header.Get(api.HeaderGroup), probe.checkIn(newSignature(1)).Header.Get(api.HeaderGroup)}
+	if !slices.Contains(assigned, fmt.Sprint(group)) || !slices.Contains(assigned, fmt.Sprint(event.Child)) {
+		t.Errorf("the communities are in the groups %v after %+v", assigned, event)
+	}
+}
+
+func TestClientCommands(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	c.createTask()
+	alice, _ := c.contributeUpdate(0, "alice")
+	c.requireOutput(`"alice" is blocked`, "client", "block", "alice")
+	c.requireCode(alice.sendUpdate(2, encodeValidUpdate()), api.CodeClientBlocked)
+	c.requireReceipt(alice.sendUpdate(1, encodeValidUpdate()))
+	c.requireCode(alice.checkIn(newSignature(0)), api.CodeClientBlocked)
+	c.requireOutput("is unblocked", "client", "unblock", "alice")
+	c.requireCode(alice.checkIn(newSignature(0)), "")
+
+	c.requireOutput("is erased", "client", "erase", "alice")
+	if receipt := c.requireReceipt(alice.sendUpdate(1, encodeValidUpdate())); receipt != (api.Receipt{Sequence: 1, Duplicate: true}) {
+		t.Errorf("the resend of an erased client got %+v", receipt)
+	}
+	c.requireAppliedCount(1)
+	c.requireOutput("is blocked", "client", "block", "a/b ?#%é")
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	source, directory := startTestCluster(t, 1, nil), t.TempDir()
+	path := writeTestFile(t, filepath.Join(directory, "backup"), []byte("earlier"))
+	source.requireFailure("task_not_found", "backup", path)
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || string(readTestFile(t, path)) != "earlier" {
+		t.Fatalf("a failed backup left %v, %v", entries, err)
+	}
+	source.createTask()
+	source.requireOutput("is blocked", "client", "block", "bob")
+	_, receipt := source.contributeUpdate(0, "alice")
+	result := queryCluster[backupResult](source, "backup", path)
+	exported, model := source.exportModel(receipt.Group, "--working")
+	source.requireFailure("task_conflict", "restore", path)
+
+	target, content := startTestCluster(t, 3, nil), readTestFile(t, path)
+	damaged := slices.Clone(content)
+	damaged[result.ByteCount/2] ^= 1
+	for _, invalid := range [][]byte{nil, content[:result.ByteCount-1], damaged} {
+		target.requireFailure("malformed_body", "restore", writeTestFile(t, filepath.Join(directory, "invalid"), invalid))
+	}
+	target.requireOutput("operator restore", "restore", path)
+	target.taskID = source.taskID
+	if restored, restoredModel := target.exportModel(receipt.Group, "--working"); !slices.Equal(restoredModel, model) || model[0] == 0 || restored.Version <= exported.Version {
+		t.Errorf("restored %v at version %d from %v at version %d", restoredModel, restored.Version, model, exported.Version)
+	}
+	if _, again := target.contributeUpdate(1, "alice"); !again.Duplicate {
+		t.Error("the restored cluster accepted an update twice")
+	}
+	bob := target.newClient("bob")
+	target.requireCode(bob.checkIn(newSignature(0)), api.CodeClientBlocked)
+	target.contributeUpdate(2, "carol")
+	target.requireAppliedCount(2)
+}
+
+func TestMembershipChanges(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, nil)
+	c.createTask()
+	c.contributeUpdate(0, "before")
+	waitForVoter := func(nodeID uint64, address string) {
+		waitUntil(t, fmt.Sprintf("node %d votes", nodeID), func() bool {
+			return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: nodeID, PeerAddress: address, Voter: true, Reachable: true})
+		})
+	}
+	added, err := c.AddNode(4)
+	requireNoError(t, err)
+	c.requireOutput("Node 4 is added", "member", "add", 4, added.PeerAddress)
+	waitForVoter(4, added.PeerAddress)
+	c.contributeUpdate(3, "added")
+
+	requireNoError(t, c.Kill(2))
+	requireNoError(t, os.RemoveAll(filepath.Dir(c.GetNodes()[1].ConfigFile)))
+	c.requireFailure("is not serving", "cluster", "status")
+	replacement, err := c.AddNode(2)
+	requireNoError(t, err)
+	c.requireOutput("Node 2 is replaced", "member", "replace", 2, replacement.PeerAddress)
+	waitForVoter(2, replacement.PeerAddress)
+
+	c.requireOutput("Node 1 is removed", "member", "remove", 1)
+	requireNoError(t, c.Terminate(1))
+	requireNoError(t, c.Terminate(3))
+	// Only the two new nodes are left, and they are a majority only if node 1 is gone.
+	c.contributeUpdate(1, "after")
+	c.requireAppliedCount(3)
+	c.requireOutput("3 "+c.GetNodes()[2].PeerAddress+" voter false", "member", "list")
+}
