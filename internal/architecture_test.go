@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"coordinator", "backup", "ticket"},
 	{"config", "server", "auth", "dashboard", "node", "provision", "daemon"},
 	{"simulate", "bench", "verify", "faulttest", "localcluster"},
-	{"cmd", "benchmarks", "examples", "models", "internal"},
+	{"cmd", "benchmarks", "deploy", "examples", "models", "internal"},
 }
 
 // listImports returns the direct imports of each package of the module, tests excluded.

@@ -6,11 +6,11 @@ divided by the distance between two communities. A good signature gives a value 
 
 import numpy as np
 import torch
-from test_flower import create_client
 
 import acfl
 from acfl._safetensors import encode_tensors
 from acfl.flower import FlowerLearner
+from test_flower import create_client
 
 SIGNATURE_SIZE = 64
 CONFIG = {"lr": 0.02}

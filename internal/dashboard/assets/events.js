@@ -5,6 +5,8 @@ import {
 } from "./elements.js";
 
 const CHART = { width: 800, height: 400, left: 24, right: 36, bottom: 24, maxRowHeight: 28, labelHeight: 10, tickCount: 5 };
+// Row heights relative to a live group's. Most initial seeds retire, and must not crowd out the rest.
+const ROW_WEIGHTS = { live: 1, merge: 0.4, retire: 0.06 };
 
 let selectedSequence = null;
 
@@ -48,11 +50,11 @@ function selectEvent(sequence) {
 // live, beside its parent. start and end are undefined where they lie outside the events.
 function computeLifetimes(changes, groups) {
   const lifetimes = new Map();
-  const getLifetime = (id) => lifetimes.get(id) ?? lifetimes.set(id, { id }).get(id);
-  for (const { group, successor, child, task_time_s: time } of changes) {
+  const getLifetime = (id) => lifetimes.get(id) ?? lifetimes.set(id, { id, fate: "live" }).get(id);
+  for (const { type, group, successor, child, task_time_s: time } of changes) {
     getLifetime(group);
     if (child) Object.assign(getLifetime(child), { start: time, neighbor: group });
-    if (successor) Object.assign(getLifetime(group), { end: time, neighbor: getLifetime(successor).id });
+    if (successor) Object.assign(getLifetime(group), { end: time, fate: type, neighbor: getLifetime(successor).id });
   }
   for (const group of groups) getLifetime(group.id);
   const dependents = Map.groupBy(lifetimes.values(), (lifetime) => lifetime.neighbor);
@@ -67,16 +69,25 @@ function computeLifetimes(changes, groups) {
   return [...ordered];
 }
 
+function computeRowPositions(lifetimes) {
+  const totalWeight = lifetimes.reduce((sum, { fate }) => sum + ROW_WEIGHTS[fate], 0);
+  const rowHeight = Math.min(CHART.maxRowHeight, (CHART.height - CHART.bottom) / totalWeight);
+  let top = 0;
+  return new Map(lifetimes.map(({ id, fate }) => {
+    top += ROW_WEIGHTS[fate] * rowHeight;
+    return [id, top - ROW_WEIGHTS[fate] * rowHeight / 2];
+  }));
+}
+
 function createLineage(events, groups) {
-  const { width, height, left, right, bottom, maxRowHeight, labelHeight, tickCount } = CHART;
+  const { width, height, left, right, bottom, labelHeight, tickCount } = CHART;
   const changes = events.filter((event) => event.child || event.successor);
   if (changes.length === 0) return [createSvg("text", { x: width / 2, y: height / 2 }, "No group has merged, split or retired yet.")];
   const startTime = events[0].sequence === 1 ? 0 : events[0].task_time_s;
   const endTime = startTime + (events.at(-1).task_time_s - startTime) * 1.08;
   const toX = createScale([startTime, endTime], left, width - right);
   const lifetimes = computeLifetimes(changes, groups);
-  const rowHeight = Math.min(maxRowHeight, (height - bottom) / (lifetimes.length + 1));
-  const rowY = new Map(lifetimes.map(({ id }, index) => [id, (index + 1) * rowHeight]));
+  const rowY = computeRowPositions(lifetimes);
 
   const axis = Array.from({ length: tickCount + 1 }, (_, index) => startTime + (endTime - startTime) * index / tickCount)
     .flatMap((time) => [
@@ -99,7 +110,7 @@ function createLineage(events, groups) {
   }));
   const markers = changes.map((event) => {
     const marker = createSvg("circle",
-      { class: `marker ${event.type}`, cx: toX(event.task_time_s), cy: rowY.get(event.child ?? event.group), r: rowHeight < 8 ? 3 : 4.5 },
+      { class: `marker ${event.type}`, cx: toX(event.task_time_s), cy: rowY.get(event.child ?? event.group), r: event.type === "retire" ? 2.5 : 4.5 },
       createSvg("title", {}, `#${event.sequence} ${event.type}: ${describeEvent(event)}. Click for the evidence.`));
     marker.addEventListener("click", () => selectEvent(event.sequence));
     return marker;

@@ -6,7 +6,7 @@ import {
 
 const BAR_WIDTH = 90;
 const LOSS_WIDTH = 130;
-const MAP = { width: 480, height: 400, margin: 34, minRadius: 7, maxRadius: 28 };
+const MAP = { width: 560, height: 400, margin: 34, minRadius: 9, maxRadius: 30 };
 // The share of clients worse off than with local training that is shown as a problem.
 const MAX_HEALTHY_WORSE_SHARE = 0.5;
 
