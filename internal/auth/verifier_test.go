@@ -35,8 +35,8 @@ func writeEditedFile(t *testing.T, path, content string) string {
 	return path
 }
 
-func installKey(t *testing.T, settings config.Auth, signer *Signer) string {
-	return writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), string(signer.EncodePublicKey()))
+func installKey(t *testing.T, settings config.Auth, signer *Signer) {
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), string(signer.EncodePublicKey()))
 }
 
 func createSettings(t *testing.T) (settings config.Auth, signer *Signer, adminToken string) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -79,6 +80,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	serverOptions := server.Options{
 		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
 	}
+	if serverOptions.Limits.MaxConnections, err = d.computeConnectionLimit(); err != nil {
+		return err
+	}
 	if d.certificates != nil {
 		nodeOptions.PeerTLS, serverOptions.TLS = d.certificates.NewPeerConfig(), d.certificates.NewHTTPConfig(d.ticketKeys)
 	}
@@ -102,6 +106,20 @@ func Run(ctx context.Context, options Options) (err error) {
 	replyCtx, cancel := context.WithTimeout(context.Background(), replyTimeout)
 	defer cancel()
 	return errors.Join(err, httpServer.Shutdown(replyCtx))
+}
+
+// computeConnectionLimit leaves half of the process's file descriptors to the stores and the peers,
+// so that idle clients cannot make a disk operation fail.
+func (d *daemon) computeConnectionLimit() (int, error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return 0, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	limit := int(min(uint64(d.Config.Limits.MaxConnections), files.Cur/2))
+	if limit < d.Config.Limits.MaxConnections {
+		d.Logger.Info("limits.max_connections is lowered to half the limit of open files", "max_connections", limit)
+	}
+	return limit, nil
 }
 
 // superviseNode handles reloads until the node fails, or until ctx ends and the node has drained.
