@@ -24,6 +24,8 @@ import (
 //
 //   - Each peer stores a fence, and drops the messages of earlier incarnations
 //     from then on. So no forgotten vote or acknowledgment arrives later.
+//   - Terms and logs are taken from a second round of polls. Until the last fence
+//     was stored, a forgotten acknowledgment could still complete a quorum.
 //   - If a peer knows something that the disk should hold and does not, the
 //     disk is contradicted. The node discards it and rejoins under a new Raft ID.
 //   - The node abstains in the highest reported term, in which it may have voted.
@@ -34,6 +36,7 @@ import (
 // models/recovery checks these rules, and that each is needed.
 type recoveryState struct {
 	startTime  time.Time
+	isFenced   bool // the first round of polls is complete
 	isAdmitted bool
 	floor      *wire.Position
 	fences     map[uint64]*wire.Incarnation // by Raft ID
@@ -52,10 +55,12 @@ type pollAnswer struct {
 }
 
 func newRecoveryState(contents *store.Contents) recoveryState {
+	// An empty store has a new Raft ID, so it has nothing to forget.
+	isEmpty := contents.Membership.Index == 0
 	return recoveryState{
-		startTime: time.Now(),
-		// An empty store has a new Raft ID, so it has nothing to forget.
-		isAdmitted: contents.Membership.Index == 0,
+		startTime:  time.Now(),
+		isFenced:   isEmpty,
+		isAdmitted: isEmpty,
 		fences:     contents.Fences,
 		answers:    map[uint64]pollAnswer{},
 	}
@@ -139,7 +144,7 @@ func (s *session) runPolls() {
 				return err
 			}
 			if targets = s.listPollTargets(); !s.recovery.isAdmitted || s.membership.Index == 0 {
-				delay /= electionTicks / heartbeatTicks
+				delay = s.getRetryDelay()
 			}
 			return nil
 		})
@@ -226,13 +231,17 @@ func (s *session) processAnswers(replies map[uint64]*wire.PollReply) error {
 		s.recovery.leaderHint = cmp.Or(reply.LeaderNodeId, s.recovery.leaderHint)
 		s.adoptMembership(reply.Membership)
 	}
-	term, floor, isSufficient := s.summarizeAnswers()
-	if isSufficient && !s.recovery.isAdmitted {
+	switch term, floor, isSufficient := s.summarizeAnswers(); {
+	case !isSufficient:
+	case !s.recovery.isFenced:
+		s.recovery.isFenced = true
+		clear(s.recovery.answers)
+	case !s.recovery.isAdmitted:
 		s.recovery.floor, s.recovery.unverified = floor, s.listSilentPeers()
 		if err := s.admitDisk(term); err != nil {
 			return err
 		}
-	} else if isSufficient && floor.IsBehind(s.recovery.floor) {
+	case floor.IsBehind(s.recovery.floor):
 		s.recovery.floor = floor
 	}
 	silent := s.listSilentPeers()
