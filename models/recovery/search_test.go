@@ -68,7 +68,7 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		limits   bounds
 		expected violation
 	}{
-		"fence":             {variant{skipsFence: true}, longLog, committedEntryLost},
+		"fence":             {variant{skipsFence: true}, longLog, staleMatch},
 		"incarnation check": {variant{skipsIncarnationCheck: true}, twoRestarts, staleMatch},
 		"match check":       {variant{skipsMatchCheck: true}, longLog, staleMatch},
 		"abstention":        {variant{skipsAbstention: true}, longLog, twoLeadersInTerm},

@@ -1,0 +1,288 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"pgregory.net/rapid"
+
+	"github.com/acfl/acfl/internal/consensus/kv"
+	"github.com/acfl/acfl/internal/consensus/wire"
+)
+
+const testDirectory = "store"
+
+type failer interface {
+	Helper()
+	Fatal(values ...any)
+}
+
+func requireNoError(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func tryOpenStore(fs vfs.FS) (*Store, *Contents, error) {
+	return Open(fs, testDirectory, slog.New(slog.DiscardHandler))
+}
+
+func openStore(t failer, fs vfs.FS) (*Store, *Contents) {
+	t.Helper()
+	s, contents, err := tryOpenStore(fs)
+	requireNoError(t, err)
+	return s, contents
+}
+
+// createStore returns a store that is bootstrapped at index 1.
+func createStore(t failer, fs vfs.FS) (*Store, *Contents) {
+	s, _ := openStore(t, fs)
+	requireNoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
+	s.Close()
+	return openStore(t, fs)
+}
+
+func appendEntries(s *Store, term, firstIndex, lastIndex uint64, dataBytes int) error {
+	message := &raftpb.Message{Term: &term, Vote: new(uint64(1)), Commit: new(uint64(1))}
+	for index := firstIndex; index <= lastIndex; index++ {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: make([]byte, dataBytes)})
+	}
+	return s.Append([]*raftpb.Message{message})
+}
+
+func listPairs(t failer, reader kv.Reader, start, end []byte) (pairs []string) {
+	requireNoError(t, reader.Scan(start, end, func(key, value []byte) bool {
+		pairs = append(pairs, fmt.Sprintf("%x=%d", key, len(value)))
+		return true
+	}))
+	return pairs
+}
+
+// The same writes give the same reads as kv.Memory, and the same hash wherever
+// the batches end.
+func TestStateMatchesMemory(t *testing.T) {
+	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
+	rapid.Check(t, func(t *rapid.T) {
+		s, contents := createStore(t, vfs.NewMem())
+		defer s.Close()
+		expected, batch, singleBatch := kv.NewMemory(), s.NewBatch(contents.Applied), s.NewBatch(contents.Applied)
+		requireEqualReads := func(t *rapid.T, reader kv.Reader) {
+			start, end := keys.Draw(t, "start"), rapid.OneOf(keys, rapid.Just([]byte(nil))).Draw(t, "end")
+			value, err := reader.Get(start)
+			expectedValue, _ := expected.Get(start)
+			if err != nil || !bytes.Equal(value, expectedValue) || (value == nil) != (expectedValue == nil) {
+				t.Fatalf("Get(%x) returned %d bytes and error %v, expected %d bytes", start, len(value), err, len(expectedValue))
+			}
+			if actual, expected := fmt.Sprint(listPairs(t, reader, start, end)), fmt.Sprint(listPairs(t, expected, start, end)); actual != expected {
+				t.Fatalf("Scan returned %s, expected %s", actual, expected)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"set": func(t *rapid.T) {
+				key, value := keys.Draw(t, "key"), make([]byte, rapid.IntRange(0, minPageBytes).Draw(t, "valueBytes"))
+				previousHash := batch.GetStateHash()
+				for _, target := range []kv.Store{expected, batch, singleBatch} {
+					target.Set(key, value)
+				}
+				if batch.GetStateHash() == previousHash {
+					t.Fatal("a write did not change the state hash")
+				}
+			},
+			"delete": func(t *rapid.T) {
+				key := keys.Draw(t, "key")
+				for _, target := range []kv.Store{expected, batch, singleBatch} {
+					target.Delete(key)
+				}
+			},
+			"commit": func(t *rapid.T) {
+				applied, err := batch.Commit(&wire.Position{Index: batch.baseIndex + 1})
+				requireNoError(t, err)
+				batch = s.NewBatch(applied)
+				snapshot, err := s.NewSnapshot()
+				requireNoError(t, err)
+				requireEqualReads(t, snapshot)
+			},
+			"": func(t *rapid.T) {
+				requireEqualReads(t, batch)
+				if batch.GetStateHash() != singleBatch.GetStateHash() {
+					t.Fatal("the state hash depends on batch boundaries")
+				}
+			},
+		})
+	})
+}
+
+func TestOverwrittenAndCompactedLogSurvivesCrash(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s, contents := createStore(t, disk)
+	defer s.Close()
+	requireNoError(t, appendEntries(s, 2, 2, 9, 1))
+	_, err := s.NewBatch(contents.Applied).Commit(&wire.Position{Term: 2, Index: 4})
+	requireNoError(t, err)
+	requireNoError(t, s.DeleteEntries(&wire.Position{Term: 2, Index: 3}))
+	requireNoError(t, appendEntries(s, 3, 5, 6, 1))
+
+	restarted, _ := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer restarted.Close()
+	entries, err := restarted.Log.Entries(4, 7, math.MaxUint64)
+	requireNoError(t, err)
+	actual := fmt.Sprint(restarted.GetLastPosition().Index, restarted.GetHardState().GetTerm(), restarted.GetHardState().GetCommit(),
+		entries[0].GetTerm(), entries[1].GetTerm())
+	if expected := "6 3 4 2 3"; actual != expected {
+		t.Fatalf("last index, term, commit index and the terms of entries 4 and 5 are %s, expected %s", actual, expected)
+	}
+}
+
+func TestTornTailIsNotDamageButEarlierBadChecksumIs(t *testing.T) {
+	const entryCount, entryBytes = 20, 10_000
+	for offsetFromEnd, isDamage := range map[int]bool{entryBytes / 2: false, entryBytes * entryCount / 2: true} {
+		disk := vfs.NewCrashableMem()
+		s, _ := createStore(t, disk)
+		for index := range uint64(entryCount) {
+			requireNoError(t, appendEntries(s, 2, index+2, index+2, entryBytes))
+		}
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		s.Close()
+		names, err := crashed.List(testDirectory)
+		requireNoError(t, err)
+		for _, name := range names {
+			if data, _ := crashed.UnsafeGetFileDataBuffer(crashed.PathJoin(testDirectory, name)); strings.HasSuffix(name, ".log") && len(data) > offsetFromEnd {
+				data[len(data)-offsetFromEnd] ^= 1
+			}
+		}
+		s, _, err = tryOpenStore(crashed)
+		if errors.Is(err, ErrDamaged) != isDamage {
+			t.Fatalf("a bad byte %d before the end gave error %v", offsetFromEnd, err)
+		}
+		if !isDamage {
+			if lastIndex := s.GetLastPosition().Index; lastIndex != entryCount {
+				t.Fatalf("the log ends at %d, expected %d", lastIndex, entryCount)
+			}
+			s.Close()
+		}
+	}
+}
+
+func TestMissingWritesAreDamage(t *testing.T) {
+	for expected, loseWrites := range map[string]func(*Store) error{
+		"log entry 3 is missing": func(s *Store) error { return s.db.Delete(formatNumberedKey(logPrefix, 3), pebble.Sync) },
+		"identity record":        func(s *Store) error { return s.db.Delete([]byte(identityKey), pebble.Sync) },
+		"holds 2 applied entries": func(s *Store) error {
+			_, err := s.NewBatch(&wire.Applied{Position: &wire.Position{Index: 3}}).Commit(&wire.Position{Index: 4})
+			return err
+		},
+	} {
+		disk := vfs.NewMem()
+		s, _ := createStore(t, disk)
+		requireNoError(t, errors.Join(appendEntries(s, 2, 2, 5, 1), loseWrites(s)))
+		s.Close()
+		if _, _, err := tryOpenStore(disk); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("error is %v, expected damage: %s", err, expected)
+		}
+	}
+}
+
+func TestNewerFormatIsRefusedButIsNotDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	s, _ := createStore(t, disk)
+	requireNoError(t, s.saveRecord([]byte(identityKey), &wire.Identity{FormatVersion: formatVersion + 1}))
+	s.Close()
+	if _, _, err := tryOpenStore(disk); err == nil || errors.Is(err, ErrDamaged) {
+		t.Fatalf("error is %v, expected a version error", err)
+	}
+}
+
+// Each disk operation fails in turn, across WAL rotations and flushes.
+func TestAcknowledgedAppendSurvivesAnyDiskError(t *testing.T) {
+	for failingStep := int64(1); ; failingStep++ {
+		disk := vfs.NewCrashableMem()
+		s, _ := createStore(t, disk)
+		s.Close()
+		var stepCount atomic.Int64
+		s, _, err := tryOpenStore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if stepCount.Add(1) == failingStep {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		acknowledgedIndex := uint64(1)
+		if err == nil {
+			for err == nil && acknowledgedIndex < 8 {
+				if err = appendEntries(s, 2, acknowledgedIndex+1, acknowledgedIndex+1, 100_000); err == nil {
+					acknowledgedIndex++
+				}
+			}
+			s.Close()
+		}
+		if err != nil && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("step %d: error is %v, expected the disk's", failingStep, err)
+		}
+		s, _ = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		lastIndex := s.GetLastPosition().Index
+		s.Close()
+		if lastIndex < acknowledgedIndex {
+			t.Fatalf("step %d: the log ends at %d, but %d was acknowledged", failingStep, lastIndex, acknowledgedIndex)
+		}
+		if stepCount.Load() < failingStep {
+			return
+		}
+	}
+}
+
+func TestInstallReplacesStateAndLog(t *testing.T) {
+	source, sourceContents := createStore(t, vfs.NewMem())
+	defer source.Close()
+	batch := source.NewBatch(sourceContents.Applied)
+	for index := range 5 {
+		batch.Set(make([]byte, index), make([]byte, maxPageBytes/2))
+	}
+	applied, err := batch.Commit(&wire.Position{Term: 3, Index: 5})
+	requireNoError(t, err)
+	sent, err := source.NewSnapshot()
+	requireNoError(t, err)
+
+	disk := vfs.NewCrashableMem()
+	target, contents := createStore(t, disk)
+	defer target.Close()
+	requireNoError(t, errors.Join(appendEntries(target, 2, 2, 9, 1), target.SaveFence(7, &wire.Incarnation{Number: 3})))
+	batch = target.NewBatch(contents.Applied)
+	batch.Set([]byte("obsolete"), nil)
+	_, err = batch.Commit(&wire.Position{Term: 2, Index: 2})
+	requireNoError(t, err)
+	earlier, err := target.NewSnapshot()
+	requireNoError(t, err)
+	staging, err := target.NewStaging()
+	requireNoError(t, err)
+	requireNoError(t, sent.ScanPages(staging.AddPage))
+	for _, page := range [][]byte{{0, 0}, {9, 1}} {
+		if staging.AddPage(page) == nil {
+			t.Fatalf("the out-of-order or truncated page %v was accepted", page)
+		}
+	}
+	requireNoError(t, target.Install(staging, &raftpb.Message{Term: new(uint64(3)), Commit: new(uint64(5))}, applied, contents.Membership))
+	staging.Discard()
+	if _, err := earlier.Get([]byte("obsolete")); !errors.Is(err, ErrClosed) {
+		t.Fatalf("a snapshot from before Install gave error %v, expected ErrClosed", err)
+	}
+
+	restarted, contents := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer restarted.Close()
+	received, err := restarted.NewSnapshot()
+	requireNoError(t, err)
+	actual := fmt.Sprint(listPairs(t, received, nil, nil), contents.Applied.StateHash, restarted.GetLastPosition().Index, contents.Fences[7].GetNumber())
+	if expected := fmt.Sprint(listPairs(t, sent, nil, nil), applied.StateHash, 5, 3); actual != expected {
+		t.Fatalf("pairs, hash, last index and fence are %s, expected %s", actual, expected)
+	}
+}
