@@ -56,8 +56,9 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt.
 	RetryTimeout time.Duration
-	// OnRetry observes each failed attempt that may be repeated. It is called concurrently.
-	OnRetry func(endpoint string, err error)
+	// OnRetry observes each failed attempt that may be repeated. It is called concurrently,
+	// with the context of the call.
+	OnRetry func(ctx context.Context, endpoint string, err error)
 }
 
 // Cluster holds what its Clients share: connections, node health, the task, and decoded models.

@@ -117,7 +117,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 		}
 		s.pool.releaseEndpoint(node, false, failure.downTime)
 		if s.options.OnRetry != nil {
-			s.options.OnRetry(node.url, err)
+			s.options.OnRetry(ctx, node.url, err)
 		}
 		var delay time.Duration
 		if failure.downTime == 0 || !s.pool.shouldFailOver(node) {

@@ -152,7 +152,7 @@ func TestConnectReportsConfigurationErrorsWithoutRetrying(t *testing.T) {
 		"unknown encoding":      {Endpoints: []string{untrusted.URL}, DownloadEncoding: "f8"},
 		"certificate":           {Endpoints: []string{untrusted.URL}},
 	} {
-		options.OnRetry = func(_ string, err error) { t.Fatalf("retry after %v", err) }
+		options.OnRetry = func(_ context.Context, _ string, err error) { t.Fatalf("retry after %v", err) }
 		if _, err := Connect(t.Context(), options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}

@@ -87,7 +87,6 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&config.Connections), "connections", string(bench.ConnectionsPooled),
 		"pooled; new (a connection and a full TLS handshake for each check-in); or resumed (new, with TLS resumption)")
 	flags.IntVar(&config.MaxInFlight, "max-in-flight", 0, "check-ins in flight in one shard, beyond which arrivals are dropped (default: 4096, or 1 GiB of bodies)")
-	flags.BoolVar(&config.Populate, "populate", false, "upload once from every client, at up to --rate, and stop when done or after --duration")
 	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of processes that share the load")
 	flags.IntVar(&f.options.ShardIndex, "shard-index", 0, "this process's shard, from 0")
 	flags.Int64Var(&f.startUnixSeconds, "start-at", 0, "start of the load in Unix `seconds`; required with several shards")

@@ -141,6 +141,18 @@ func TestUploadWithoutOutcomeFailsVerification(t *testing.T) {
 	}
 }
 
+func TestWaitingCheckInsDoNotShieldOverloadedCluster(t *testing.T) {
+	t.Parallel()
+	options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
+		return strings.Contains(r.URL.Path, "/checkins") && refuse(api.CodeOverloaded)(fake, w, r)
+	}).options
+	options.Config.DrainSeconds, options.Config.MaxInFlight, options.Config.ClientCount = 2, 20, 1000
+	report := runBenchmark(t, options)
+	if report.IsVerified || report.AbandonedCount <= 20 {
+		t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
+	}
+}
+
 func TestRefusalCountsAndDelaysAcknowledgment(t *testing.T) {
 	t.Parallel()
 	report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuse(api.CodeOverloaded))).options)
@@ -182,10 +194,10 @@ func TestConnectionModes(t *testing.T) {
 	}
 }
 
-func TestShardsPopulateDisjointClientsAndMerge(t *testing.T) {
+func TestShardsShareOneClusterAndMerge(t *testing.T) {
 	t.Parallel()
 	options := startServer(t, nil).options
-	options.Config.ShardCount, options.Config.ClientCount, options.Config.Populate, options.Config.DurationSeconds = 2, 51, true, 60
+	options.Config.ShardCount, options.Config.ClientCount = 2, 51
 	options.StartTime = time.Now().Add(5 * time.Second)
 	reports := make([]*Report, 2)
 	var shards sync.WaitGroup
@@ -208,7 +220,7 @@ func TestShardsPopulateDisjointClientsAndMerge(t *testing.T) {
 		t.Fatal(err)
 	}
 	assertVerified(t, merged)
-	if merged.AppliedCount != 51 || merged.Measurements.KnownClientCount != 51 || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
+	if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
 		t.Errorf("merged %d updates of %d clients, with latencies %+v", merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)
 	}
 	for _, invalid := range [][]*Report{reports[:1], {reports[0], reports[0]}, {reports[0], {}}} {

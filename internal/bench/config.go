@@ -38,9 +38,6 @@ type Config struct {
 	Rate            float64 `json:"rate"`
 	WarmUpSeconds   int     `json:"warm_up_s"`
 	DurationSeconds int     `json:"duration_s"`
-	// Populate visits every client once, in order, and ends early when all have uploaded.
-	// It waits for a free slot instead of dropping an arrival, so its latencies mean little.
-	Populate bool `json:"populate"`
 
 	ClientCount    int `json:"client_count"`
 	GroupCount     int `json:"group_count"`

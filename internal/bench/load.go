@@ -38,51 +38,61 @@ func (s *shard) generateLoad(ctx context.Context) {
 	defer cancel()
 	var checkIns sync.WaitGroup
 	defer checkIns.Wait()
-	slots := make(chan struct{}, config.MaxInFlight)
 	meanGap := float64(time.Second) * float64(config.ShardCount) / config.Rate
-	due := startTime
-	for arrivalIndex := 0; !config.Populate || arrivalIndex < len(s.clients); arrivalIndex++ {
+	for due := startTime; ; {
 		due = due.Add(time.Duration(min(rand.ExpFloat64()*meanGap, float64(endTime.Sub(startTime)))))
 		if !due.Before(endTime) || !sleepUntil(ctx, due) {
 			return
 		}
-		index, found := arrivalIndex, true
-		if !config.Populate {
-			index, found = s.reserveClient(len(slots) < cap(slots))
-		}
+		index, found := s.reserveClient()
 		if !found {
 			s.recorder.recordCounts(due, Counts{OfferedCount: 1, DroppedCount: 1})
 			continue
-		}
-		slots <- struct{}{} // Blocks only when populating.
-		if config.Populate && time.Now().After(endTime) {
-			return
 		}
 		s.recorder.recordCounts(due, Counts{OfferedCount: 1})
 		times := timeline{due: due}
 		checkIns.Go(func() {
 			s.runCheckIn(ctx, index, times)
 			s.clients[index].isBusy.Store(false)
-			<-slots
+			s.inFlightCount.Add(-1)
 		})
 	}
 }
 
-func (s *shard) reserveClient(hasFreeSlot bool) (index int, found bool) {
-	for drawCount := 0; hasFreeSlot && drawCount < maxDrawCount; drawCount++ {
+func (s *shard) reserveClient() (index int, found bool) {
+	if s.inFlightCount.Load() >= int64(s.Config.MaxInFlight) {
+		return 0, false
+	}
+	for range maxDrawCount {
 		if index = drawClient(len(s.clients)); s.clients[index].isBusy.CompareAndSwap(false, true) {
+			s.inFlightCount.Add(1)
 			return index, true
 		}
 	}
 	return 0, false
 }
 
+// abandonKey holds the context.CancelFunc of a check-in that has no model yet.
+type abandonKey struct{}
+
+// handleFailedAttempt abandons a failed download once half of MaxInFlight is in use. Otherwise check-ins
+// that wait for Retry-After would displace new arrivals, and an overload would never reach the cluster.
+func (s *shard) handleFailedAttempt(ctx context.Context, _ string, err error) {
+	s.recorder.recordFailedAttempt(err)
+	if abandon, found := ctx.Value(abandonKey{}).(context.CancelFunc); found && s.inFlightCount.Load() > int64(s.Config.MaxInFlight/2) {
+		abandon()
+	}
+}
+
+// FormatClientID returns the ID of the client with the given index among those of all shards.
+func FormatClientID(index int) string { return "bench-" + strconv.Itoa(index) }
+
 // runCheckIn downloads a model and uploads an update. Its Client is new, so it sends no Acfl-Have
 // and has no version floor that would hide a stale reply from the checks here.
 func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	times.started = time.Now()
 	globalIndex := index*s.Config.ShardCount + s.ShardIndex
-	id, state := "bench-"+strconv.Itoa(globalIndex), &s.clients[index]
+	id, state := FormatClientID(globalIndex), &s.clients[index]
 	ctx, closeConnections := s.transport.scopeConnections(ctx)
 	defer closeConnections()
 	signature, _ := s.workload.drawSignature(globalIndex)
@@ -92,7 +102,7 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	var assignment *client.Assignment
 	participant, err := s.newClient(id)
 	if err == nil {
-		assignment, err = participant.CheckIn(downloadContext, signature)
+		assignment, err = participant.CheckIn(context.WithValue(downloadContext, abandonKey{}, cancel), signature)
 	}
 	if err != nil {
 		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})

@@ -57,7 +57,7 @@ type Counts struct {
 	AcknowledgedCount uint64 `json:"acknowledged_count"`
 	// DroppedCount arrivals were not sent, since MaxInFlight check-ins were in flight.
 	DroppedCount uint64 `json:"dropped_count"`
-	// AbandonedCount check-ins got no model within downloadTimeout, or a final refusal.
+	// AbandonedCount check-ins got no model, or a final refusal.
 	AbandonedCount uint64 `json:"abandoned_count"`
 	// RefusedCount is the number of 429 and 503 replies, which are retried.
 	RefusedCount uint64 `json:"refused_count"`

@@ -63,7 +63,7 @@ func (r *recorder) recordViolation(format string, arguments ...any) {
 	r.updateMeasurements(func(m *Measurements) { m.addViolation(fmt.Sprintf(format, arguments...)) })
 }
 
-func (r *recorder) recordFailedAttempt(_ string, err error) {
+func (r *recorder) recordFailedAttempt(err error) {
 	r.updateMeasurements(func(m *Measurements) {
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		if !isProblem {

@@ -67,9 +67,6 @@ func (m *Measurements) sumSeconds(begin, end int) (total Second) {
 func newReport(m *Measurements) *Report {
 	begin := m.Config.WarmUpSeconds
 	end := begin + m.Config.DurationSeconds
-	if m.Config.Populate {
-		end = max(begin+1, min(end, len(m.Seconds)))
-	}
 	// Check-ins that were due before the end can be acknowledged after it, so their lags lie beyond it.
 	afterWarmUp := m.sumSeconds(begin, len(m.Seconds))
 	report := &Report{

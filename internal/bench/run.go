@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,6 +46,8 @@ type shard struct {
 	admin     *client.Admin
 	cluster   *client.Cluster
 	clients   []clientState
+	// inFlightCount is raised only by the goroutine that schedules arrivals.
+	inFlightCount atomic.Int64
 }
 
 // Run creates the benchmark's task, sends the load and verifies the result. It refuses a cluster
@@ -97,13 +100,13 @@ func (s *shard) connect(ctx context.Context) error {
 	defer cancel()
 	s.cluster, err = client.Connect(ctx, client.Options{
 		Endpoints:         s.Endpoints,
-		Token:             func(context.Context) (string, error) { return s.Credentials.IssueClientToken("bench-0") },
+		Token:             func(context.Context) (string, error) { return s.Credentials.IssueClientToken(FormatClientID(0)) },
 		HTTPClient:        &http.Client{Transport: s.transport},
 		UploadEncoding:    s.Config.UploadEncoding,
 		DownloadEncoding:  s.Config.DownloadEncoding,
 		SignatureEncoding: s.Config.SignatureEncoding,
 		RetryTimeout:      3 * maxRunSeconds * time.Second, // Contexts bound every call instead.
-		OnRetry:           s.recorder.recordFailedAttempt,
+		OnRetry:           s.handleFailedAttempt,
 	})
 	return err
 }

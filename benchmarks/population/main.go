@@ -1,0 +1,44 @@
+// Command population turns the backup of a short "acfl bench" run into that of a cluster which
+// knows every one of the benchmark's clients.
+//
+//	go run ./benchmarks/population -clients 20000000 < small.backup > large.backup
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"io"
+	"log"
+	"os"
+	"slices"
+
+	"github.com/acfl/acfl/internal/backup"
+	"github.com/acfl/acfl/internal/bench"
+	"github.com/acfl/acfl/internal/grouping"
+)
+
+func main() {
+	clientCount := flag.Uint("clients", 20_000_000, "the --clients of acfl bench")
+	flag.Parse()
+	if err := addClients(os.Stdin, os.Stdout, *clientCount); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// addClients adds the clients in key order, like a real backup.
+func addClients(input io.Reader, output io.Writer, clientCount uint) error {
+	keys := make([]grouping.ClientKey, clientCount)
+	for index := range keys {
+		digest := sha256.Sum256([]byte(bench.FormatClientID(index)))
+		copy(keys[index][:], digest[:])
+	}
+	slices.SortFunc(keys, func(a, b grouping.ClientKey) int { return bytes.Compare(a[:], b[:]) })
+	return backup.AddSyntheticClients(input, output, func(yield func([]byte) bool) {
+		for index := range keys {
+			if !yield(keys[index][:]) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/bench"
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/localcluster/clustertest"
+)
+
+func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
+	const clientCount = 10_000
+	executable := clustertest.BuildExecutable(t)
+	var file bytes.Buffer
+	for _, isRestored := range []bool{false, true} {
+		cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true, Executable: executable})
+		admin, err := client.NewAdmin(client.Options{Endpoints: cluster.Endpoints(), RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer admin.Close()
+		if isRestored {
+			var extended bytes.Buffer
+			if err := addClients(&file, &extended, clientCount); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := admin.Restore(t.Context(), &extended); err != nil {
+				t.Fatal(err)
+			}
+		}
+		report, err := bench.Run(t.Context(), bench.Options{
+			Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials, Progress: io.Discard,
+			Config: bench.Config{
+				Rate: 50, DurationSeconds: 2, DrainSeconds: 60, ClientCount: clientCount, GroupCount: 3, ParameterCount: 1000,
+				SignatureSize: 64, Connections: bench.ConnectionsPooled, MaxInFlight: 64, ShardCount: 1,
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		// An upload from an unknown client would raise the count above clientCount.
+		if known := report.Measurements.KnownClientCount; !report.IsVerified || (known == clientCount) != isRestored {
+			t.Fatalf("restored = %v: %d known clients, violations %q", isRestored, known, report.Violations)
+		}
+		if err := admin.Backup(t.Context(), &file); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
