@@ -25,7 +25,7 @@ import (
 
 const (
 	dataDirectory   = "/data"
-	recoveryTimeout = 2 * time.Minute
+	recoveryTimeout = 40 * time.Second
 )
 
 func formatHost(nodeID uint64) string        { return fmt.Sprintf("node-%d", nodeID) }
@@ -90,7 +90,7 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 		}
 		httpTransport.CloseIdleConnections()
 		// A bubble must not end with goroutines that wait for a timer.
-		time.Sleep(recoveryTimeout)
+		time.Sleep(time.Hour)
 		logFile.Close()
 	})
 	for range nodeCount {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,28 +35,30 @@ func listMutations() []mutation {
 		proposePublish = "\tif _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{"
 		addDelta       = "task.ParameterCount), step.Model)"
 	)
-	// A deposed leader's Publish is rarely late enough to matter, so this edit makes every one arrive again.
-	repeatPublish := edit{"epoch/driver.go", proposePublish, `time.AfterFunc(3*time.Second, func() {
-		late, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		d.Ledger.Propose(late, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}})
-	})
-	` + proposePublish}
+	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with every fifth epoch.
+	latePublish := []edit{
+		{"epoch/driver.go", "type driver struct {", "type driver struct { previous *ledgerpb.Publish"},
+		{"epoch/driver.go", proposePublish, `if d.previous != nil && number%5 == 0 {
+			d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: d.previous}})
+		}
+		d.previous = publish
+		` + proposePublish},
+	}
+	publishUnconditionally := edit{"ledger/publish.go", "if err := l.checkPublish(publish); err != nil {",
+		"if sealed := l.view.Control.Sealed; sealed != nil && len(publish.Outcomes) == 0 { publish.Epoch = sealed.Epoch } else if err := l.checkPublish(publish); err != nil {"}
 	return []mutation{
-		{"no fsync of the log", verify.CheckCounters, "kill-all", []edit{
+		{"no fsync of the log", verify.CheckRecovery, "kill-all", []edit{
 			{"consensus/store/log.go", "pebble.Sync,", "pebble.NoSync,"}}},
 		{"no fsync of payloads and blobs", verify.CheckRecovery, "kill-all", []edit{
 			{"segment/blockwriter.go", "b.SyncData()", "nil"}}},
-		{"no deduplication", verify.CheckMarks, "kill-leader", []edit{
+		{"no deduplication", verify.CheckMarkWeights, "kill-leader", []edit{
 			{"ledger/accept.go", "return Duplicate", "return Accepted"}}},
 		{"local reads", verify.CheckReads, "partition-leader", []edit{
 			{"ledger/replicated/replicated.go", "l.Replica.WaitForRead(ctx)", "ctx.Err()"}}},
 		{"early collection", verify.CheckRecovery, "kill-leader", []edit{
 			{"catalog/maintain.go", "Collect(version - ledger.StampWindow)", "Collect(version)"}}},
-		{"late publish alone is harmless", "", "kill-leader", []edit{repeatPublish}},
-		{"unconditional publish", verify.CheckReads, "kill-leader", []edit{repeatPublish,
-			{"ledger/publish.go", "l.checkPublish(publish)", "error(nil)"},
-			{"ledger/publish.go", "PendingOperations[len(publish.Outcomes):]", "PendingOperations[min(len(publish.Outcomes), len(control.PendingOperations)):]"}}},
+		{"late publish alone is harmless", "", "kill-leader", latePublish},
+		{"unconditional publish", verify.CheckMarks, "kill-leader", slices.Concat(latePublish, []edit{publishUnconditionally})},
 		// The counters and tallies stay right under the next three, so only the parameters show them.
 		{"update left out of a sum", verify.CheckMarks, "kill-leader", []edit{
 			{"epoch/worker.go", addDelta, "task.ParameterCount), step.Model*map[bool]float32{false: 1, true: 0}[updateIndex == 20])"}}},

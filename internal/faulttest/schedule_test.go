@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -140,16 +139,12 @@ func (c *cluster) degradeDisks(condition diskCondition) func(context.Context, *v
 	}
 }
 
-// changeMembers repeats change until the member list of the first founder satisfies isDone.
+// changeMembers repeats change, as an operator would, until a serving node's member list satisfies isDone.
 func (c *cluster) changeMembers(change func(context.Context) error, isDone func([]api.Member) bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
-	// A repeated change is rejected if its first attempt took effect.
-	err := change(ctx)
-	if err != nil && !client.HasCode(err, api.CodeOperationRejected) {
-		return err
-	}
 	for {
+		err := change(ctx)
 		status, statusErr := c.admin.GetStatus(ctx)
 		if statusErr == nil && status.State == "serving" && isDone(status.Members) {
 			return nil
