@@ -1,10 +1,12 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/verify"
@@ -20,6 +23,7 @@ import (
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first schedule")
 	seedCount  = flag.Uint64("seeds", 2, "number of schedules")
+	nodeCount  = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
 	faultNames = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
 )
 
@@ -29,8 +33,8 @@ func TestSchedule(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				nodeCounts := []int{5, 3, 4, 3}
-				c := startCluster(t, nodeCounts[seed%uint64(len(nodeCounts))],
-					verify.Options{Seed: seed, Rate: 13, Duration: 150 * time.Second, OperationInterval: 4 * time.Second})
+				c := startCluster(t, cmp.Or(*nodeCount, nodeCounts[seed%uint64(len(nodeCounts))]),
+					verify.Options{Seed: seed, Rate: 11, Duration: 180 * time.Second, OperationInterval: 4 * time.Second})
 				c.injector.InjectFaults(c.listFaults())
 				if report := c.checkHistory(t); len(report.Faults) == 0 {
 					t.Errorf("no fault matches -faults=%q", *faultNames)
@@ -56,6 +60,12 @@ func (c *cluster) listFaults() []verify.FaultKind {
 		{Name: "add-and-remove", SelectNodes: selectOne, Inject: c.addAndRemoveMembers},
 		{Name: "replace", SelectNodes: selectOne, Inject: c.replaceMember},
 	}...)
+	// A rollback or a bit flip is left out: it is tolerated only while the peers can contradict it.
+	for _, kind := range kinds {
+		if slices.Contains([]string{"kill-leader-in-merge", "kill-minority", "wipe", "full-disk", "add-and-remove", "replace"}, kind.Name) {
+			kinds = append(kinds, c.combineWithFlapping(kind))
+		}
+	}
 	return slices.DeleteFunc(kinds, func(kind verify.FaultKind) bool {
 		return *faultNames != "" && !slices.Contains(strings.Split(*faultNames, ","), kind.Name)
 	})
@@ -101,6 +111,19 @@ func (c *cluster) flapLinks(ctx context.Context, injector *verify.Injector, node
 		injector.SleepUpTo(ctx, 500*time.Millisecond)
 	}
 	return nil
+}
+
+// combineWithFlapping returns a fault that injects kind while links flap.
+func (c *cluster) combineWithFlapping(kind verify.FaultKind) verify.FaultKind {
+	inject := func(ctx context.Context, injector *verify.Injector, nodeIDs []uint64) error {
+		second := verify.NewInjector(c.run, c)
+		second.Random = rand.New(rand.NewPCG(injector.Random.Uint64(), 0))
+		var faults errgroup.Group
+		faults.Go(func() error { return c.flapLinks(ctx, second, second.SelectSome()) })
+		injector.SleepUpTo(ctx, 2*time.Second)
+		return errors.Join(kind.Inject(ctx, injector, nodeIDs), faults.Wait())
+	}
+	return verify.FaultKind{Name: kind.Name + "+flapping", SelectNodes: kind.SelectNodes, Inject: inject}
 }
 
 // killNodesInPartition leaves recent data on a bare majority, and then has the cluster restart
