@@ -162,18 +162,22 @@ func (c *cluster) degradeDisks(condition diskCondition) func(context.Context, *v
 	}
 }
 
-// changeMembers repeats change, as an operator would, until a serving node's member list satisfies isDone.
+// changeMembers repeats change, as an operator would, until every founder's member list satisfies isDone.
+// One list is not enough: a node that lags may not yet know of a member that is being removed.
 func (c *cluster) changeMembers(change func(context.Context) error, isDone func([]api.Member) bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
+	isPending := func(founder *machine) bool {
+		status := founder.process.Load().node.Coordinator.GetStatus()
+		return status.State != "serving" || !isDone(status.Members)
+	}
 	for {
 		err := change(ctx)
-		status, statusErr := c.admin.GetStatus(ctx)
-		if statusErr == nil && status.State == "serving" && isDone(status.Members) {
+		if !slices.ContainsFunc(c.founders, isPending) {
 			return nil
 		}
 		if !verify.Sleep(ctx, 100*time.Millisecond) {
-			return errors.Join(fmt.Errorf("the change left the members %+v", status.Members), err, statusErr)
+			return errors.Join(errors.New("the change did not reach every founder"), err)
 		}
 	}
 }
