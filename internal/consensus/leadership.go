@@ -9,10 +9,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// maxLeaderDiskStall is how long a leader's log append may take before it
-// transfers leadership. Followers still commit meanwhile, but the leader
-// cannot apply, so its own work stops.
-const maxLeaderDiskStall = 3 * time.Second
+// maxSlowDiskScore is in heartbeat intervals; see checkLeaderDisk.
+const maxSlowDiskScore = 30
 
 // WaitForLeadership blocks until this node leads and has applied every entry
 // of earlier terms. The returned context ends when the node stops leading.
@@ -61,6 +59,21 @@ func (s *session) beginTransfer() bool {
 		s.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
+}
+
+// checkLeaderDisk transfers leadership away from a disk that is persistently
+// slower than the quorum's. Followers commit without it, but the leader cannot
+// apply, which delays its own work. The test is relative, so that disks that
+// are all slow cause no transfers.
+func (s *session) checkLeaderDisk() {
+	isSlow := s.appender.isBusy && time.Since(s.appender.busySince) > s.getRetryDelay()
+	if !isSlow || !s.isLeader() || s.raft.BasicStatus().GetCommit() <= s.store.GetLastPosition().Index {
+		s.slowDiskScore = max(s.slowDiskScore-1, 0)
+	} else if s.slowDiskScore++; s.slowDiskScore >= maxSlowDiskScore {
+		s.slowDiskScore = 0
+		s.options.Logger.Warn("transferring leadership because the local disk is slower than the quorum's")
+		s.beginTransfer()
+	}
 }
 
 // visitLivePeers visits the leader's progress for each reachable peer's current disk.

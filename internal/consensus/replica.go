@@ -160,7 +160,7 @@ func (r *Replica) handleSessionEnd(cause error) bool {
 		if err := r.discardStore(cause); err != nil {
 			cause = errors.Join(cause, err)
 		} else if !isDiverged {
-			return true
+			return waitForDelay(r.ctx, r.getRetryDelay())
 		}
 	}
 	switch {

@@ -66,6 +66,7 @@ type session struct {
 	alarms            map[alarmType]string
 	leadership        context.Context
 	endLeadership     context.CancelFunc
+	slowDiskScore     int
 	leadershipTerm    uint64
 }
 
@@ -217,9 +218,7 @@ func (s *session) handleTick() {
 	deadline := time.Now().Add(-s.options.ElectionTimeout)
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
-	if s.appender.isBusy && time.Since(s.appender.busySince) > maxLeaderDiskStall {
-		s.beginTransfer()
-	}
+	s.checkLeaderDisk()
 	s.compactLog()
 }
 
