@@ -9,6 +9,9 @@ import (
 
 // checkReportDirectory reports a mistyped --report path before a long run, not after it.
 func checkReportDirectory(reportFile string) error {
+	if info, err := os.Stat(reportFile); err == nil && info.IsDir() {
+		return fmt.Errorf("--report: %s is a directory, expected a file name", reportFile)
+	}
 	if _, err := os.Stat(filepath.Dir(reportFile)); err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}

@@ -49,6 +49,8 @@ type Run struct {
 	// LiveGroupCount includes groups that serve no client.
 	LiveGroupCount                  int
 	AcknowledgedCount, AppliedCount uint64
+	// PriorUpdateCount is the number of updates that the backend had applied before the replay.
+	PriorUpdateCount uint64
 	// DivergedCount is the number of updates that were not sent because they were not finite.
 	DivergedCount uint64
 	// ReplayTime is the wall time of the trace, without the final evaluation.
@@ -92,7 +94,7 @@ func Replay(ctx context.Context, population *Population, backend Backend, option
 		return nil, err
 	}
 	run := &Run{
-		ServedGroups: r.servedGroups, ReplayTime: time.Since(start),
+		ServedGroups: r.servedGroups, ReplayTime: time.Since(start), PriorUpdateCount: sumApplied(initialGroups),
 		AcknowledgedCount: r.acknowledgedCount.Load(), DivergedCount: r.divergedCount.Load(),
 	}
 	if err := r.evaluateClients(ctx, run); err != nil {
@@ -102,7 +104,7 @@ func Replay(ctx context.Context, population *Population, backend Backend, option
 	if err != nil {
 		return nil, fmt.Errorf("list groups: %w", err)
 	}
-	run.LiveGroupCount, run.AppliedCount = len(groups.Groups), sumApplied(groups)-sumApplied(initialGroups)
+	run.LiveGroupCount, run.AppliedCount = len(groups.Groups), sumApplied(groups)-run.PriorUpdateCount
 	if run.Events, err = backend.ListEvents(ctx); err != nil {
 		return nil, fmt.Errorf("list events: %w", err)
 	}

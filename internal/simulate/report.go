@@ -29,6 +29,7 @@ type Report struct {
 	AcknowledgedCount uint64  `json:"acknowledged_count"`
 	AppliedCount      uint64  `json:"applied_count"`
 	DivergedCount     uint64  `json:"diverged_count"`
+	PriorUpdateCount  uint64  `json:"prior_update_count"`
 	CheckInsPerSecond float64 `json:"checkins_per_second"`
 	// MeanLoss weighs every community equally; Accuracy weighs every client equally.
 	MeanLoss         float64  `json:"mean_loss"`
@@ -103,7 +104,7 @@ type EventReport struct {
 // NewReport scores a run of w. baselines may be nil.
 func NewReport(w *workload.Workload, run *Run, baselines *Baselines) *Report {
 	report := &Report{
-		Workload: w.Name, LiveGroupCount: run.LiveGroupCount, Events: []EventReport{},
+		Workload: w.Name, LiveGroupCount: run.LiveGroupCount, Events: []EventReport{}, PriorUpdateCount: run.PriorUpdateCount,
 		AcknowledgedCount: run.AcknowledgedCount, AppliedCount: run.AppliedCount, DivergedCount: run.DivergedCount,
 		CheckInsPerSecond: float64(len(w.Trace)) / max(run.ReplayTime.Seconds(), 1e-9),
 	}

@@ -28,6 +28,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 		r.GroupCount, r.RecoveredCount, len(r.Communities), r.AdjustedRandIndex)
 	fmt.Fprintf(table, "Updates: %d acknowledged, %d applied. Replay rate: %.0f check-ins/s.\n",
 		r.AcknowledgedCount, r.AppliedCount, r.CheckInsPerSecond)
+	if r.PriorUpdateCount > 0 {
+		fmt.Fprintf(table, "The cluster had already applied %d updates, so these scores are not those of a new task.\n", r.PriorUpdateCount)
+	}
 	fmt.Fprintf(table, "Events: %d, of which %d in the last 24 h. Settled: %t.\n", len(r.Events), r.RecentEventCount, r.IsSettled)
 	if r.Accuracy != nil {
 		fmt.Fprintf(table, "Accuracy: %.2f%%.\n", 100**r.Accuracy)

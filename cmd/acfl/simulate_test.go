@@ -1,0 +1,68 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/internal/simulate"
+)
+
+func runSmallSimulation(t *testing.T, flags ...any) (report simulate.Report, output string) {
+	t.Helper()
+	reportFile := filepath.Join(t.TempDir(), "report.json")
+	output, err := executeCommand(t, append([]any{
+		"simulate", "--communities", 2, "--clients", 120, "--vocabulary", 64, "--checkins", 600, "--hours", 12,
+		"--max-stale-hours", 1, "--epoch-seconds", 1200, "--grouping", "initial_seeds=8", "--report", reportFile,
+	}, flags...)...)
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(readTestFile(t, reportFile), &report))
+	report.CheckInsPerSecond = 0
+	return report, output
+}
+
+func TestSimulateOnOwnClusterAgreesWithInProcessRun(t *testing.T) {
+	inProcess, _ := runSmallSimulation(t, "--in-process")
+	if again, _ := runSmallSimulation(t, "--in-process"); !reflect.DeepEqual(inProcess, again) {
+		t.Errorf("two in-process runs with one seed differ:\n%+v\n%+v", inProcess, again)
+	}
+	temporaryDirectory := t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	report, output := runSmallSimulation(t, "--nodes", 1, "--baselines")
+	if report.RecoveredCount != 2 || report.AppliedCount != inProcess.AcknowledgedCount || !report.HasNoHarm {
+		t.Errorf("expected 2 communities, %d applied updates and no harm, got:\n%s", inProcess.AcknowledgedCount, output)
+	}
+	if difference := report.MeanLoss - inProcess.MeanLoss; max(difference, -difference) > 0.03 {
+		t.Errorf("mean loss is %g on a cluster and %g in process", report.MeanLoss, inProcess.MeanLoss)
+	}
+	if !strings.Contains(output, "community-01") || !strings.Contains(output, "ORACLE") {
+		t.Errorf("the output has no table with baselines:\n%s", output)
+	}
+	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {
+		t.Errorf("the temporary directory still holds %v (error %v)", entries, err)
+	}
+}
+
+func TestSimulateRefusesInvalidFlagsBeforeItRuns(t *testing.T) {
+	directory := t.TempDir()
+	for expected, flags := range map[string][]any{
+		"--epoch-seconds is 0":        {"--epoch-seconds", 0},
+		"--encoding":                  {"--encoding", "f8"},
+		`--grouping "seeds=3"`:        {"--grouping", "seeds=3"},
+		"grouping.initial_seeds is 0": {"--grouping", "initial_seeds=0"},
+		"community count is 0":        {"--communities", 0},
+		"dialect count is 2":          {"--communities", 2, "--dialects", 2},
+		"is a directory":              {"--report", directory},
+		"no such file or directory":   {"--report", filepath.Join(directory, "absent", "report.json")},
+		"dataset.json":                {"--workload", directory},
+		"train-images":                {"--images", directory},
+		"[clients workload]":          {"--workload", directory, "--clients", 5},
+		"[in-process nodes]":          {"--in-process", "--nodes", 5},
+	} {
+		_, err := executeCommand(t, append([]any{"simulate"}, flags...)...)
+		requireErrorText(t, err, expected)
+	}
+}
