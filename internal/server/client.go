@@ -124,9 +124,5 @@ func (e *exchange) writeModel(model api.Model, validatorHeader string, unchanged
 		e.WriteHeader(unchangedStatus)
 		return nil
 	}
-	write := func() error { return e.writeBytes(http.StatusOK, binaryContentType, model.Body) }
-	if connection, ok := e.ctx.Value(connectionKey{}).(*socket); ok && e.request.ProtoMajor == 1 {
-		return connection.coalesceWrites(write)
-	}
-	return write()
+	return e.writeBytes(http.StatusOK, binaryContentType, model.Body)
 }
