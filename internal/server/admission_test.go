@@ -6,7 +6,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -191,6 +193,18 @@ func TestRateLimitAffectsOnlyItsClient(t *testing.T) {
 		t.Error("the 429 has no Retry-After")
 	}
 	f.requireReceipt(f.sendRequest("PUT /v1/clients/bob/updates/1", newUpdateBody()))
+}
+
+func TestDelayedRefusalReleasesTheHTTP2Window(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body, start := bytes.NewReader(make([]byte, updateBytes)), time.Now()
+		request := httptest.NewRequest(http.MethodPut, "/", body)
+		request.ProtoMajor = 2
+		newExchange(httptest.NewRecorder(), request, nil).delayRefusal()
+		if body.Len() != 0 || time.Since(start) != rateLimitDelay {
+			t.Fatalf("%d bytes are unread after %s", body.Len(), time.Since(start))
+		}
+	})
 }
 
 func TestConnectionLimitClosesTheLeastRecentlyActive(t *testing.T) {

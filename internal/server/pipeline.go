@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -21,7 +20,7 @@ import (
 const (
 	maxRetryAfterSeconds = 3
 	// rateLimitDelay precedes a 429. A client that ignores Retry-After then gets one request through each
-	// connection in that time, and its unread body waits in its own socket. See journal/admission.md.
+	// connection in that time. See journal/admission.md.
 	rateLimitDelay = 500 * time.Millisecond
 	// maxDiscardBytes is the largest refused body that is read to its end; no valid request is larger.
 	maxDiscardBytes = task.MaxTaskBytes
@@ -67,7 +66,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	if identity.ClientID != "" {
 		usage, err := s.clients.acquireSlot(identity.ClientID)
 		if err != nil {
-			sleepContext(e.ctx, rateLimitDelay)
+			e.delayRefusal()
 			return err
 		}
 		defer usage.releaseSlot()
@@ -75,10 +74,18 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	return r.handle(e)
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) {
+// delayRefusal waits for rateLimitDelay. An unread HTTP/2 body would hold the connection's flow-control window
+// for that time, and behind a load balancer other clients share that window, so such a body is discarded first.
+func (e *exchange) delayRefusal() {
+	end := time.Now().Add(rateLimitDelay)
+	if e.request.ProtoMajor == 2 {
+		// The request is refused whether or not these succeed.
+		_ = e.controller.SetReadDeadline(end)
+		_, _ = io.Copy(io.Discard, e.request.Body)
+	}
 	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
+	case <-time.After(time.Until(end)):
+	case <-e.ctx.Done():
 	}
 }
 
