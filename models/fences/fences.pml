@@ -26,7 +26,7 @@ mtype = {
 #define CHECKS_BLOBS (CHECKED == BLOBS)
 #define FENCE(name, condition) (REMOVED == name || (condition))
 
-#define NODE_COUNT   4
+#define DISK_COUNT   4
 #define MAX_EPOCH    3
 #define STAMP_WINDOW 1
 #define NO_BLOB      255
@@ -37,7 +37,7 @@ mtype = {
 /* No quorum can be formed from nodes that vote and lack the data. */
 #define IS_DURABLE(holders)    (2 * COUNT(voters & ~recovering & ~(holders)) <= COUNT(voters))
 #define OPEN_EPOCH             (version + 1 + is_sealed)
-#define BLOB(digest, node)     blob_stamp[(digest) * NODE_COUNT + (node)]
+#define BLOB(digest, node)     blob_stamp[(digest) * DISK_COUNT + (node)]
 #define HOLDS(digest, node)    ((BLOB(digest, node) != NO_BLOB) << (node))
 #define BLOB_HOLDERS(digest)   (HOLDS(digest, 0) | HOLDS(digest, 1) | HOLDS(digest, 2) | HOLDS(digest, 3))
 #define IN_EPOCH(epoch)        ((accepted_epoch[0] == (epoch)) + (accepted_epoch[1] == (epoch)))
@@ -53,14 +53,14 @@ byte accepted_epoch[2];
 
 /* The disks. */
 byte payload_stamp[2], payload_holders[2];
-byte blob_stamp[2 * NODE_COUNT] = { 0, 0, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB };
+byte blob_stamp[2 * DISK_COUNT] = { 0, 0, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB };
 /* Voters that lost their disk. They store data, but take no part in a quorum. */
 byte recovering;
 
 hidden byte node;
 
 inline put_blob(digest, stamp, holders) {
-	for (node : 0 .. NODE_COUNT - 1) {
+	for (node : 0 .. DISK_COUNT - 1) {
 		if
 		:: holders >> node & 1 && (BLOB(digest, node) == NO_BLOB || REMOVED != STAMP_RAISE && BLOB(digest, node) < stamp) ->
 			BLOB(digest, node) = stamp
@@ -144,7 +144,7 @@ proctype driver() {
 
 /* Deletes a blob on all nodes at once, as seen at version seen. Deleting on fewer nodes only adds holders. */
 inline collect_blob(seen) {
-	for (node : 0 .. NODE_COUNT - 1) {
+	for (node : 0 .. DISK_COUNT - 1) {
 		if
 		:: FENCE(BLOB_STAMP, BLOB(1 - catalog_digest[seen], node) <= seen) -> BLOB(1 - catalog_digest[seen], node) = NO_BLOB
 		:: else
