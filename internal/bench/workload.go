@@ -17,8 +17,9 @@ const (
 	busyTrafficShare  = 0.7
 
 	// centroidDistance is the typical distance of two groups, in standard deviations of a
-	// signature's noise along the axis between them.
-	centroidDistance = 30
+	// signature's noise along the axis between them. At the default signature size,
+	// a centroid is then about as long as the noise.
+	centroidDistance = 100
 	deltaDeviation   = 0.002
 	// rowLength is the width of the model's matrices, which sets the number of I8 scales.
 	rowLength = 48

@@ -122,10 +122,15 @@ func (v *Floats) decodeRange(destination []float32, offset int) {
 	case BF16:
 		decodeBF16(destination, v.Data[2*offset:2*end])
 	case I8:
-		for begin, row := offset, offset/max(v.rowLength, 1); begin < end; row++ {
-			rowEnd := min((row+1)*v.rowLength, end)
-			decodeI8(destination[begin-offset:rowEnd-offset], v.Data[begin:rowEnd], v.scales[row])
-			begin = rowEnd
+		// At most three runs: the end of a row, whole rows, and the start of a row.
+		for begin := offset; begin < end; {
+			row, rowCount := begin/v.rowLength, 1
+			if begin%v.rowLength == 0 {
+				rowCount = max(1, (end-begin)/v.rowLength)
+			}
+			runEnd := min((row+rowCount)*v.rowLength, end)
+			decodeI8(destination[begin-offset:runEnd-offset], v.Data[begin:runEnd], v.scales[row:row+rowCount])
+			begin = runEnd
 		}
 	}
 }

@@ -103,13 +103,15 @@ func encodeI8(destination []byte, x []float32, multiplier float32) {
 	encodeI8Portable(tail, x[n:], multiplier)
 }
 
-func decodeI8(destination []float32, data []byte, multiplier float32) {
-	n := countVectorized(len(destination))
-	tail := data[n:]
-	if n > 0 {
-		decodeI8AVX2(&destination[0], &data[0], n, multiplier)
+// decodeI8 loops over the rows in assembly, since a call would cost more than a row of typical length.
+func decodeI8(destination []float32, data []byte, scales []float32) {
+	rowLength := len(destination) / len(scales)
+	if countVectorized(rowLength) == 0 {
+		decodeI8Portable(destination, data, scales)
+		return
 	}
-	decodeI8Portable(destination[n:], tail, multiplier)
+	checkLengths(len(destination), len(data))
+	decodeI8AVX2(&destination[0], &data[0], rowLength, &scales[0], len(scales))
 }
 
 // The assembly kernels take a count that is a positive multiple of laneCount, and need no alignment.
@@ -144,5 +146,7 @@ func decodeBF16AVX2(destination *float32, source *byte, count int)
 //go:noescape
 func encodeI8AVX2(destination *byte, source *float32, count int, multiplier float32)
 
+// decodeI8AVX2 takes any rowLength of at least laneCount.
+//
 //go:noescape
-func decodeI8AVX2(destination *float32, source *byte, count int, multiplier float32)
+func decodeI8AVX2(destination *float32, source *byte, rowLength int, scales *float32, rowCount int)

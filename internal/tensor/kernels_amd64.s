@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// In every kernel, AX is the element index and CX the element count.
+// In every kernel, AX is the element index and CX the element count (of one row, if there are rows).
 
 // REDUCE runs STEP over all elements. It uses four accumulators, Y0 to Y3, to hide the latency of
 // the fused multiply-add, and leaves the sum of their lanes in X0.
@@ -216,18 +216,36 @@ loop:
 	VMOVQ        X0, (DI)(AX*1)
 	NEXT
 
-// func decodeI8AVX2(destination *float32, source *byte, count int, multiplier float32)
-TEXT ·decodeI8AVX2(SB), NOSPLIT, $0-28
-	MOVQ         destination+0(FP), DI
-	MOVQ         source+8(FP), SI
-	MOVQ         count+16(FP), CX
-	VBROADCASTSS multiplier+24(FP), Y7
+#define DECODE_I8_STEP(INDEX) \
+	VPMOVSXBD (SI)(INDEX*1), Y0 \
+	VCVTDQ2PS Y0, Y0            \
+	VMULPS    Y7, Y0, Y0        \
+	VMOVUPS   Y0, (DI)(INDEX*4)
+
+// func decodeI8AVX2(destination *float32, source *byte, rowLength int, scales *float32, rowCount int)
+TEXT ·decodeI8AVX2(SB), NOSPLIT, $0-40
+	MOVQ destination+0(FP), DI
+	MOVQ source+8(FP), SI
+	MOVQ rowLength+16(FP), CX
+	MOVQ scales+24(FP), R8
+	MOVQ rowCount+32(FP), DX
+	LEAQ -8(CX), BX            // The last step of a row starts here, and may overlap the one before.
+
+row:
+	VBROADCASTSS (R8), Y7
 	XORQ         AX, AX
 	PCALIGN      $32
 
 loop:
-	VPMOVSXBD (SI)(AX*1), Y0
-	VCVTDQ2PS Y0, Y0
-	VMULPS    Y7, Y0, Y0
-	VMOVUPS   Y0, (DI)(AX*4)
-	NEXT
+	DECODE_I8_STEP(AX)
+	ADDQ $8, AX
+	CMPQ AX, BX
+	JLT  loop
+	DECODE_I8_STEP(BX)
+	ADDQ CX, SI
+	LEAQ (DI)(CX*4), DI
+	ADDQ $4, R8
+	DECQ DX
+	JNZ  row
+	VZEROUPPER
+	RET

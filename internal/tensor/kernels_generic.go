@@ -24,6 +24,6 @@ func encodeI8(destination []byte, x []float32, multiplier float32) {
 	encodeI8Portable(destination, x, multiplier)
 }
 
-func decodeI8(destination []float32, data []byte, multiplier float32) {
-	decodeI8Portable(destination, data, multiplier)
+func decodeI8(destination []float32, data []byte, scales []float32) {
+	decodeI8Portable(destination, data, scales)
 }

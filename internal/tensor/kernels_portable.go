@@ -90,8 +90,13 @@ func encodeI8Portable(destination []byte, x []float32, multiplier float32) {
 	}
 }
 
-func decodeI8Portable(destination []float32, data []byte, multiplier float32) {
-	for i := range destination {
-		destination[i] = float32(int8(data[i])) * multiplier
+// decodeI8Portable decodes len(scales) rows of equal length.
+func decodeI8Portable(destination []float32, data []byte, scales []float32) {
+	rowLength := len(destination) / len(scales)
+	for row, multiplier := range scales {
+		output := destination[row*rowLength:][:rowLength]
+		for i, value := range data[row*rowLength:][:rowLength] {
+			output[i] = float32(int8(value)) * multiplier
+		}
 	}
 }

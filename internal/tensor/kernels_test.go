@@ -83,6 +83,7 @@ func TestConversionsAreBitIdenticalToPortableKernels(t *testing.T) {
 		values[1000+i] = math.Float32frombits(0x3f800000 + uint32(i)<<12) // Ties of F16 and BF16.
 		values[2000+i] *= 1e-6                                            // Subnormals of F16.
 	}
+	rowScales := []float32{0.3, -7}
 	codecs := []struct {
 		name                   string
 		size                   int
@@ -93,7 +94,7 @@ func TestConversionsAreBitIdenticalToPortableKernels(t *testing.T) {
 		{"BF16", 2, encodeBF16, encodeBF16Portable, decodeBF16, decodeBF16Portable},
 		{"I8", 1,
 			func(d []byte, x []float32) { encodeI8(d, x, 2) }, func(d []byte, x []float32) { encodeI8Portable(d, x, 2) },
-			func(x []float32, d []byte) { decodeI8(x, d, 0.3) }, func(x []float32, d []byte) { decodeI8Portable(x, d, 0.3) }},
+			func(x []float32, d []byte) { decodeI8(x, d, rowScales) }, func(x []float32, d []byte) { decodeI8Portable(x, d, rowScales) }},
 	}
 	for _, codec := range codecs {
 		encoded, expectedEncoded := make([]byte, codec.size*len(values)), make([]byte, codec.size*len(values))

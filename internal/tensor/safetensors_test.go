@@ -95,7 +95,7 @@ func encodeAndParse(t testing.TB, values []float32, shape []int, dtype DType) Fl
 func TestEncodingsRoundTripWithinTheirPrecision(t *testing.T) {
 	for dtype, relativeError := range map[DType]float64{F32: 0, F16: 0x1p-11, BF16: 0x1p-8, I8: 0.501 / maxI8} {
 		// 47 does not divide chunkLength, so I8 rows straddle chunks.
-		for _, shape := range [][]int{nil, {0}, {5}, {3, 0}, {2500}, {700, 3}, {60, 47}} {
+		for _, shape := range [][]int{nil, {0}, {5}, {3, 0}, {2500}, {700, 3}, {60, 47}, {3, 1030}, {70, 16}} {
 			values := generateValues(1, CountElements(shape))
 			view := encodeAndParse(t, values, shape, dtype)
 			decoded := view.Decode()
