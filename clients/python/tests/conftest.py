@@ -11,14 +11,13 @@ from pathlib import Path
 
 import httpx
 import pytest
-import torch
 
 import acfl
 
 STARTUP_TIMEOUT_SECONDS = 120
 
 # The models are too small to gain from threads, which would only compete with the nodes.
-torch.set_num_threads(1)
+os.environ["OMP_NUM_THREADS"] = "1"
 
 
 @pytest.fixture(scope="session")
