@@ -37,6 +37,14 @@ bias of order 1/n, below the noise of order 1/sqrt(n).
 The costs:
 
 - `signature_size` evaluations, so a Flower task defaults to 256 elements instead of 4,096, and separates
-  close communities less well. The signature is reused while the loss at the reference model is unchanged.
+  close communities less well. The signature is reused while the loss at a fixed random model is unchanged.
+  The first version compared the loss at the reference model, which is wrong: Flower's scikit-learn example starts
+  from zeros, whose loss is the same on any data.
 - The signature comes from the data that `evaluate` uses, usually the smaller part.
 - `evaluate` must be deterministic. Dropout would swamp a difference, so two evaluations are compared first.
+
+## Against Flower's own class
+
+Tried with `flwr.client.NumPyClient` from the source of Flower 1.28.0, on Python 3.10 and a 3-node cluster. The client was a
+scikit-learn logistic regression that returns a summed loss. Two communities each had 30 clients of 100 examples and 30 of 4,000.
+After 8 rounds, each of three seeds ended with exactly two groups, one for each community, with both sizes in it.

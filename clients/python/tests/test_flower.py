@@ -91,13 +91,17 @@ def test_signature_does_not_depend_on_amount_of_data(reference):
     assert size_distance < 0.15 * np.linalg.norm(other_community - large_clients)
 
 
-def test_signature_is_recomputed_only_for_new_data(reference):
+def test_signature_is_recomputed_only_for_new_data(cluster):
+    torch.manual_seed(1)
     numpy_client = create_client(0, 50)
+    # A model of zeros has the same loss on the old and the new data.
+    cluster.create_task(encode_task([0 * array for array in numpy_client.get_parameters({})]))
+    reference = cluster.get_reference()
     learner = FlowerLearner(numpy_client)
     signature = learner.compute_signature(reference, {})
     numpy_client.evaluation_count = 0
     np.testing.assert_array_equal(learner.compute_signature(reference, {}), signature)
-    assert numpy_client.evaluation_count == 1
+    assert numpy_client.evaluation_count == 2
     numpy_client.held_out_examples = generate_examples(1, 50)
     assert not np.allclose(learner.compute_signature(reference, {}), signature)
 

@@ -40,9 +40,9 @@ def test_reduced_model_decodes_to_initial_model(task, reference, read_vector, en
     for schema in task.tensors:
         expected = reference.parameters[schema.name]
         max_error = tolerance * np.abs(expected).max() if schema.trainable else 0
-        np.testing.assert_allclose(
-            parameters[schema.name], expected, rtol=0, atol=max_error, strict=True
-        )
+        actual = parameters[schema.name]
+        assert (actual.dtype, actual.shape) == (expected.dtype, expected.shape)
+        np.testing.assert_allclose(actual, expected, rtol=0, atol=max_error)
 
 
 def test_encoded_task_has_task_id_of_vector(cluster, task, read_vector):

@@ -20,6 +20,7 @@ __all__ = ["FlowerLearner", "NumPyClient", "encode_task"]
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
 # in the rounding of a float32 loss; a much longer one measures curvature instead of the gradient.
 _STEP_LENGTH = 0.02
+_PROBE_LENGTH = 1.0
 # The relative difference up to which two evaluations of one model count as equal.
 _LOSS_TOLERANCE = 1e-6
 
@@ -61,7 +62,7 @@ class FlowerLearner(acfl.Learner):
     def __init__(self, numpy_client: NumPyClient) -> None:
         self._numpy_client = numpy_client
         self._signature: acfl.Signature | None = None
-        self._reference_loss = math.nan
+        self._probe_loss = math.nan
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
         """Return the sketched gradient of the log of the loss.
@@ -72,8 +73,10 @@ class FlowerLearner(acfl.Learner):
         loss = self.evaluate(reference.parameters, config)
         if loss is None:
             return None
-        # An unchanged loss at the reference model means unchanged data.
-        if math.isclose(loss, self._reference_loss, rel_tol=_LOSS_TOLERANCE):
+        # An unchanged loss at a fixed random model means unchanged data. The reference model
+        # would not do: one that is all zeros has the same loss on any data.
+        probe_loss = self._evaluate_step(reference, reference.weights, _PROBE_LENGTH, config)
+        if math.isclose(probe_loss, self._probe_loss, rel_tol=_LOSS_TOLERANCE):
             return self._signature
         if not 0 < loss < math.inf:
             raise ValueError(f"evaluate returned the loss {loss}, expected a positive finite value")
@@ -88,7 +91,7 @@ class FlowerLearner(acfl.Learner):
             for bucket in range(reference.signature_size)
         ]
         self._signature = np.array(derivatives, dtype=np.float32) / np.float32(loss)
-        self._reference_loss = loss
+        self._probe_loss = probe_loss
         return self._signature
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
@@ -109,20 +112,31 @@ class FlowerLearner(acfl.Learner):
             name: weights * (reference.buckets[name] == bucket)
             for name, weights in reference.weights.items()
         }
-        length = math.hypot(*(np.linalg.norm(values.ravel()) for values in direction.values()))
+        length = _compute_length(direction)
         if length == 0:
             return 0.0
-        step = _STEP_LENGTH / length
+        change = self._evaluate_step(reference, direction, _STEP_LENGTH, config) - loss
+        return change * length / _STEP_LENGTH
+
+    def _evaluate_step(
+        self, reference: acfl.Reference, direction: acfl.Parameters, length: float, config: Any
+    ) -> float:
+        """Return the loss at distance length from the reference model, along direction."""
+        factor = length / _compute_length(direction)
         shifted = {
-            name: reference.parameters[name] + step * values for name, values in direction.items()
+            name: reference.parameters[name] + factor * values for name, values in direction.items()
         }
-        return (self._require_loss({**reference.parameters, **shifted}, config) - loss) / step
+        return self._require_loss({**reference.parameters, **shifted}, config)
 
     def _require_loss(self, parameters: acfl.Parameters, config: Any) -> float:
         loss = self.evaluate(parameters, config)
         if loss is None:
             raise ValueError("evaluate returned 0 examples during the computation of a signature")
         return loss
+
+
+def _compute_length(direction: acfl.Parameters) -> float:
+    return math.hypot(*(np.linalg.norm(values.ravel()) for values in direction.values()))
 
 
 # Both conversions copy, because a NumPyClient may modify its arguments and often returns views of
