@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -26,9 +28,12 @@ const (
 	// A request with no reply after hedgeDelay is also sent elsewhere. One that failed is
 	// resent after minRetryDelay, without waiting for its Retry-After, so that the gaps between
 	// acknowledgments measure the cluster and not the client. Both delays double up to maxDelayFactor times.
-	hedgeDelay     = 500 * time.Millisecond
+	hedgeDelay     = time.Second
 	minRetryDelay  = 50 * time.Millisecond
 	maxDelayFactor = 16
+	// maxAttemptsPerEndpoint keeps the retries after a fault from saturating this machine's network link,
+	// where they would delay each other into further retries. Waiting for it counts as latency.
+	maxAttemptsPerEndpoint = 32
 )
 
 type request struct {
@@ -83,7 +88,7 @@ func (r *Run) send(ctx context.Context, endpointIndex int, q request) (reply, er
 	response, err := r.options.HTTPClient.Do(httpRequest)
 	if err != nil {
 		if !errors.Is(err, context.Canceled) {
-			r.isReady[endpointIndex].Store(false)
+			r.endpoints[endpointIndex].isReady.Store(false)
 			r.recordSecond(func(second *secondSamples) { second.errorCount++ })
 		}
 		return reply{}, err
@@ -158,10 +163,36 @@ func (p reply) parseHeader(name string) uint64 {
 	return value
 }
 
-// chooseReadyEndpoint acts as a load balancer: it prefers the endpoints whose readiness probe passes.
+// endpointState is what a load balancer knows of an endpoint.
+type endpointState struct {
+	isReady      atomic.Bool
+	attemptCount atomic.Int32
+}
+
+// chooseReadyEndpoint returns the least busy endpoint whose readiness probe passes, or a random one if none does.
 func (r *Run) chooseReadyEndpoint() int {
-	order := rand.Perm(len(r.isReady))
-	return order[max(0, slices.IndexFunc(order, func(index int) bool { return r.isReady[index].Load() }))]
+	const unreadyCost = math.MaxInt32
+	getCost := func(index int) int32 {
+		if !r.endpoints[index].isReady.Load() {
+			return unreadyCost
+		}
+		return r.endpoints[index].attemptCount.Load()
+	}
+	return slices.MinFunc(rand.Perm(len(r.endpoints)), func(a, b int) int { return cmp.Compare(getCost(a), getCost(b)) })
+}
+
+// startAttempt runs attempt in the background, unless the endpoint has its limit of attempts in progress.
+func (r *Run) startAttempt(endpointIndex int, attempt func()) bool {
+	count := &r.endpoints[endpointIndex].attemptCount
+	if count.Add(1) > maxAttemptsPerEndpoint {
+		count.Add(-1)
+		return false
+	}
+	r.attempts.Go(func() {
+		defer count.Add(-1)
+		attempt()
+	})
+	return true
 }
 
 // retryUntilSuccess makes rounds of attempts until one succeeds or ctx ends, and returns that one's result.
@@ -179,16 +210,22 @@ func retryUntilSuccess[Result any](ctx context.Context, r *Run, countCopies func
 	outcomes := make(chan outcome)
 	var last outcome
 	for round, factor := 0, time.Duration(1); ctx.Err() == nil; round, factor = round+1, min(2*factor, maxDelayFactor) {
-		first := r.chooseReadyEndpoint()
-		others := slices.DeleteFunc(rand.Perm(len(r.isReady)), func(index int) bool { return index == first })
-		for _, endpointIndex := range append(others[:min(countCopies(round), len(others))], first) {
-			r.attempts.Go(func() {
+		attemptAt := func(endpointIndex int) bool {
+			return r.startAttempt(endpointIndex, func() {
 				result, err := attempt(endpointIndex)
 				select {
 				case outcomes <- outcome{result, err}:
 				case <-ctx.Done():
 				}
 			})
+		}
+		first := r.chooseReadyEndpoint()
+		for !attemptAt(first) && Sleep(ctx, minRetryDelay) {
+			first = r.chooseReadyEndpoint()
+		}
+		others := slices.DeleteFunc(rand.Perm(len(r.endpoints)), func(index int) bool { return index == first })
+		for _, endpointIndex := range others[:min(countCopies(round), len(others))] {
+			attemptAt(endpointIndex)
 		}
 		roundStart := time.Now()
 		nextRound := time.NewTimer(factor * hedgeDelay)

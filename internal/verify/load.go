@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxPendingUpdates bounds memory during an outage. Later arrivals are abandoned.
-	maxPendingUpdates = 8192
+	maxPendingUpdates = 2048
 	checkInTimeout    = 3 * time.Second
 	// slowClientShare of the clients train for up to maxClientDelay, so that their base groups change meanwhile.
 	slowClientShare = 0.1

@@ -57,7 +57,7 @@ func (r *Run) probeReadiness(ctx context.Context, endpointIndex int) {
 		response.Body.Close()
 	}
 	if ctx.Err() == nil {
-		r.isReady[endpointIndex].Store(err == nil && response.StatusCode == http.StatusOK)
+		r.endpoints[endpointIndex].isReady.Store(err == nil && response.StatusCode == http.StatusOK)
 	}
 }
 

@@ -68,7 +68,7 @@ type Run struct {
 
 	logicalClock atomic.Uint64
 	markCount    atomic.Int64
-	isReady      []atomic.Bool
+	endpoints    []endpointState
 	// latestGroups holds the group of each community's last check-in.
 	latestGroups [communityCount]atomic.Uint64
 
@@ -91,7 +91,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		workload:   newWorkload(options),
 		startTime:  time.Now(),
 		loadDone:   make(chan struct{}),
-		isReady:    make([]atomic.Bool, len(options.Endpoints)),
+		endpoints:  make([]endpointState, len(options.Endpoints)),
 		history:    History{Refusals: map[Refusal]int{}},
 		markValues: make([]float32, options.ParameterCount),
 	}
