@@ -1,6 +1,6 @@
 // Command encodings measures what the wire encodings cost each community, in nats a token.
 //
-//	go run ./benchmarks/encodings [-true-groups] WORKLOAD_DIRECTORY UPLOAD,DOWNLOAD,SIGNATURE...
+//	go run ./benchmarks/encodings [-true-groups] [-seeds N] WORKLOAD_DIRECTORY UPLOAD,DOWNLOAD,SIGNATURE...
 //
 // It replays the workload in process, which is deterministic, once in F32 and once for each triple
 // of encodings. Every difference in the losses is therefore caused by the encodings.
@@ -8,13 +8,16 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"math"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"gonum.org/v1/gonum/stat"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
@@ -25,50 +28,80 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
+const referenceTriple = "f32,f32,f32"
+
+type experiment struct {
+	directory     string
+	triples       []string
+	hasTrueGroups bool
+}
+
 func main() {
 	hasTrueGroups := flag.Bool("true-groups", false, "assign clients to their communities, which excludes the noise of group discovery")
-	seed := flag.Uint64("seed", 1, "random seed of the initial model and of the seeds")
+	seedCount := flag.Uint("seeds", 1, "number of random seeds to average over")
 	flag.Parse()
-	if err := compareEncodings(context.Background(), flag.Args(), *hasTrueGroups, *seed); err != nil {
+	if flag.NArg() < 2 || *seedCount == 0 {
+		log.Fatal("expected a positive -seeds, a workload directory and at least one triple such as i8,i8,f16")
+	}
+	e := experiment{flag.Arg(0), append([]string{referenceTriple}, flag.Args()[1:]...), *hasTrueGroups}
+	reports := make([][]*simulate.Report, *seedCount)
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range reports {
+		group.Go(func() (err error) {
+			reports[index], err = e.replayTriples(ctx, uint64(index+1))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		log.Fatal(err)
+	}
+	for index := 1; index < len(e.triples); index++ {
+		printCosts(e.triples[index], reports, index)
 	}
 }
 
-func compareEncodings(ctx context.Context, arguments []string, hasTrueGroups bool, seed uint64) error {
-	if len(arguments) < 2 {
-		return errors.New("expected a workload directory and at least one triple such as i8,i8,f16")
-	}
-	w, err := workload.Read(arguments[0], seed)
+// replayTriples returns one report for each triple.
+func (e experiment) replayTriples(ctx context.Context, seed uint64) (reports []*simulate.Report, err error) {
+	w, err := workload.Read(e.directory, seed)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	population, err := simulate.NewPopulation(ctx, w)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var reference *simulate.Report
-	for _, triple := range append([]string{"f32,f32,f32"}, arguments[1:]...) {
-		backend := &encodedBackend{Backend: newBackend(w, hasTrueGroups, seed), tensors: w.Tensors}
+	for _, triple := range e.triples {
+		backend := &encodedBackend{Backend: newBackend(w, e.hasTrueGroups, seed), tensors: w.Tensors}
 		if err := backend.setEncodings(triple); err != nil {
-			return err
+			return nil, err
 		}
 		run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		report := simulate.NewReport(w, run, nil)
-		if reference == nil {
-			reference = report
-		}
-		best, worst := math.Inf(1), math.Inf(-1)
-		for i, community := range report.Communities {
-			cost := community.Loss - reference.Communities[i].Loss
-			best, worst = min(best, cost), max(worst, cost)
-		}
-		fmt.Printf("%-18s %-15s recovered %2d, groups %2d, cost: mean %+.5f, best %+.5f, worst %+.5f\n",
-			w.Name, triple, report.RecoveredCount, report.GroupCount, report.MeanLoss-reference.MeanLoss, best, worst)
+		reports = append(reports, simulate.NewReport(w, run, nil))
 	}
-	return nil
+	return reports, nil
+}
+
+// printCosts compares reports[seed][tripleIndex] with reports[seed][0], for each seed and on average.
+func printCosts(triple string, reports [][]*simulate.Report, tripleIndex int) {
+	printLine := func(label string, costs []float64) {
+		fmt.Printf("%s %s %s: cost mean %+.5f, best %+.5f, worst %+.5f\n",
+			reports[0][0].Workload, triple, label, stat.Mean(costs, nil), slices.Min(costs), slices.Max(costs))
+	}
+	meanCosts := make([]float64, len(reports[0][0].Communities))
+	for seedIndex, seedReports := range reports {
+		reference, report := seedReports[0], seedReports[tripleIndex]
+		costs := make([]float64, len(meanCosts))
+		for i, community := range report.Communities {
+			costs[i] = community.Loss - reference.Communities[i].Loss
+			meanCosts[i] += costs[i] / float64(len(reports))
+		}
+		printLine(fmt.Sprintf("seed %d, recovered %d (f32: %d)", seedIndex+1, report.RecoveredCount, reference.RecoveredCount), costs)
+	}
+	printLine("averaged over seeds", meanCosts)
 }
 
 func newBackend(w *workload.Workload, hasTrueGroups bool, seed uint64) simulate.Backend {
@@ -121,14 +154,16 @@ func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) 
 		return assignment, err
 	}
 	served := assignment.Parameters
-	decode, _ := b.downloads.LoadOrStore(&served[0], sync.OnceValue(func() []float32 { return b.roundTripModel(served, b.download) }))
+	decode, _ := b.downloads.LoadOrStore(&served[0], sync.OnceValue(func() []float32 {
+		return b.roundTripModel(served, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape) })
+	}))
 	assignment.Parameters = decode.(func() []float32)()
 	return assignment, nil
 }
 
 func (b *encodedBackend) Upload(ctx context.Context, upload simulate.Upload) error {
 	upload.Signature = roundTrip(upload.Signature, []int{len(upload.Signature)}, b.signature)
-	upload.Delta = b.roundTripModel(upload.Delta, b.upload)
+	upload.Delta = b.roundTripModel(upload.Delta, func([]int) tensor.DType { return b.upload })
 	return b.Backend.Upload(ctx, upload)
 }
 
@@ -137,10 +172,10 @@ func (b *encodedBackend) Flush(ctx context.Context, advanceSeconds float64) erro
 	return b.Backend.Flush(ctx, advanceSeconds)
 }
 
-func (b *encodedBackend) roundTripModel(values []float32, dtype tensor.DType) []float32 {
+func (b *encodedBackend) roundTripModel(values []float32, selectDType func(shape []int) tensor.DType) []float32 {
 	result := make([]float32, 0, len(values))
 	for _, t := range b.tensors {
-		result = append(result, roundTrip(values[len(result):][:t.CountElements()], t.Shape, dtype)...)
+		result = append(result, roundTrip(values[len(result):][:t.CountElements()], t.Shape, selectDType(t.Shape))...)
 	}
 	return result
 }

@@ -41,7 +41,7 @@ func (t *Task) EncodeReference() []byte {
 func (t *Task) buildModel(parameters []float32, dtype tensor.DType) *tensor.Builder {
 	builder := &tensor.Builder{}
 	for _, trainable := range t.trainable {
-		builder.AddFloats(trainable.name, trainable.shape, parameters[trainable.begin:trainable.end], dtype)
+		builder.AddFloats(trainable.name, trainable.shape, parameters[trainable.begin:trainable.end], tensor.SelectModelDType(dtype, trainable.shape))
 	}
 	for _, frozen := range t.frozen {
 		builder.AddTensor(frozen)

@@ -123,6 +123,16 @@ func TestIDDependsOnContentOnly(t *testing.T) {
 	}
 }
 
+func TestI8ModelKeepsSmallElementsOfVectors(t *testing.T) {
+	var builder tensor.Builder
+	builder.AddFloats("variance", []int{2}, []float32{512, 0x1p-10}, tensor.F32)
+	task := must(Parse(builder.Encode()))
+	model := must(tensor.Parse(must(task.EncodeModel(task.InitialParameters, api.EncodingI8))))
+	if served := must(model.GetFloats("variance", []int{2})).Decode(); !slices.Equal(served, task.InitialParameters) {
+		t.Errorf("served = %v, expected %v", served, task.InitialParameters)
+	}
+}
+
 func TestParseConvertsF64(t *testing.T) {
 	var builder tensor.Builder
 	builder.AddTensor(tensor.Tensor{Name: "w", DType: tensor.F64, Data: binary.LittleEndian.AppendUint64(nil, math.Float64bits(1.5))})

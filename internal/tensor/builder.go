@@ -36,6 +36,20 @@ func GetDType(encoding api.Encoding) (DType, error) {
 	return "", fmt.Errorf("unknown encoding %.20q: expected f32, f16, bf16 or i8", encoding)
 }
 
+// SelectModelDType returns the element type of a tensor in a model that is served as dtype.
+// Biases and normalization statistics are F16 in an I8 model: they are a negligible share of the bytes,
+// and one scale for the whole vector would round a small variance to zero.
+func SelectModelDType(dtype DType, shape []int) DType {
+	if dtype == I8 && !hasRowScales(shape) {
+		return F16
+	}
+	return dtype
+}
+
+func hasRowScales(shape []int) bool {
+	return len(shape) > 1 && shape[0] > 0 && CountElements(shape[1:]) >= minScaledRowLength
+}
+
 // Builder assembles a safetensors body. It retains the added slices until Encode, which converts
 // them directly into the output. Names must be unique. The zero value is ready to use.
 type Builder struct {
@@ -83,7 +97,7 @@ func (b *Builder) AddFloats(name string, shape []int, values []float32, dtype DT
 // addScales adds the scale tensor for values and returns the function that quantizes them.
 func (b *Builder) addScales(name string, shape []int, values []float32) func([]byte) {
 	rowCount := 1
-	if len(values) > 0 && len(shape) > 1 && len(values)/shape[0] >= minScaledRowLength {
+	if hasRowScales(shape) {
 		rowCount = shape[0]
 	}
 	rowLength := len(values) / rowCount
