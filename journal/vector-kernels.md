@@ -1,0 +1,31 @@
+# Vector kernels
+
+**Problem.** A node validates every byte of an update, competes its signature against every seed twice (check-in and upload),
+and adds the delta to a sum. With 200 groups the competition alone is 400 dot products of 4,096 elements for each check-in:
+about 1 ms in plain Go, as much as the HTTP and TLS work.
+
+**Method.** `go test -bench . -cpu 1 ./internal/tensor ./internal/task`, with and without `-tags purego`. Microseconds for 50,016
+values in rows of 48, median (range) of five alternating runs on one core of an AMD EPYC that was heavily shared, so ratios matter more than values.
+
+| Kernel | Portable Go | gonum (SSE) | AVX2 |
+|---|---|---|---|
+| Dot, 4,096 | 2.6 (1.4-3.5) | 0.60 (0.47-0.76) | 0.26 (0.24-0.30) |
+| Squared distance, 4,096 | 3.5 (2.7-4.9) | none | 0.29 (0.24-0.33) |
+| Axpy | 27 (17-44) | 8.3 (6.8-9.9) | 4.3 (3.3-4.8) |
+| Validate and norm: F32 / F16 / BF16 / I8 | 37 / 222 / 111 / 87 | none | 7.2 / 8.3 / 8.3 / 10 |
+| Add to a sum: F32 / F16 / BF16 / I8 | 20 / 194 / 94 / 70 | none | 8.9 / 9.3 / 10 / 13 |
+| Encode, with allocation: F32 / F16 / BF16 / I8 | 30 / 591 / 185 / 237 | none | 34 / 29 / 25 / 67 |
+| `ParseUpdate`, header included: F32 / F16 / BF16 / I8 | 85 / 287 / 146 / 159 | none | 42 / 35 / 40 / 61 |
+
+**Options.**
+- *gonum* is half as fast on the two kernels that it has, and has no conversions. Own assembly was chosen.
+- *One fused kernel for each encoding and operation* would be eight more kernels. Instead, 1,024 values at a time are decoded into a stack
+  buffer and passed to the F32 kernel. That costs about 4.6 µs an operation over a bare axpy (8.9 against 4.3), and removes any concern about alignment.
+  At 10 µs an update in all, the fused kernels were not built.
+- *Validation* takes the maximum of the magnitudes as unsigned integers. NaN then sorts above infinity, and infinity above every finite value,
+  so one pass yields the three problem codes and the norm.
+- *I8 with one call for each row* was the wrong guess: at 48 elements the call costs more than the row. Moving the row loop into the assembly took
+  decoding from 18 (16-25) to 5.3 (4.1-6.5) µs, and adding to a sum from 25 to 13. I8 encoding still makes two calls a row; it runs on clients, and once a model on nodes.
+
+**What is left.** Most of `ParseUpdate` is no longer the kernels: about 30 µs of 42 for F32, which is the JSON header and allocation.
+arm64 runs the portable kernels.
