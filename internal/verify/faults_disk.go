@@ -52,11 +52,26 @@ func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
 	if i.Random.IntN(2) == 0 {
 		restarted = i.SelectAll()
 	}
-	return i.modifyStoppedNodes(restarted, func() error {
-		return i.modifyDisks(nodeIDs, func(fs vfs.FS, directory string) error {
-			return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+copySuffix, directory))
-		})
+	return i.damageDisks(restarted, nodeIDs, func(fs vfs.FS, directory string) error {
+		return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+copySuffix, directory))
 	})
+}
+
+// damageDisks restarts restarted, with damage done to the disks of damaged. Such damage can go undetected
+// and cost only copies of payloads, so the disks count as lost until those payloads are published.
+func (i *Injector) damageDisks(restarted, damaged []uint64, damage func(fs vfs.FS, directory string) error) error {
+	// A payload is accepted into the epoch that was open when it was stored, or into the next.
+	const epochCount = 2
+	if err := i.modifyStoppedNodes(restarted, func() error { return i.modifyDisks(damaged, damage) }); err != nil {
+		return err
+	}
+	err := i.WaitForVoters(restarted)
+	ctx, cancel := context.WithTimeout(i.run.runContext, i.run.options.RecoveryTimeout)
+	defer cancel()
+	for count := 0; count < epochCount && err == nil; count++ {
+		err = repeatUntilSuccess(ctx, func() error { return i.run.publishEpoch(ctx) })
+	}
+	return err
 }
 
 // corruptNodes flips one bit in one random file, or in about half of the files.
@@ -75,7 +90,7 @@ func corruptNodes(_ context.Context, i *Injector, nodeIDs []uint64) error {
 		}
 		return nil
 	}
-	return i.modifyStoppedNodes(nodeIDs, func() error { return i.modifyDisks(nodeIDs, flipBits) })
+	return i.damageDisks(nodeIDs, nodeIDs, flipBits)
 }
 
 func listNonEmptyFiles(fs vfs.FS, path string) ([]string, error) {

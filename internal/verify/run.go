@@ -168,10 +168,7 @@ func (r *Run) Finish() *Report {
 			return ctx.Err()
 		}
 	})
-	r.runFinalStep("publish the accepted updates", func(ctx context.Context) error {
-		_, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), "/v1/flush", api.FlushRequest{}, &api.FlushReply{})
-		return err
-	})
+	r.runFinalStep("publish the accepted updates", r.publishEpoch)
 	r.runFinalStep("read the working models", func(ctx context.Context) (err error) {
 		r.history.FinalModels, err = r.readWorkingModels(ctx, r.chooseReadyEndpoint())
 		return err
@@ -187,6 +184,11 @@ func (r *Run) Finish() *Report {
 		}
 	}
 	return r.buildReport(loadDuration)
+}
+
+func (r *Run) publishEpoch(ctx context.Context) error {
+	_, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), "/v1/flush", api.FlushRequest{}, &api.FlushReply{})
+	return err
 }
 
 func (r *Run) runFinalStep(description string, step func(context.Context) error) {
