@@ -225,4 +225,13 @@ func BenchmarkTwelveNodes(b *testing.B) {
 	b.ReportMetric(messageCount/operationCount, "messages/operation")
 	b.ReportMetric(float64(replicas[0].GetStatus().Term-firstTerm), "elections")
 	requireEqualStates(b, replicas)
+
+	// The leader and four more nodes stop, so every remaining vote is needed.
+	leaderIndex := int(replicas[0].GetStatus().LeaderID - 1)
+	startTime := time.Now()
+	for offset := range 5 {
+		requireNoError(b, replicas[(leaderIndex+offset)%nodeCount].Close())
+	}
+	createRecords(b, replicas[(leaderIndex+5)%nodeCount], 1)
+	b.ReportMetric(time.Since(startTime).Seconds(), "failover-s")
 }

@@ -9,8 +9,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// maxSlowDiskScore is in heartbeat intervals; see checkLeaderDisk.
-const maxSlowDiskScore = 30
+const (
+	// maxSlowDiskScore is in heartbeat intervals; see checkLeaderDisk.
+	maxSlowDiskScore = 30
+	// contestedTickCount divides the election timeout after a split vote.
+	contestedTickCount = 4
+)
 
 // WaitForLeadership blocks until this node leads and has applied every entry
 // of earlier terms. The returned context ends when the node stops leading.
@@ -59,6 +63,19 @@ func (s *session) beginTransfer() bool {
 		s.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
+}
+
+// tickRaft advances Raft's clock, faster for a candidate that was refused a
+// vote. With a bare majority alive, one refusal loses the election, but Raft
+// waits for the dead voters' answers.
+func (s *session) tickRaft() {
+	tickCount := 1
+	if status := s.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() == s.contestedTerm {
+		tickCount = contestedTickCount
+	}
+	for range tickCount {
+		s.raft.Tick()
+	}
 }
 
 // checkLeaderDisk transfers leadership away from a disk that is persistently

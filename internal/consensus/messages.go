@@ -186,6 +186,11 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 			}
 			s.lastHeartbeatTick = s.tickCount
 			s.stepMessage(message)
+		case raftpb.MsgVoteResp:
+			if message.GetReject() {
+				s.contestedTerm = message.GetTerm()
+			}
+			s.stepMessage(message)
 		default:
 			s.stepMessage(message)
 		}

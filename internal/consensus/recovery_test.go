@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/acfl/acfl/internal/consensus/wire"
 )
 
 func TestWholeClusterRestartDiscardsNothing(t *testing.T) {
@@ -129,6 +131,41 @@ func TestRollbackIsContradictedByLeader(t *testing.T) {
 	})
 }
 
+// A heartbeat cannot reveal every one of these: the log may be long enough, with other entries.
+func TestAnswerContradictsOnlyMissingAcknowledgments(t *testing.T) {
+	runClusterTest(t, 3, 34, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.crashNodes(followers...)
+		requireErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
+		s := c.nodes[leader].view.Load().session
+		uncommitted := s.store.GetLastPosition()
+		term, index := uncommitted.Term, uncommitted.Index
+		for _, test := range []struct {
+			ownTerm, leaderTerm, matchTerm, matchIndex uint64
+			expected                                   error
+		}{
+			{term, term, term, index, nil},
+			{term, term, term, index + 1, errContradicted},
+			{term, term + 1, term, index, errContradicted},
+			{term + 1, term, term, index + 1, nil},
+			{term + 1, term + 1, term, index, nil},
+			{term + 1, term + 1, 0, index - 1, nil},
+			{term + 1, term + 1, term + 1, index, errContradicted},
+		} {
+			err := s.runOnLoop(s.ctx, func() error {
+				// A refused vote of a later term raises the node's term.
+				s.stepMessage(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &s.raftID, Term: &test.ownTerm, Reject: new(true)})
+				return s.checkAnswer(&wire.PollReply{
+					Term: test.leaderTerm, Fence: s.incarnation, Match: &wire.Position{Term: test.matchTerm, Index: test.matchIndex},
+				})
+			})
+			if !errors.Is(err, test.expected) {
+				t.Errorf("%+v gave error %v", test, err)
+			}
+		}
+	})
+}
+
 func TestRollbackIsContradictedByIncarnation(t *testing.T) {
 	runClusterTest(t, 3, 25, nil, func(t *testing.T, c *testCluster) {
 		image := c.copyDisk(1)
@@ -180,6 +217,27 @@ func TestRolledBackNodeSupportsNoStaleCandidate(t *testing.T) {
 		requireErrorIs(t, c.tryWrite(c.nodes[stale].Replica, DefaultRecoveryGrace/2), context.DeadlineExceeded)
 		c.network.Heal()
 		c.waitForConvergence()
+	})
+}
+
+func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
+	runClusterTest(t, 3, 33, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		image := c.copyDisk(followers[0])
+		requireNoError(t, c.nodes[leader].TransferLeadership(c.newContext(time.Second)))
+		c.waitForConvergence()
+		term := c.nodes[leader].GetStatus().Term
+		c.crashNodes(1, 2, 3)
+		c.nodes[followers[0]].disk = image
+		c.startNodes(1, 2, 3)
+		c.waitForState(followers[0], StateServing)
+		s := c.nodes[followers[0]].view.Load().session
+		requireNoError(t, s.runOnLoop(s.ctx, func() error {
+			if status := s.raft.BasicStatus(); status.GetTerm() != term || status.GetVote() != s.raftID {
+				return fmt.Errorf("hard state is %v, expected no free vote in term %d", status.HardState, term)
+			}
+			return nil
+		}))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 )
 
@@ -142,6 +143,33 @@ func TestLaggingNodeReceivesSnapshot(t *testing.T) {
 		c.crashNodes(followers[0])
 		c.startNodes(followers[0])
 		c.waitForConvergence()
+	})
+}
+
+func TestLogIsRetainedDuringSlowSnapshot(t *testing.T) {
+	configure := func(options *Options) { options.LogRetentionBytes = 32 << 10 }
+	runClusterTest(t, 3, 11, configure, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.nodes[followers[0]].setDiskFault(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, "incoming") {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
+		c.wipeNodes(followers[0])
+		// The transfer outlasts the ordinary retention about twice.
+		for range 300 {
+			c.writeKeys(leader, 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.waitForConvergence()
+		if count := testutil.ToFloat64(c.nodes[leader].metrics.sentSnapshots); count != 1 {
+			t.Fatalf("the leader sent %v snapshots, expected 1", count)
+		}
+		c.waitUntil("the log is compacted again", func() bool {
+			firstIndex, _ := c.nodes[leader].view.Load().session.store.Log.FirstIndex()
+			return firstIndex > 100
+		})
 	})
 }
 

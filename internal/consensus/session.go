@@ -66,8 +66,10 @@ type session struct {
 	alarms            map[alarmType]string
 	leadership        context.Context
 	endLeadership     context.CancelFunc
-	slowDiskScore     int
-	leadershipTerm    uint64
+	// contestedTerm is the latest term in which a peer refused this node its vote.
+	contestedTerm  uint64
+	slowDiskScore  int
+	leadershipTerm uint64
 }
 
 type alarmType int
@@ -206,7 +208,7 @@ func (s *session) waitForSignal(ctx context.Context, done <-chan struct{}) error
 
 func (s *session) handleTick() {
 	if s.recovery.isAdmitted {
-		s.raft.Tick()
+		s.tickRaft()
 	}
 	if s.tickCount++; s.tickCount%heartbeatTicks != 0 {
 		return

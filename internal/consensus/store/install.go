@@ -18,7 +18,6 @@ import (
 
 const (
 	stagingDirectoryName = "incoming"
-	maxStagedTableBytes  = 32 << 20
 	bottomLevel          = 6
 )
 
@@ -53,7 +52,7 @@ func (s *Staging) AddPage(pairs []byte) error {
 		writeError = s.setPair(key, value)
 		return writeError == nil
 	})
-	if s.writer != nil && s.writer.Raw().EstimatedSize() >= maxStagedTableBytes {
+	if s.writer != nil && s.writer.Raw().EstimatedSize() >= maxTableBytes {
 		err = errors.Join(err, s.FinishTable())
 	}
 	return errors.Join(err, writeError, s.store.GetFailure())

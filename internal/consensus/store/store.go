@@ -46,6 +46,9 @@ const (
 	maxMemTableCount   = 4
 	bloomBitsPerKey    = 10
 	maxL0SublevelCount = 100
+	// A table's Bloom filter is one block, which must be small beside a shard
+	// of the block cache (4 MiB at least) to stay cached.
+	maxTableBytes = 16 << 20
 )
 
 const (
@@ -144,6 +147,9 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.EnsureDefaults()
+	for level, tableBytes := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(tableBytes, maxTableBytes)
+	}
 	return options
 }
 

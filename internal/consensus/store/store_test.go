@@ -286,3 +286,18 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 		t.Fatalf("pairs, hash, last index and fence are %s, expected %s", actual, expected)
 	}
 }
+
+func FuzzVisitPairs(f *testing.F) {
+	f.Add([]byte{1, 'k', 2, 'v', 'v'})
+	f.Add([]byte{1, 'k', 9})
+	f.Fuzz(func(t *testing.T, pairs []byte) {
+		byteCount := 0
+		isComplete, err := visitPairs(pairs, func(key, value []byte) bool {
+			byteCount += 2 + len(key) + len(value)
+			return true
+		})
+		if isComplete != (err == nil) || byteCount > len(pairs) {
+			t.Fatalf("visited %d of %d bytes, complete %v, error %v", byteCount, len(pairs), isComplete, err)
+		}
+	})
+}
