@@ -30,6 +30,10 @@ type Config struct {
 	// root of the number of independent clients.
 	SplitEvidence float64 `toml:"split_evidence" json:"split_evidence"`
 	MergeEvidence float64 `toml:"merge_evidence" json:"merge_evidence"`
+	// SplitEffectSize and MergeEffectSize are the same thresholds for the share that the shift
+	// between two groups has in their clients' lasting differences.
+	SplitEffectSize float64 `toml:"split_effect_size" json:"split_effect_size"`
+	MergeEffectSize float64 `toml:"merge_effect_size" json:"merge_effect_size"`
 	// MinGroupClients is the fewest distinct clients that a split puts on either side.
 	MinGroupClients int `toml:"min_group_clients" json:"min_group_clients"`
 
@@ -57,9 +61,11 @@ func DefaultConfig() Config {
 		MergeSeparation:        3.4,
 		SplitEvidence:          16.5,
 		MergeEvidence:          13,
+		SplitEffectSize:        0.3,
+		MergeEffectSize:        0.22,
 		MinGroupClients:        8,
 		StepSize:               2,
-		StepDamping:            4,
+		StepDamping:            3,
 		ClipMultiple:           3,
 		MinReleaseClients:      5,
 	}
@@ -83,6 +89,8 @@ func (c Config) Validate() error {
 		{"merge_separation", c.MergeSeparation, 0, c.SplitSeparation},
 		{"split_evidence", c.SplitEvidence, 0, 1e6},
 		{"merge_evidence", c.MergeEvidence, 0, c.SplitEvidence},
+		{"split_effect_size", c.SplitEffectSize, 0, 1},
+		{"merge_effect_size", c.MergeEffectSize, 0, c.SplitEffectSize},
 		{"min_group_clients", float64(c.MinGroupClients), 4, 100},
 		{"step_size", c.StepSize, 1e-6, 100},
 		{"step_damping", c.StepDamping, 0.01, 1e6},

@@ -42,11 +42,11 @@ type Intent struct {
 	ChildShare float64
 }
 
-// Fit is a boundary that passed the review with ClientCount sampled clients on its owner's side.
+// Fit is a boundary that passed the review, with the number of sampled clients on each side.
 type Fit struct {
-	Boundary     *Boundary
-	Discriminant []float32
-	ClientCount  int
+	Boundary                         *Boundary
+	Discriminant                     []float32
+	ClientCount, NeighborClientCount int
 }
 
 // Estimate is a centroid that was computed from a sample of distinct clients.
@@ -96,7 +96,7 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFit(next, intent.Fit)); err != nil {
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
 		}
-		return p.replaceSeeds(0, next), Change{}, nil
+		return p.replaceSeeds(0, next).confirmNeighbor(intent.Fit), Change{}, nil
 	default:
 		return nil, Change{}, fmt.Errorf("intent type %q is unknown", intent.Type)
 	}
@@ -180,7 +180,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	parent := group.clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
 		CreatedAt: now, FadedAt: now, ActiveAt: now,
-		DeltaNorm: group.state.DeltaNorm, Support: group.state.Support * intent.ChildShare,
+		DeltaNorm: group.state.DeltaNorm, LongestGap: group.state.LongestGap, Support: group.state.Support * intent.ChildShare,
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++
@@ -189,7 +189,18 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	if err != nil {
 		return nil, fmt.Errorf("split group %d: %w", group.ID, err)
 	}
-	return p.replaceSeeds(0, parent, child), nil
+	return p.replaceSeeds(0, parent, child).confirmNeighbor(intent.Fit), nil
+}
+
+// confirmNeighbor records the clients of the largest groups too, which never own a boundary.
+func (p *Pool) confirmNeighbor(fit *Fit) *Pool {
+	neighbor := p.GetSeed(fit.Boundary.Neighbor)
+	if neighbor == nil || neighbor.state.Boundary != nil {
+		return p
+	}
+	next := neighbor.clone()
+	next.state.ConfirmedClients = uint32(max(fit.NeighborClientCount, 1))
+	return p.replaceSeeds(0, next)
 }
 
 func checkRevision(group *Seed, intent Intent) error {

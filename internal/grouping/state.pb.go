@@ -52,7 +52,7 @@ type SeedState struct {
 	WorseThanLocal *RunningMean `protobuf:"bytes,17,opt,name=worse_than_local,json=worseThanLocal,proto3" json:"worse_than_local,omitempty"`
 	// The number of splits and merges that have changed the group's set of clients.
 	Revision uint64 `protobuf:"varint,19,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The number of sampled clients with which the group last passed the review; 0 if it never has.
+	// The number of the group's sampled clients when it was last told apart from another; 0 if never.
 	ConfirmedClients uint32    `protobuf:"varint,20,opt,name=confirmed_clients,json=confirmedClients,proto3" json:"confirmed_clients,omitempty"`
 	Boundary         *Boundary `protobuf:"bytes,21,opt,name=boundary,proto3" json:"boundary,omitempty"`
 	unknownFields    protoimpl.UnknownFields

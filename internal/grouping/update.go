@@ -15,19 +15,22 @@ const BalanceOne = 1 << 16
 
 // balanceHorizon is the gap between a client's updates that earns full weight, in updates for
 // each known client.
-const balanceHorizon = 5
+const balanceHorizon = 3
 
-// ComputeBalance returns the weight, in [1, BalanceOne], that offsets frequent reporting. It is
-// proportional to the gap since the client's last update, so all clients gain weight at the same
-// rate. It uses integers only, because the ledger calls it.
+// ComputeBalance returns the weight, in [1, BalanceOne], that offsets frequent reporting. With x the
+// gap since the client's last update as a share of the horizon, it is x squared.
+//
+// A weight of x would give all clients weight at the same rate, but only in the long run: a rare
+// client is credited for a gap once it ends, so for the first days busy clients would still hold
+// a third of the weight. It uses integers only, because the ledger calls it.
 func ComputeBalance(updatesSinceLast, clientCount uint64, isFirst bool) uint32 {
 	horizon := balanceHorizon * min(clientCount, math.MaxUint64/balanceHorizon)
 	if isFirst || updatesSinceLast >= horizon {
 		return BalanceOne
 	}
 	high, low := bits.Mul64(updatesSinceLast, BalanceOne)
-	balance, _ := bits.Div64(high, low, horizon)
-	return uint32(max(balance, 1))
+	share, _ := bits.Div64(high, low, horizon)
+	return uint32(max(share*share/BalanceOne, 1))
 }
 
 // Update is all that the rules need to know of an accepted update, apart from its vectors.

@@ -14,6 +14,9 @@ const (
 	modePosition, modeHalfWidth     = 1.0, 0.25
 )
 
+// clearSeparationMultiple is a multiple of split_separation.
+const clearSeparationMultiple = 2
+
 // evidence holds the cross-validated statistics of a partition. Events record it.
 type evidence struct {
 	// ClientCount is the smaller side's size, and OtherClientCount the larger side's.
@@ -27,6 +30,9 @@ type evidence struct {
 	// Strength is Separation times the square root of the number of independent clients on the
 	// smaller side.
 	Strength float64 `json:"evidence"`
+	// EffectSize is the share that the shift between the sides has in a client's lasting difference
+	// from the larger side. The rest is personal.
+	EffectSize float64 `json:"effect_size"`
 	// ValleyRatio is the number of low-noise clients midway between the sides over the number
 	// around the smaller side's mean. It exceeds 1 for the tail of a single population.
 	ValleyRatio float64 `json:"valley_ratio"`
@@ -37,7 +43,8 @@ type evidence struct {
 
 // measureEvidence evaluates a fitted partition, whose cohort was chosen from populationSize clients.
 func (p *partition) measureEvidence(populationSize int) evidence {
-	residuals := p.measureResiduals()
+	absoluteResiduals, squaredShift := p.measureResiduals()
+	residuals := p.normalizeBySide(absoluteResiduals)
 	getWeight := func(index int) float64 { return 1 / residuals[index] }
 	smallerSide := p.inside.count <= p.outside.count
 	smaller, larger := p.measureSide(smallerSide, getWeight), p.measureSide(!smallerSide, getWeight)
@@ -66,26 +73,38 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 		Separation:     separation,
 		Dependence:     dependence,
 		Strength:       separation * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
+		EffectSize:     squaredShift / max(squaredShift+p.estimatePersonalVariance(absoluteResiduals, !smallerSide), minVariance),
 		ValleyRatio:    valleyCount / modeCount,
 		SelectionRatio: gap / chanceGap,
 	}
 }
 
-// supportsSplit reports whether the sides are two communities, to the standard of a new group.
+// supportsSplit reports whether the smaller side may become a group.
 func (e evidence) supportsSplit(c grouping.Config) bool {
-	return e.ClientCount >= c.MinGroupClients && e.Separation >= c.SplitSeparation && e.Strength >= c.SplitEvidence &&
-		e.hasValley(1) && e.SelectionRatio > 1
+	return e.ClientCount >= c.MinGroupClients && e.supportsConfirming(c)
 }
 
-// hasValley reports whether ValleyRatio is below limit. Dependent clients come in clusters, between
+// supportsConfirming reports whether the sides are two communities, to the standard of a new group.
+func (e evidence) supportsConfirming(c grouping.Config) bool {
+	return e.Separation >= c.SplitSeparation && e.Strength >= c.SplitEvidence &&
+		e.hasValley() && e.SelectionRatio > 1 && (e.EffectSize >= c.SplitEffectSize || e.isClear(c))
+}
+
+// hasValley reports whether ValleyRatio is below 1. Dependent clients come in clusters, between
 // which shallow valleys are common, so their limit is lower.
-func (e evidence) hasValley(limit float64) bool {
-	return e.ValleyRatio*e.Dependence*e.Dependence < limit
+func (e evidence) hasValley() bool {
+	return e.ValleyRatio*e.Dependence*e.Dependence < 1
 }
 
 // supportsKeeping applies the lower standard of an existing group, so that decisions do not oscillate.
 func (e evidence) supportsKeeping(c grouping.Config) bool {
-	return e.Separation >= c.MergeSeparation && e.Strength >= c.MergeEvidence
+	return e.Separation >= c.MergeSeparation && e.Strength >= c.MergeEvidence &&
+		(e.EffectSize >= c.MergeEffectSize || e.isClear(c))
+}
+
+// isClear reports whether the sides are so far apart that no finer test is needed.
+func (e evidence) isClear(c grouping.Config) bool {
+	return e.Separation >= clearSeparationMultiple*c.SplitSeparation
 }
 
 // encodeEvidence returns the JSON of an event's evidence, or a reason if a statistic is not finite.

@@ -10,8 +10,6 @@ import (
 const (
 	// quickTestClients is the size of each side in the first, cheap pair test.
 	quickTestClients = 96
-	// clearSeparationMultiple is the multiple of split_separation at which the cheap test suffices.
-	clearSeparationMultiple = 1.75
 	// representativeShare is the share of a group's confirmed clients that the sample must
 	// account for before a failed test counts against the group.
 	representativeShare = 0.75
@@ -37,19 +35,20 @@ func (r *round) testPair(group *grouping.Seed) {
 	sample.pair = mark
 	sample.movedCount, sample.departureCount = sample.movedCount+sample.departureCount, 0
 
+	isEstablished := group.GetState().Boundary != nil
 	passes := func(c *candidate) bool {
-		if c == nil || group.GetState().ConfirmedClients == 0 {
-			return c != nil && c.evidence.supportsSplit(r.config)
+		if c == nil || !isEstablished {
+			return c != nil && c.evidence.supportsConfirming(r.config)
 		}
 		return c.evidence.supportsKeeping(r.config)
 	}
 	inside := sample.getLatest(min(quickTestClients, r.getCohortLimit()/2))
 	result := r.comparePair(inside, other.getLatest(min(quickTestClients, r.getCohortLimit()/2)))
-	isClear := passes(result) && result.evidence.Separation >= clearSeparationMultiple*r.config.SplitSeparation
+	isClear := passes(result) && result.evidence.isClear(r.config)
 	if !isClear && max(len(sample.members), len(other.members)) > quickTestClients {
-		// An unconfirmed group is merged on less evidence, since a split can undo that at no cost.
+		// A group that never passed is merged on less evidence, since a split can undo that at no cost.
 		limit := r.getCohortLimit()
-		if group.GetState().ConfirmedClients == 0 {
+		if !isEstablished {
 			limit = min(limit, 4*quickTestClients)
 		}
 		inside = sample.getLatest(limit / 4)
@@ -61,15 +60,19 @@ func (r *round) testPair(group *grouping.Seed) {
 		r.refitGroup(group, neighbor, result, len(inside) == len(sample.members))
 	case r.isRepresentative(group, sample, other):
 		r.mergeGroup(group, neighbor, result)
+	default:
+		sample.pair.isUndecided = true
 	}
 }
 
 func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
 	support := group.GetState().Support
+	// A test against a much smaller sample would fail for want of evidence.
+	minCount := max(min(len(r.getSample(group.ID).members), minSideClients), min(len(r.getSample(group.ID).members), quickTestClients)/2, 1)
 	return r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
 		otherSupport := other.GetState().Support
 		isLarger := otherSupport > support || otherSupport == support && other.ID < group.ID
-		return isLarger && !other.Pinned && !r.isRemoved[other.ID] && len(r.getSample(other.ID).members) > 0
+		return isLarger && !other.Pinned && !r.isRemoved[other.ID] && len(r.getSample(other.ID).members) >= min(minCount, r.getCohortLimit())
 	})
 }
 
@@ -78,7 +81,7 @@ func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
 func (r *round) isRepresentative(group *grouping.Seed, sample, other *groupSample) bool {
 	required := representativeShare * float64(min(int(group.GetState().ConfirmedClients), quickTestClients, r.getCohortLimit()/2))
 	isComplete := float64(len(sample.members)+sample.movedCount) >= required || r.lastSeenAt-r.firstSeenAt > r.getAbsenceLimit(group)
-	return isComplete && float64(len(other.members)) >= required
+	return isComplete && float64(len(other.members)) >= min(required, float64(len(sample.members)))
 }
 
 func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate, isWholeSample bool) {
@@ -117,11 +120,11 @@ func (r *round) addRemoval(intent grouping.Intent) {
 
 // getAbsenceLimit returns the time after which a client of group is taken to have left.
 func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
-	return max(r.config.RetireAfterSeconds, retireGapMultiple*group.GetState().LongestGap)
+	return max(r.config.RetireAfterSeconds, retireGapMultiple*max(group.GetState().LongestGap, r.outageSeconds))
 }
 
 // retireAbsentGroups expires old members, and retires the groups that have had no update for their
-// absence limit. Absence is measured up to the last update of any group, so an outage retires none.
+// absence limit. Absence is measured up to the last update of any group.
 func (r *round) retireAbsentGroups() {
 	groups := r.pool.ListGroups()
 	for _, group := range groups {

@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat"
+
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -13,6 +16,8 @@ const (
 	minSideClients = 4
 	// maxRelabelPasses bounds the search for a self-consistent partition.
 	maxRelabelPasses = 15
+	// minExampleCountVariation is the least squared coefficient of variation that supports a regression.
+	minExampleCountVariation = 0.01
 	// minorityErrorCost is the cost of giving a small group's client to a large one, relative to the
 	// reverse error. The aim is the worst community's loss, not the mean client's.
 	minorityErrorCost = 4
@@ -162,40 +167,84 @@ func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
 	tensor.Scale(float32(slope*c.medianRadius), discriminant)
 	offset := float64(tensor.Dot(discriminant, c.center)) + slope*c.medianRadius*c.medianRadius*(midpoint-intercept)
 	return &grouping.Fit{
-		Boundary:     &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: logPrior},
-		Discriminant: discriminant,
-		ClientCount:  p.inside.count,
+		Boundary:            &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: logPrior},
+		Discriminant:        discriminant,
+		ClientCount:         p.inside.count,
+		NeighborClientCount: p.outside.count,
 	}
 }
 
-// measureResiduals returns each client's squared distance from its own side's centroid, relative
-// to the median of its side. Unlike the radius, it excludes the distance between the sides.
-func (p *partition) measureResiduals() []float64 {
+// measureResiduals returns each client's squared distance from its own side's centroid, which
+// unlike the radius excludes the distance between the sides. It also returns that squared distance,
+// less its estimation noise. The unit is the median squared radius.
+func (p *partition) measureResiduals() (residuals []float64, squaredShift float64) {
 	c := p.cohort
-	residuals := make([]float64, len(p.labels))
-	for _, side := range []bool{true, false} {
-		indexes := p.listSide(side)
-		// products[i] / totalWeight is the inner product of unit i with the side's centroid.
-		products := make([]float32, len(p.labels))
-		var totalWeight, squaredNorm float64
+	residuals = make([]float64, len(p.labels))
+	// products[side][i] is the inner product of unit i with that side's centroid.
+	var products [2][]float32
+	sides := [2][]int{p.listSide(true), p.listSide(false)}
+	for side, indexes := range sides {
+		totalWeight := 0.0
 		for _, index := range indexes {
-			tensor.Axpy(float32(1/c.radii[index]), c.gram[index], products)
 			totalWeight += c.getWeight(index)
 		}
+		products[side] = make([]float32, len(p.labels))
 		for _, index := range indexes {
-			squaredNorm += float64(products[index]) / c.radii[index] / (totalWeight * totalWeight)
+			tensor.Axpy(float32(1/c.radii[index]/totalWeight), c.gram[index], products[side])
 		}
+		var squaredNorm, crossProduct float64
+		for _, index := range indexes {
+			squaredNorm += float64(products[side][index]) / c.radii[index] / totalWeight
+			crossProduct += float64(products[0][index]) / c.radii[index] / totalWeight
+		}
+		for _, index := range indexes {
+			radius := c.radii[index]
+			residuals[index] = radius*radius*float64(c.gram[index][index]) - 2*radius*float64(products[side][index]) + squaredNorm
+			residuals[index] = max(residuals[index], minVariance)
+			squaredShift -= residuals[index] * math.Pow(c.getWeight(index)/totalWeight, 2)
+		}
+		squaredShift += squaredNorm - 2*float64(side)*crossProduct
+	}
+	return residuals, squaredShift
+}
+
+// normalizeBySide returns residuals relative to the median of each client's side.
+func (p *partition) normalizeBySide(residuals []float64) []float64 {
+	normalized := make([]float64, len(residuals))
+	for _, side := range []bool{true, false} {
+		indexes := p.listSide(side)
 		values := make([]float64, len(indexes))
 		for position, index := range indexes {
-			radius := c.radii[index]
-			values[position] = radius*radius*float64(c.gram[index][index]) - 2*radius*float64(products[index])/totalWeight + squaredNorm
+			values[position] = residuals[index]
 		}
 		median := applyRadiusFloor(values)
 		for position, index := range indexes {
-			residuals[index] = values[position] / median
+			normalized[index] = values[position] / median
 		}
 	}
-	return residuals
+	return normalized
+}
+
+// estimatePersonalVariance returns a lower bound on the part of a residual that does not shrink with
+// the client's example count: the intercept of residual = a / examples + b, less two standard errors.
+// It is 0 if the example counts are too alike to tell.
+func (p *partition) estimatePersonalVariance(residuals []float64, side bool) float64 {
+	var inverseCounts, values, weights []float64
+	totalWeight := 0.0
+	for _, index := range p.listSide(side) {
+		weight := p.cohort.getWeight(index) * p.cohort.getWeight(index)
+		inverseCounts = append(inverseCounts, 1/float64(p.cohort.members[index].exampleCount))
+		values, weights, totalWeight = append(values, residuals[index]), append(weights, weight), totalWeight+weight
+	}
+	count := float64(len(values))
+	floats.Scale(count/totalWeight, weights)
+	mean, variance := stat.MeanVariance(inverseCounts, weights)
+	if variance < minExampleCountVariation*mean*mean {
+		return 0
+	}
+	intercept, slope := stat.LinearRegression(inverseCounts, values, weights, false)
+	errorVariance := max(stat.Variance(values, weights)-slope*slope*variance, 0)
+	return max(intercept-2*math.Sqrt(errorVariance/count*(1+mean*mean/variance)), 0)
 }
 
 // overlaps reports whether at least half of the inside is among indexes, which are sorted.

@@ -21,10 +21,11 @@ const (
 
 // member is the latest signature of one client, quantized to 8 bits.
 type member struct {
-	client grouping.ClientKey
-	values []int8
-	scale  float32
-	seenAt float64
+	client       grouping.ClientKey
+	values       []int8
+	scale        float32
+	seenAt       float64
+	exampleCount uint32
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
 	group, spare uint64
 	// isRetained protects the member from eviction, because it resembles another member unusually well.
@@ -111,7 +112,7 @@ func (r *reservoir) addSample(sample *Sample, now float64) {
 			}
 			r.removeMember(m)
 		}
-		m = &member{client: sample.Client, values: values, scale: scale}
+		m = &member{client: sample.Client, values: values, scale: scale, exampleCount: max(sample.ExampleCount, 1)}
 		r.members[m.client] = m
 		if isKnown || sample.Balance == grouping.BalanceOne {
 			r.newcomers = append(r.newcomers, m)

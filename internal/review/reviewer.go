@@ -4,7 +4,6 @@
 package review
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -14,14 +13,16 @@ import (
 )
 
 const (
-	// workPerReview is the number of multiply-adds after which a call starts no further test.
-	// One test costs at most about 13e9.
-	workPerReview = 4e9
+	// workPerReview is the number of multiply-adds that a call spends, on average, on pair tests and
+	// again on searches. One test costs at most about 14e9.
+	workPerReview = 5e9
 	// reviewGrowth is the share of new signatures in a sample that makes its tests due again. The
 	// total work is then a constant multiple of the last test's.
 	reviewGrowth = 0.25
 	// maxReviewInterval is the number of calls after which a test is due however slowly its sample changes.
 	maxReviewInterval = 300
+	// pairRecheckInterval is the number of calls between checks that a group has the same neighbor.
+	pairRecheckInterval = 3
 	// minReviewArrivals is the fewest new signatures that make a test due.
 	minReviewArrivals = 3
 	// warmUpUpdatesPerSeed and warmUpUpdatesPerClient end the warm-up, whichever comes first.
@@ -42,9 +43,10 @@ type Reviewer struct {
 	// observedCount updates have been observed from firstSeenAt to lastSeenAt.
 	observedCount           int
 	firstSeenAt, lastSeenAt float64
-	// searchedNewcomerCount is newcomerCount at the last search of the newcomers.
-	searchedNewcomerCount int
-	reviewCount           int
+	// pairDebt and searchDebt are the work that earlier calls did beyond their budgets.
+	pairDebt, searchDebt float64
+	newcomerSearch       reviewMark
+	reviewCount          int
 }
 
 // reviewMark records the state in which a test last ran.
@@ -56,6 +58,8 @@ type reviewMark struct {
 	// neighbor and neighborArrivalCount describe the other group of a pair test.
 	neighbor             uint64
 	neighborArrivalCount int
+	// isUndecided marks a pair test that failed on a sample too incomplete to act on.
+	isUndecided bool
 }
 
 // New returns a reviewer with an empty sample.
@@ -98,6 +102,8 @@ type round struct {
 	// isRemoved marks the groups that intents remove, and isChanged all that they merge or split.
 	isRemoved, isChanged map[uint64]bool
 	work                 float64
+	// outageSeconds is the longest recent gap of the busiest group, in which no absence was unusual.
+	outageSeconds float64
 }
 
 func (r *Reviewer) newRound(pool *grouping.Pool) *round {
@@ -107,7 +113,10 @@ func (r *Reviewer) newRound(pool *grouping.Pool) *round {
 			delete(r.groups, id)
 		}
 	}
-	return &round{Reviewer: r, pool: pool, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{}}
+	return &round{
+		Reviewer: r, pool: pool, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
+		outageSeconds: pool.GetSeed(pool.GetDefaultGroup()).GetState().LongestGap,
+	}
 }
 
 // Review runs the tests that are most overdue, within a fixed amount of work, and returns the
@@ -123,39 +132,32 @@ func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
 	if r.observedCount < max(warmUpCount, 2*current.config.MinGroupClients) {
 		return current.intents
 	}
+	current.runDueTests(&r.pairDebt, current.measurePairUrgency, current.testPair)
 	current.searchNewcomers()
-	for _, test := range current.listDueTests() {
-		if current.work >= workPerReview {
-			break
-		}
-		if !current.isChanged[test.group.ID] {
-			test.run(test.group)
-		}
-	}
+	current.runDueTests(&r.searchDebt, current.measureSearchUrgency, current.searchGroup)
 	return current.intents
 }
 
-// dueTest is a test of one group. It is due at urgency 1.
-type dueTest struct {
-	group   *grouping.Seed
-	run     func(*grouping.Seed)
-	urgency float64
+// runDueTests runs test on the groups whose urgency is at least 1, most urgent first. debt carries
+// the work beyond workPerReview over to the next calls.
+func (r *round) runDueTests(debt *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
+	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool { return group.Pinned })
+	urgencies := make([]float64, len(groups))
+	for index, group := range groups {
+		urgencies[index] = measureUrgency(group)
+	}
+	r.work += *debt
+	for _, index := range slices.Backward(sortIndexes(urgencies)) {
+		if urgencies[index] >= 1 && r.work < workPerReview && !r.isChanged[groups[index].ID] {
+			test(groups[index])
+		}
+	}
+	*debt, r.work = max(r.work-workPerReview, 0), 0
 }
 
-func (r *round) listDueTests() []dueTest {
-	var tests []dueTest
-	for _, group := range r.pool.ListGroups() {
-		if group.Pinned {
-			continue
-		}
-		sample := r.getSample(group.ID)
-		tests = append(tests,
-			dueTest{group, r.testPair, r.measurePairUrgency(group, sample)},
-			dueTest{group, r.searchGroup, r.measureUrgency(group, sample, sample.search)})
-	}
-	tests = slices.DeleteFunc(tests, func(test dueTest) bool { return test.urgency < 1 })
-	slices.SortStableFunc(tests, func(a, b dueTest) int { return cmp.Compare(b.urgency, a.urgency) })
-	return tests
+func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
+	sample := r.getSample(group.ID)
+	return r.measureUrgency(group, sample, sample.search)
 }
 
 func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark reviewMark) float64 {
@@ -178,8 +180,15 @@ func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
 	return float64(sample.arrivalCount-arrivalCount) / max(growth*float64(len(sample.members)), minReviewArrivals)
 }
 
-func (r *round) measurePairUrgency(group *grouping.Seed, sample *groupSample) float64 {
+func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
+	sample := r.getSample(group.ID)
 	urgency := r.measureUrgency(group, sample, sample.pair) + float64(sample.departureCount)/float64(len(sample.members)/2+minReviewArrivals)
+	if age := r.reviewCount - sample.pair.reviewCount; age > 0 && age%pairRecheckInterval == 0 {
+		// Supports and centroids move without any new signature.
+		if neighbor := r.findLargerNeighbor(group); neighbor != nil && (neighbor.ID != sample.pair.neighbor || sample.pair.isUndecided && age >= maxReviewInterval) {
+			urgency++
+		}
+	}
 	if sample.pair.neighbor == 0 {
 		return urgency
 	}

@@ -16,7 +16,9 @@ const (
 	// maxRetainedShare bounds the retained part of a sample.
 	retainedAffinity = 1.4
 	maxRetainedShare = 0.25
-	// newcomerSearchArrivals is the number of newcomers after which they are searched again.
+	// The newcomers are searched again after newcomerSearchArrivals more of them, or
+	// newcomerSearchInterval calls.
+	newcomerSearchInterval = 6
 	newcomerSearchArrivals = 32
 	// confirmationClients is the number of a group's clients that a proposed child is compared with.
 	confirmationClients = 384
@@ -90,10 +92,13 @@ func (r *round) compareWithGroup(members []*member, group *grouping.Seed) *candi
 // searchNewcomers looks for a community among the latest new clients of all groups. Its clients
 // may be spread over several groups, and too few in each to make that group's search due.
 func (r *round) searchNewcomers() {
-	if r.newcomerCount-r.searchedNewcomerCount < newcomerSearchArrivals || !r.canAddGroup() {
+	arrivalCount := r.newcomerCount - r.newcomerSearch.arrivalCount
+	isDue := arrivalCount >= newcomerSearchArrivals ||
+		arrivalCount >= minReviewArrivals && r.reviewCount-r.newcomerSearch.reviewCount >= newcomerSearchInterval
+	if !isDue || !r.canAddGroup() {
 		return
 	}
-	r.searchedNewcomerCount = r.newcomerCount
+	r.newcomerSearch = reviewMark{arrivalCount: r.newcomerCount, reviewCount: r.reviewCount}
 	r.reassignMembers(r.pool, r.newcomers)
 	members := slices.Clone(r.newcomers)
 	if len(members) < 2*r.config.MinGroupClients {
@@ -106,7 +111,7 @@ func (r *round) searchNewcomers() {
 	candidates := r.buildCohort(members, residuals).searchCandidates(len(members))
 	// Residuals from different centroids blur a community, so these are only proposals.
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || !c.evidence.hasValley(1) || c.evidence.SelectionRatio < 1
+		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || !c.evidence.hasValley() || c.evidence.SelectionRatio < 1
 	})
 	for _, proposal := range candidates[:min(len(candidates), maxConfirmations)] {
 		estimate := proposal.cohort.estimateSide(proposal.labels, true)
