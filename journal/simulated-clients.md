@@ -20,6 +20,10 @@ matrix product (about 160 GFLOP/s), 9% in the exponential. Over real clients the
 held-out loss. The signature and the local model's loss depend only on the client's data, so they are computed once and shared by all runs.
 I stopped there: on a real cluster the nodes use several times the clients' CPU.
 
+The same benchmark on a busy machine, three runs each, shows what each routine gains by itself: portable Go 10.0 to 12.7 ms, AVX2 0.48 to 0.56 ms,
+AVX-512 0.31 to 0.37 ms. At the portable speed the demo would be impractical on an ARM laptop, so the matrix product also has a NEON routine.
+Its tests ran under QEMU; its speed is not measured, and the exponential there is still portable Go.
+
 ## Local training schedule
 
 Test loss with the true groups: two updates for each client, four at a time, each with coefficient 1/3. One run each.

@@ -9,8 +9,17 @@ import "math"
 // Lanes is the column count of a block.
 const Lanes = 16
 
-// minExponent bounds the argument of exp, so that no product of a probability is denormal.
-const minExponent = -40
+const (
+	// minExponent bounds the argument of exp, so that no product of a probability is denormal.
+	minExponent = -40
+	// tileRowCount divides the row count that a panelRoutine accepts.
+	tileRowCount = 8
+	floatBytes   = 4
+)
+
+// panelRoutine computes Lanes columns of c += a b in assembly. Strides are in bytes; stride is that of
+// the rows of b and c. All routines sum in the same order with fused multiply-adds, so their results are identical.
+type panelRoutine func(c, a, b *float32, rowCount, depth, aRowStride, aColumnStride, stride int)
 
 // Row is one row of a block.
 type Row = [Lanes]float32
@@ -36,11 +45,18 @@ func (s Strided) Transpose() Strided {
 func AddProduct(c []float32, a Strided, b []float32, columnCount int) {
 	rowCount, depth := len(c)/columnCount, len(b)/columnCount
 	// The vector code has no bounds checks.
-	if columnCount%Lanes != 0 || (rowCount-1)*a.RowStride+(depth-1)*a.ColumnStride >= len(a.Data) {
+	if columnCount%Lanes != 0 || depth == 0 || (rowCount-1)*a.RowStride+(depth-1)*a.ColumnStride >= len(a.Data) {
 		panic("kernel: the dimensions of AddProduct's operands do not match")
 	}
-	doneCount := addProductVectorized(c, a, b, rowCount, depth, columnCount)
-	addProductPortable(c, a, b, doneCount, columnCount)
+	vectorRowCount := 0
+	if addPanel := selectPanelRoutine(); addPanel != nil && rowCount >= tileRowCount {
+		vectorRowCount = rowCount - rowCount%tileRowCount
+		for column := 0; column < columnCount; column += Lanes {
+			addPanel(&c[column], &a.Data[0], &b[column], vectorRowCount, depth,
+				a.RowStride*floatBytes, a.ColumnStride*floatBytes, columnCount*floatBytes)
+		}
+	}
+	addProductPortable(c, a, b, vectorRowCount, columnCount)
 }
 
 func addProductPortable(c []float32, a Strided, b []float32, firstRow, columnCount int) {

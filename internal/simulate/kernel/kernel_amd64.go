@@ -2,32 +2,20 @@ package kernel
 
 import "golang.org/x/sys/cpu"
 
-const (
-	// tileRowCount divides the row count that the assembly routines accept.
-	tileRowCount = 8
-	floatBytes   = 4
-)
-
 var (
 	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 	hasAVX512 = cpu.X86.HasAVX512F
 )
 
-// addProductVectorized returns the number of leading rows of c that it computed.
-func addProductVectorized(c []float32, a Strided, b []float32, rowCount, depth, columnCount int) int {
-	rowCount -= rowCount % tileRowCount
-	if !hasAVX2 || rowCount == 0 {
-		return 0
+func selectPanelRoutine() panelRoutine {
+	switch {
+	case hasAVX2 && hasAVX512:
+		return addPanelAVX512
+	case hasAVX2:
+		return addPanelAVX2
+	default:
+		return nil
 	}
-	addPanel := addPanelAVX2
-	if hasAVX512 {
-		addPanel = addPanelAVX512
-	}
-	for column := 0; column < columnCount; column += Lanes {
-		addPanel(&c[column], &a.Data[0], &b[column], rowCount, depth,
-			a.RowStride*floatBytes, a.ColumnStride*floatBytes, columnCount*floatBytes)
-	}
-	return rowCount
 }
 
 func exponentiateColumnsVectorized(block []float32, sums *Row) bool {
@@ -43,9 +31,6 @@ func scaleColumnsVectorized(block []float32, factors *Row, rowSums []float32) bo
 	}
 	return hasAVX2
 }
-
-// The addPanel routines compute Lanes columns of c += a b. Strides are in bytes.
-// Both sum in the same order, so their results are identical.
 
 //go:noescape
 func addPanelAVX2(c, a, b *float32, rowCount, depth, aRowStride, aColumnStride, stride int)

@@ -4,4 +4,4 @@ package kernel
 
 import "testing"
 
-func runWithEachInstructionSet(t *testing.T, test func(*testing.T)) { t.Run("portable", test) }
+func runWithEachInstructionSet(t *testing.T, test func(*testing.T)) { test(t) }
