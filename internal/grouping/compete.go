@@ -1,16 +1,12 @@
 package grouping
 
 import (
-	"math"
-
 	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
 	// maxBoundaryCrossings bounds the walk from the nearest group, since boundaries can form a cycle.
 	maxBoundaryCrossings = 3
-	// inlineSeedCount is the pool size up to which Compete does not allocate.
-	inlineSeedCount = 256
 )
 
 // Outcome is the result of one signature's competition.
@@ -30,19 +26,9 @@ type Outcome struct {
 // correction a well-averaged seed would capture the clients of every young one. Distance alone is
 // too coarse between a dialect and a community many times its size, which is what boundaries are for.
 func (p *Pool) Compete(signature []float32) Outcome {
-	// A score omits the signature's squared norm, which is the same for every seed.
-	scores := make([]float64, 0, inlineSeedCount)
-	nearestSeed, nearestGroup := 0, -1
-	for index, seed := range p.seeds {
-		product := clampStatistic(tensor.Dot(signature, seed.GetCentroid()), -maxStatistic)
-		scores = append(scores, p.squaredNorms[index]-2*product-seed.state.CentroidNoise)
-		if scores[index] < scores[nearestSeed] {
-			nearestSeed = index
-		}
-		if !seed.Spare && (nearestGroup < 0 || scores[index] < scores[nearestGroup]) {
-			nearestGroup = index
-		}
-	}
+	ranking := p.newRanking(signature)
+	nearestSeed := ranking.findNearest(func(int) bool { return true })
+	nearestGroup := ranking.findNearest(func(index int) bool { return !p.seeds[index].Spare })
 	squaredDistance := p.measureSquaredDistance(signature, nearestGroup)
 	group := p.crossBoundaries(signature, nearestGroup, squaredDistance)
 	winner := group
@@ -53,11 +39,8 @@ func (p *Pool) Compete(signature []float32) Outcome {
 		squaredDistance = p.measureSquaredDistance(signature, winner)
 	}
 	outcome := Outcome{Group: p.seeds[group].ID, Winner: p.seeds[winner].ID, SquaredDistance: float32(squaredDistance)}
-	rivalScore := math.Inf(1)
-	for index, score := range scores {
-		if index != winner && score < rivalScore {
-			outcome.Rival, rivalScore = p.seeds[index].ID, score
-		}
+	if rival := ranking.findNearest(func(index int) bool { return index != winner }); rival >= 0 {
+		outcome.Rival = p.seeds[rival].ID
 	}
 	return outcome
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -17,6 +18,8 @@ type Pool struct {
 	squaredNorms []float64
 	// boundaries[i] lists the boundaries that have seeds[i] on either side.
 	boundaries [][]boundarySides
+	// getQuantizedCentroids is lazy, since most pools of an epoch never compete.
+	getQuantizedCentroids func() *tensor.QuantizedMatrix
 }
 
 // boundarySides holds the indexes of the seed that stores a boundary, and of its neighbor.
@@ -30,6 +33,7 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 		config: c, seeds: sorted,
 		squaredNorms: make([]float64, len(sorted)), boundaries: make([][]boundarySides, len(sorted)),
 	}
+	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
 	for index, seed := range sorted {
 		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
 		if neighbor, found := p.findIndex(seed.state.Boundary.GetNeighbor()); found {

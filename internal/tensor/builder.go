@@ -103,7 +103,7 @@ func (b *Builder) addScales(name string, shape []int, values []float32) func([]b
 	rowLength := len(values) / rowCount
 	scales := make([]float32, rowCount)
 	for row := range scales {
-		scales[row] = max(Measure(values[row*rowLength:][:rowLength]).MaxMagnitude/maxI8, minI8Scale)
+		scales[row] = computeI8Scale(Measure(values[row*rowLength:][:rowLength]))
 	}
 	b.AddFloats(api.ScalePrefix+name, []int{rowCount}, scales, F32)
 	return func(destination []byte) {
@@ -112,6 +112,8 @@ func (b *Builder) addScales(name string, shape []int, values []float32) func([]b
 		}
 	}
 }
+
+func computeI8Scale(norms Norms) float32 { return max(norms.MaxMagnitude/maxI8, minI8Scale) }
 
 func (b *Builder) addEntry(name string, dtype DType, shape []int, byteCount int, writeData func([]byte)) {
 	if shape == nil {

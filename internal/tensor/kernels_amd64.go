@@ -25,6 +25,15 @@ func dot(a, b []float32) (sum float32) {
 	return sum + dotPortable(a[n:], b[n:])
 }
 
+func dotI8(a []float32, b []byte) (sum float32) {
+	n := countVectorized(len(a))
+	tail := b[n:]
+	if n > 0 {
+		sum = dotI8AVX2(&a[0], &b[0], n)
+	}
+	return sum + dotI8Portable(a[n:], tail)
+}
+
 func squaredDistance(a, b []float32) (sum float32) {
 	n := countVectorized(len(a))
 	if n > 0 {
@@ -118,6 +127,9 @@ func decodeI8(destination []float32, data []byte, scales []float32) {
 
 //go:noescape
 func dotAVX2(a, b *float32, count int) float32
+
+//go:noescape
+func dotI8AVX2(a *float32, b *byte, count int) float32
 
 //go:noescape
 func squaredDistanceAVX2(a, b *float32, count int) float32

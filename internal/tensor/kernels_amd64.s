@@ -56,6 +56,13 @@ done:                       \
 	VMOVUPS     OFFSET(SI)(AX*4), Y4 \
 	VFMADD231PS OFFSET(DI)(AX*4), Y4, SUM
 
+// The prefetch crosses the 4 KiB page boundaries at which the hardware's stops. It cannot fault.
+#define DOT_I8_STEP(OFFSET, SUM, UNUSED) \
+	PREFETCHT0  2048(DI)(AX*1)            \
+	VPMOVSXBD   (OFFSET/4)(DI)(AX*1), Y4 \
+	VCVTDQ2PS   Y4, Y4                   \
+	VFMADD231PS OFFSET(SI)(AX*4), Y4, SUM
+
 #define DISTANCE_STEP(OFFSET, SUM, UNUSED) \
 	VMOVUPS     OFFSET(SI)(AX*4), Y4     \
 	VSUBPS      OFFSET(DI)(AX*4), Y4, Y4 \
@@ -72,6 +79,16 @@ TEXT ·dotAVX2(SB), NOSPLIT, $0-28
 	MOVQ b+8(FP), DI
 	MOVQ count+16(FP), CX
 	REDUCE(DOT_STEP)
+	VZEROUPPER
+	MOVSS X0, ret+24(FP)
+	RET
+
+// func dotI8AVX2(a *float32, b *byte, count int) float32
+TEXT ·dotI8AVX2(SB), NOSPLIT, $0-28
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ count+16(FP), CX
+	REDUCE(DOT_I8_STEP)
 	VZEROUPPER
 	MOVSS X0, ret+24(FP)
 	RET

@@ -55,6 +55,18 @@ func TestKernelsMatchFloat64Arithmetic(t *testing.T) {
 	}
 }
 
+func TestQuantizedBoundsAreValidAndTight(t *testing.T) {
+	for length := 1; length < 100; length++ {
+		x, rows := generateValues(1, length), [][]float32{generateValues(2, length), make([]float32, length), generateValues(3, length)}
+		for i, bound := range NewQuantizedMatrix(rows).AppendUpperBounds(nil, x) {
+			slack := bound - float64(Dot(x, rows[i]))
+			if limit := 0.03 * math.Sqrt(float64(Dot(x, x)*Dot(rows[i], rows[i]))); !(slack >= 0 && slack <= limit) {
+				t.Fatalf("length %d, row %d: the bound exceeds the product by %v, expected 0 to %v", length, i, slack, limit)
+			}
+		}
+	}
+}
+
 func TestMeasureFindsNonFiniteValueAtEveryIndex(t *testing.T) {
 	for index := range 77 {
 		x := generateValues(1, 77)

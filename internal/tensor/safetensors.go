@@ -1,16 +1,11 @@
 package tensor
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"slices"
-	"unicode/utf8"
 )
 
 // The safetensors layout:
@@ -64,13 +59,6 @@ type File struct {
 	Metadata map[string]string
 }
 
-type headerEntry struct {
-	name        string
-	DType       DType `json:"dtype"`
-	Shape       []int `json:"shape"`
-	DataOffsets []int `json:"data_offsets"`
-}
-
 // CountElements returns the number of elements of a tensor with the given shape.
 func CountElements(shape []int) int {
 	count := 1
@@ -114,68 +102,6 @@ func (f *File) FindTensor(name string) (Tensor, bool) {
 		return Tensor{}, false
 	}
 	return f.Tensors[index], true
-}
-
-// parseHeader reads the keys as tokens, because decoding into a map would hide duplicate names.
-func parseHeader(header []byte) (entries []headerEntry, metadata map[string]string, err error) {
-	if !utf8.Valid(header) {
-		return nil, nil, errors.New("invalid UTF-8")
-	}
-	decoder := json.NewDecoder(bytes.NewReader(header))
-	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
-		return nil, nil, errors.New("expected a JSON object")
-	}
-	seen := map[string]bool{}
-	for decoder.More() {
-		token, err := decoder.Token()
-		if err != nil {
-			return nil, nil, err
-		}
-		name, _ := token.(string) // Decoder.Token returns only strings in key position.
-		if seen[name] {
-			return nil, nil, fmt.Errorf("duplicate key %.200q", name)
-		}
-		seen[name] = true
-		if name == metadataKey {
-			err = decoder.Decode(&metadata)
-		} else {
-			entry := headerEntry{name: name}
-			if err = decoder.Decode(&entry); err == nil {
-				err = entry.validate()
-			}
-			entries = append(entries, entry)
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("key %.200q: %w", name, err)
-		}
-	}
-	if _, err := decoder.Token(); err != nil {
-		return nil, nil, fmt.Errorf("unterminated JSON object: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, nil, errors.New("unexpected data after the JSON object")
-	}
-	return entries, metadata, nil
-}
-
-func (e *headerEntry) validate() error {
-	bitCount, known := bitsByDType[e.DType]
-	if !known {
-		return fmt.Errorf("unknown dtype %.20q", e.DType)
-	}
-	if e.Shape == nil || len(e.DataOffsets) != 2 || e.DataOffsets[0] < 0 || e.DataOffsets[1] < e.DataOffsets[0] {
-		return errors.New("expected a shape and data_offsets [begin, end] with 0 <= begin <= end")
-	}
-	for _, dimension := range e.Shape {
-		if dimension < 0 || (dimension > 0 && bitCount > math.MaxInt/dimension) {
-			return fmt.Errorf("dimension %d is negative or overflows the tensor size", dimension)
-		}
-		bitCount *= dimension
-	}
-	if byteCount := e.DataOffsets[1] - e.DataOffsets[0]; bitCount%8 != 0 || bitCount/8 != byteCount {
-		return fmt.Errorf("data_offsets span %d bytes, but the dtype and shape require %d bits", byteCount, bitCount)
-	}
-	return nil
 }
 
 func sliceData(entries []headerEntry, data []byte) ([]Tensor, error) {

@@ -45,16 +45,18 @@ func TestParseRefusesInvalidStructure(t *testing.T) {
 		dataLength      int
 		expectedMessage string
 	}{
-		{"[]", 0, "expected a JSON object"},
-		{"{" + first, 4, "unterminated"},
+		{"[]", 0, "expected JSON {"},
+		{"{" + first, 4, "unexpected EOF"},
 		{"{} {}", 0, "after the JSON object"},
 		{"{\"\xff\":{}}", 0, "invalid UTF-8"},
 		{`{"__metadata__":{"loss":1}}`, 0, "__metadata__"},
 		{`{"a":{"dtype":"F32","data_offsets":[0,4]}}`, 4, "expected a shape"},
-		{"{" + first + "," + formatEntry("a", "F32", "[1]", "[4,8]") + "}", 8, "duplicate key"},
+		{"{" + first + "," + formatEntry("a", "F32", "[1]", "[4,8]") + "}", 8, "duplicate"},
 		{"{" + first + "," + formatEntry("b", "F32", "[1]", "[0,4]") + "}", 4, "expected 4"},
 		{"{" + first + "," + formatEntry("b", "F32", "[1]", "[8,12]") + "}", 12, "expected 4"},
 		{"{" + first + "}", 5, "1 bytes follow"},
+		{"{" + formatEntry("a", "F32", "[1.0]", "[0,4]") + "}", 4, "expected an integer"},
+		{"{" + formatEntry("a", "F32", "[1", "[0,4]") + "}", 4, "shape"},
 		{"{" + formatEntry("a", "F33", "[1]", "[0,4]") + "}", 4, "unknown dtype"},
 		{"{" + formatEntry("a", "F32", "[2]", "[0,4]") + "}", 4, "require 64 bits"},
 		{"{" + formatEntry("a", "F32", "[-1,-1]", "[0,4]") + "}", 4, "negative"},
