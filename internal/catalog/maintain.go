@@ -47,15 +47,22 @@ func (s *Store) Maintain(ctx context.Context) {
 		s.blobs.Collect(version, s.listRetainedDigests())
 
 		if err := s.prepareVersion(ctx, view); err != nil && ctx.Err() == nil {
-			s.logger.Warn("cannot fetch the blobs of the catalog", "version", version, "error", err)
-			select {
-			case <-time.After(maintenanceRetryDelay):
-			case <-ctx.Done():
-			}
+			s.waitAfterFailure(ctx, version, err)
 			continue
 		}
 		nextVersion = version + 1
 	}
+}
+
+// waitAfterFailure logs the failure only if the version is current. A node that is
+// catching up passes through versions whose blobs its peers have long collected.
+func (s *Store) waitAfterFailure(ctx context.Context, version uint64, failure error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenanceRetryDelay)
+	defer cancel()
+	if view, err := s.ledger.ReadView(ctx); err == nil && view.Catalog.Version == version {
+		s.logger.Warn("cannot fetch the blobs of the catalog", "version", version, "error", failure)
+	}
+	_, _ = s.ledger.WaitForVersion(ctx, version+1)
 }
 
 func (s *Store) prepareVersion(ctx context.Context, view *ledger.View) error {
