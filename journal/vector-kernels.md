@@ -27,5 +27,19 @@ values in rows of 48, median (range) of five alternating runs on one core of an 
 - *I8 with one call for each row* was the wrong guess: at 48 elements the call costs more than the row. Moving the row loop into the assembly took
   decoding from 18 (16-25) to 5.3 (4.1-6.5) µs, and adding to a sum from 25 to 13. I8 encoding still makes two calls a row; it runs on clients, and once a model on nodes.
 
-**What is left.** Most of `ParseUpdate` is no longer the kernels: about 30 µs of 42 for F32, which is the JSON header and allocation.
-arm64 runs the portable kernels.
+**The header.** With the kernels fast, `encoding/json` was about half of `ParseUpdate`, and 3.7% of a node's CPU. Reading tokens with `jsontext` took the whole call from
+36 (24-40) to 21 (16-23) µs for F32, and from 57 (50-59) to 27 (20-31) for I8. A cache of parsed headers was not built: the held-out losses make each upload's header unique.
+
+**The competition.** The 0.26 µs dot product above is in cache. On a node with 200 groups, `Pool.Compete` took 370 µs and 28% of the CPU, because 3.3 MB of centroids
+came from memory on each call. It now scans a contiguous I8 copy for a lower bound on each score (Cauchy-Schwarz on the quantization error), and computes in float32 only the scores
+that turn out lowest, so the outcome is the same. `BenchmarkCompeteByPoolCount`, 208 seeds, same method:
+
+| | Float32 | I8 bounds | I8 bounds, with prefetch |
+|---|---|---|---|
+| Centroids in cache | 67 (55-78) | 64 (57-67) | 63 (52-83) |
+| Centroids out of cache | 291 (218-397) | 182 (104-215) | 114 (91-161) |
+
+Quantization gains nothing in cache, where the conversion to float32 is the limit. A worry that real centroids, which share a large common component, would make the bounds
+too loose was unfounded: a competition rescored 2.3 to 3.0 seeds on average, on `languages` (20 to 36 seeds) and on a generated mixture (58 to 245 seeds). So the centroids are not centred.
+
+**What is left.** A 16-bit signature with integer multiply-add should lower the in-cache floor, but was not tried. arm64 runs the portable kernels.
