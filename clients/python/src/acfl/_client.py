@@ -79,7 +79,7 @@ class Client:
         state_file: str | os.PathLike[str] | None,
         *,
         upload_encoding: Encoding = "i8",
-        download_encoding: Encoding = "f16",
+        download_encoding: Encoding = "i8",
     ) -> None:
         for encoding in (upload_encoding, download_encoding):
             if encoding not in get_args(Encoding):
