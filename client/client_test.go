@@ -235,7 +235,7 @@ func TestRunRoundKeepsBestModelAndReportsLosses(t *testing.T) {
 	// The loss of a model is its scalar parameter.
 	const scalar = "température"
 	for expected, offsets := range map[ModelSource][2]float32{SourceServed: {1, 2}, SourceFineTuned: {-2, -1}, SourceLocal: {-1, -2}} {
-		runWithHarness(t, Options{}, func(h *harness) {
+		runWithHarness(t, Options{Encoding: api.EncodingF32}, func(h *harness) {
 			local := h.cluster.GetReference().Parameters.Clone()
 			servedLoss := local[scalar][0]
 			local[scalar][0] += offsets[1]

@@ -24,10 +24,10 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-// Defaults of Options.
+// Defaults of Options. journal/encodings.md has the cost of each encoding.
 const (
-	DefaultUploadEncoding    = api.EncodingF32
-	DefaultDownloadEncoding  = api.EncodingF32
+	DefaultUploadEncoding    = api.EncodingI8
+	DefaultDownloadEncoding  = api.EncodingI8
 	DefaultSignatureEncoding = api.EncodingF32
 	DefaultAttemptTimeout    = time.Minute
 	DefaultRetryTimeout      = 2 * time.Minute
