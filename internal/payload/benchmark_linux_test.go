@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -83,8 +82,6 @@ func startLoopbackCluster(b *testing.B, upCount int, options Options) *loopbackC
 
 // readCounters returns the cumulative costs of the whole cluster, by the unit under which they are reported.
 func (c *loopbackCluster) readCounters(b *testing.B) map[string]float64 {
-	var usage syscall.Rusage
-	checkError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	statistics, err := os.ReadFile("/proc/self/io")
@@ -93,7 +90,7 @@ func (c *loopbackCluster) readCounters(b *testing.B) map[string]float64 {
 	_, err = fmt.Sscanf(string(statistics[strings.Index(string(statistics), "syscr"):]), "syscr: %f\nsyscw: %f", &readCalls, &writeCalls)
 	checkError(b, err)
 	counters := map[string]float64{
-		"cpu-µs":       float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e3,
+		"cpu-µs":       float64(storetest.ReadCPUTime(b).Microseconds()),
 		"io-syscalls":  readCalls + writeCalls,
 		"allocations":  float64(memory.Mallocs),
 		"allocated-KB": float64(memory.TotalAlloc) / 1e3,

@@ -1,23 +1,33 @@
 package segment
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const writeBufferBytes = 1 << 20
 
-// A blockWriter appends to a file in whole blocks. Its first error is sticky.
+// A blockWriter appends to a file in whole blocks, with direct I/O where the
+// file system supports it. Its first error is sticky.
 type blockWriter struct {
 	vfs.File
 	// offset includes the buffered bytes.
-	offset int64
-	buffer []byte
-	err    error
+	offset   int64
+	buffer   []byte
+	isDirect bool
+	err      error
 }
 
 func (b *blockWriter) reset(file vfs.File) {
 	if b.buffer == nil {
-		b.buffer = make([]byte, writeBufferBytes)
+		// Direct I/O needs an aligned address.
+		unaligned := make([]byte, writeBufferBytes+blockBytes)
+		b.buffer = unaligned[-uintptr(unsafe.Pointer(&unaligned[0]))%blockBytes:]
 	}
-	*b = blockWriter{File: file, buffer: b.buffer[:0]}
+	*b = blockWriter{File: file, buffer: b.buffer[:0], isDirect: setDirect(file, true)}
 }
 
 func (b *blockWriter) appendBytes(data []byte) {
@@ -33,7 +43,13 @@ func (b *blockWriter) appendBytes(data []byte) {
 
 func (b *blockWriter) flushBuffer() {
 	if b.err == nil && len(b.buffer) > 0 {
-		_, b.err = b.Write(b.buffer)
+		var count int
+		count, b.err = b.Write(b.buffer)
+		// EINVAL means that the device's sectors are larger than blockBytes.
+		if b.isDirect && errors.Is(b.err, syscall.EINVAL) && setDirect(b.File, false) {
+			b.isDirect = false
+			_, b.err = b.Write(b.buffer[count:])
+		}
 	}
 	b.buffer = b.buffer[:0]
 }

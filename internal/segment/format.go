@@ -20,7 +20,8 @@ import (
 //
 // The header checksum is seeded with SALT. Recovery can therefore search for the
 // next record after a damaged one: bytes in a body, which a client chooses,
-// cannot pass for a header.
+// cannot pass for a header. A recycled file is renamed to a new SALT, which
+// invalidates its previous records.
 const (
 	nameFormat  = "v1-%016x.segment"
 	nameSuffix  = ".segment"

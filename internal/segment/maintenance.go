@@ -13,6 +13,8 @@ const (
 	// CompactionDelay is how long garbage waits for the rest of its segment to be
 	// collected. Under steady load that happens first, and nothing is copied.
 	CompactionDelay = 8 * time.Second
+	// maxSpareAge leaves the writer half of CompactionDelay to overwrite a spare.
+	maxSpareAge = CompactionDelay / 2
 
 	maintenanceInterval  = 500 * time.Millisecond
 	compactionBatchBytes = 4 << 20
@@ -56,11 +58,18 @@ func (s *Store) selectReclaimable() []*segment {
 	var empty, sparse []*segment
 	for g := range s.segments {
 		hasExcessGarbage := float64(g.garbageBytes) > s.options.MaxGarbageFraction*float64(g.garbageBytes+g.liveBytes)
-		if g.liveBytes == 0 && g.isSealed {
+		switch {
+		case g.isSpare():
+			continue
+		case g.liveBytes == 0 && g.isSealed:
 			empty = append(empty, g)
-		} else if hasExcessGarbage && time.Since(g.garbageTime) >= CompactionDelay {
+		case hasExcessGarbage && time.Since(g.garbageTime) >= CompactionDelay,
+			!g.staleTime.IsZero() && time.Since(g.staleTime) >= CompactionDelay:
 			sparse = append(sparse, g)
+		default:
+			continue
 		}
+		g.isReclaiming = true
 	}
 	return append(empty, sparse...)
 }

@@ -10,6 +10,11 @@
 //
 // A second goroutine removes segments that have no live record, and compacts
 // those whose garbage has exceeded its limit for CompactionDelay.
+//
+// An empty segment is first kept as a spare for the writer to overwrite, because
+// a sync that allocates no blocks needs no file system journal commit. A recycled
+// file inherits the age of its garbage, so recycling never postpones erasure: if
+// traffic does not overwrite the old content in time, the file is compacted.
 package segment
 
 import (
@@ -63,6 +68,19 @@ type segment struct {
 	liveBytes, garbageBytes int64
 	// garbageTime is when garbageBytes became positive.
 	garbageTime time.Time
+	// staleTime is the garbageTime of a recycled file's previous content. It is
+	// zero once all of that content is overwritten.
+	staleTime time.Time
+	// recyclableBytes is the file's size if the writer may reuse it once it has
+	// no live record, and otherwise zero.
+	recyclableBytes int64
+	// isReclaiming means that the maintenance goroutine will remove the file.
+	isReclaiming bool
+}
+
+// isSpare reports whether the writer may recycle the file now.
+func (g *segment) isSpare() bool {
+	return g.recyclableBytes > 0 && !g.isReclaiming && g.liveBytes == 0 && time.Since(g.garbageTime) < maxSpareAge
 }
 
 func (g *segment) addGarbage(size int64) {

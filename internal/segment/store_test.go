@@ -58,12 +58,12 @@ func expectAbsent(t testing.TB, s *Store, record Record) {
 	}
 }
 
-// runWorkload writes, collects and compacts, and reports each acknowledged record that is never collected.
+// runWorkload writes, collects, recycles and compacts, and reports each acknowledged record that is never collected.
 func runWorkload(t *testing.T, s *Store, acknowledge func(Record)) {
 	for round := range 6 {
 		for number := round * 10; number < round*10+10; number += 2 {
 			permanent, temporary := makeRecord(number, 100), makeRecord(number+1, uint64(round))
-			if number%10 > 0 {
+			if number%20 > 0 {
 				permanent.Stamp = temporary.Stamp
 			}
 			if s.Put(t.Context(), permanent, temporary) == nil && permanent.Stamp == 100 {
@@ -101,8 +101,8 @@ func TestAcknowledgedRecordsSurviveCrashAtEveryOperation(t *testing.T) {
 			acknowledged = append(acknowledged, record)
 		})
 		s.Close()
-		if len(acknowledged) != 6 {
-			t.Fatalf("%d records were acknowledged, expected 6", len(acknowledged))
+		if len(acknowledged) != 3 {
+			t.Fatalf("%d records were acknowledged, expected 3", len(acknowledged))
 		}
 		for _, c := range append(crashes, crash{disk.Crash(0, 0), acknowledged}) {
 			recovered := openStore(t, c.disk)
@@ -127,7 +127,7 @@ func TestAcknowledgedRecordsSurviveErrorAtEveryOperation(t *testing.T) {
 			var acknowledged []Record
 			runWorkload(t, s, func(record Record) { acknowledged = append(acknowledged, record) })
 			wasInjected = operationCount.Load() >= failingIndex
-			if len(acknowledged) < 5 {
+			if len(acknowledged) < 2 {
 				t.Fatalf("one error at operation %d left %d acknowledged records", failingIndex, len(acknowledged))
 			}
 			if usedBytes := disk.GetUsedBytes(t); usedBytes > len(acknowledged)*3*blockBytes {
@@ -238,6 +238,42 @@ func TestCollectedBytesLeaveAnIdleDisk(t *testing.T) {
 			}
 		}
 		expectRecords(t, openStore(t, crashed), kept)
+	})
+}
+
+func TestSteadyLoadRecyclesFilesAndStaleContentIsErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk()
+		s := openStore(t, disk)
+		var createCount atomic.Int32
+		disk.SetFault(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate {
+				createCount.Add(1)
+			}
+			return nil
+		})
+		const epochCount, epochSize = 30, 12
+		for number := range epochCount * epochSize {
+			if stamp := uint64(number / epochSize); number%epochSize == 0 && stamp >= 2 {
+				s.Collect(stamp-2, nil)
+			}
+			putRecords(t, s, makeRecord(number, uint64(number/epochSize)))
+			time.Sleep(time.Second / epochSize)
+		}
+		if createCount.Load() > 9 {
+			t.Fatalf("90 segments needed %d new files", createCount.Load())
+		}
+		s.Collect(epochCount, nil)
+		kept := makeRecord(1000, 100)
+		putRecords(t, s, kept) // It overwrites only the start of a recycled file.
+		if keys := openStore(t, disk.Crash(0, 0)).ListKeys(); len(keys) > 3*epochSize {
+			t.Fatalf("recovery found %d records, so some are from before recycling", len(keys))
+		}
+		time.Sleep(purgeTime)
+		if usedBytes := disk.GetUsedBytes(t); usedBytes != 2*blockBytes {
+			t.Fatalf("one live record uses %d bytes", usedBytes)
+		}
+		expectRecords(t, openStore(t, disk.Crash(0, 0)), kept)
 	})
 }
 

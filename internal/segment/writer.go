@@ -82,6 +82,8 @@ type writer struct {
 	// active is nil until the first write after a seal.
 	active *segment
 	file   blockWriter
+	// staleBytes is the size of the active file's previous content, if it was recycled.
+	staleBytes int64
 }
 
 func (w *writer) run() {
@@ -136,7 +138,7 @@ func (w *writer) commitBatch(batch []*writeRequest) error {
 	}
 	// After a failed write or sync the file's state is unknown, and a later sync
 	// could succeed without the lost pages. It is never written again.
-	if err != nil || w.file.offset >= s.options.SegmentBytes {
+	if err != nil || w.isFull() {
 		w.sealActive()
 	}
 	return err
@@ -184,18 +186,49 @@ func (w *writer) writeRecords(records []pendingRecord) error {
 	return err
 }
 
-func (w *writer) startSegment() error {
+// isFull also requires that all previous content of the active file is overwritten.
+func (w *writer) isFull() bool {
+	return w.file.err == nil && w.file.offset >= max(w.store.options.SegmentBytes, w.staleBytes)
+}
+
+// takeSpare returns the spare with the newest garbage, so that surplus spares expire, or nil.
+func (s *Store) takeSpare() (spare *segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for g := range s.segments {
+		if g.isSpare() && (spare == nil || g.garbageTime.After(spare.garbageTime)) {
+			spare = g
+		}
+	}
+	delete(s.segments, spare)
+	return spare
+}
+
+func (w *writer) startSegment() (err error) {
 	s := w.store
-	created := &segment{salt: generateSalt()}
-	file, err := s.options.FS.Create(s.getPath(created), vfs.WriteCategoryUnspecified)
+	started := &segment{salt: generateSalt()}
+	var file vfs.File
+	spare := s.takeSpare()
+	if spare == nil {
+		w.staleBytes = 0
+		file, err = s.options.FS.Create(s.getPath(started), vfs.WriteCategoryUnspecified)
+	} else {
+		w.staleBytes, started.staleTime = spare.recyclableBytes, spare.garbageTime
+		file, err = s.options.FS.ReuseForWrite(s.getPath(spare), s.getPath(started), vfs.WriteCategoryUnspecified)
+	}
+	s.mutex.Lock()
+	s.segments[started] = struct{}{}
+	// After a failure the file may exist under either name, and both are reclaimed.
+	if started.isSealed = err != nil; err != nil && spare != nil {
+		spare.isReclaiming = true
+		s.segments[spare] = struct{}{}
+	}
+	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	w.active = created
+	w.active = started
 	w.file.reset(file)
-	s.mutex.Lock()
-	s.segments[created] = struct{}{}
-	s.mutex.Unlock()
 	return syncDirectory(s.options.FS, s.options.Directory)
 }
 
@@ -205,7 +238,14 @@ func (w *writer) sealActive() {
 	}
 	_ = w.file.Close() // Every acknowledged record was already synced.
 	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
 	w.active.isSealed = true
-	w.store.mutex.Unlock()
+	if w.isFull() {
+		w.active.staleTime = time.Time{}
+		// A file grows by part of a batch each time that it is recycled.
+		if w.file.offset <= 2*w.store.options.SegmentBytes {
+			w.active.recyclableBytes = w.file.offset
+		}
+	}
 	w.active = nil
 }

@@ -67,11 +67,14 @@ func encodeFrame(kind frameKind, callID uint64, method string, parts ...[]byte) 
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(bodyBytes))
 	encoded = append(encoded, byte(kind), byte(len(method)))
 	encoded = binary.LittleEndian.AppendUint64(encoded, callID)
-	encoded = append(encoded, method...)
+	return appendParts(append(encoded, method...), parts)
+}
+
+func appendParts(buffer []byte, parts [][]byte) []byte {
 	for _, part := range parts {
-		encoded = append(encoded, part...)
+		buffer = append(buffer, part...)
 	}
-	return encoded
+	return buffer
 }
 
 type frameReader struct {

@@ -22,6 +22,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/acfl/acfl/internal/bufferpool"
 )
 
 const warningInterval = 10 * time.Second
@@ -255,7 +257,7 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 		return nil, fmt.Errorf("call %s: %w", m.Name, err)
 	}
 	if to == t.options.NodeID {
-		return t.invokeHandler(ctx, to, m.Name, bytes.Join(parts, nil))
+		return t.invokeHandler(ctx, to, m.Name, appendParts(bufferpool.Get(sumLengths(parts))[:0], parts))
 	}
 	lane := t.selectLane(to, m.Bulk, false)
 	if lane == nil {
