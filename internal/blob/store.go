@@ -138,8 +138,8 @@ func (s *Store) Get(ctx context.Context, d Digest, voters []uint64) ([]byte, err
 func (s *Store) fetchBlob(d Digest, voters []uint64) (data []byte, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
-	ranked, _ := s.selector.RankNodes(slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return node == s.nodeID }))
-	err = s.selector.Gather(ctx, ranked, 1, func(reply []byte) int {
+	peers := slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return node == s.nodeID })
+	err = s.selector.Gather(ctx, s.selector.RankNodes(peers).Nodes, func(reply []byte) int {
 		if ComputeDigest(reply) != d {
 			return 1
 		}

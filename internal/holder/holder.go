@@ -3,7 +3,6 @@
 package holder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,10 @@ const (
 	// medianStep is the relative change of the median estimate for each sample.
 	medianStep = 1.0 / 32
 	// penaltyDuration is how long a slow or failing node is ranked after the others.
-	penaltyDuration = time.Second
+	penaltyDuration = 2 * time.Second
+	// A successful call ends an unhealthy node's penalty within recoveryMultiplier
+	// times its latency: soon after a brief stall, but not while a disk stays slow.
+	recoveryMultiplier = 4
 )
 
 // ComputeMajority returns the size of a majority of voters, which must be
@@ -44,19 +46,31 @@ type Selector struct {
 	mutex         sync.Mutex
 	rotation      int
 	medianLatency time.Duration
-	penaltyEnds   map[uint64]time.Time
+	penalties     map[uint64]penalty
+}
+
+// A penalty holds the times until which a node counts as slow and as unhealthy.
+type penalty struct {
+	slowEnd, unhealthyEnd time.Time
+}
+
+// Ranking orders nodes by preference: this node, the other responsive ones in a
+// rotation that spreads load evenly, then the slow, unhealthy and unreachable ones.
+type Ranking struct {
+	Nodes []uint64
+	// The first HealthyCount nodes are responsive or slow, and the first ReachableCount are reachable.
+	HealthyCount, ReachableCount int
 }
 
 // NewSelector returns a Selector for the calls of method from the node nodeID.
 func NewSelector(t *transport.Transport, nodeID uint64, method transport.Method) *Selector {
-	return &Selector{transport: t, nodeID: nodeID, method: method, medianLatency: minHedgeDelay / hedgeMultiplier, penaltyEnds: map[uint64]time.Time{}}
+	return &Selector{transport: t, nodeID: nodeID, method: method, medianLatency: minHedgeDelay / hedgeMultiplier, penalties: map[uint64]penalty{}}
 }
 
-// RankNodes orders nodes by preference: this node, the other responsive ones in
-// a rotation that spreads load evenly, the penalized ones, and the unreachable ones.
-func (s *Selector) RankNodes(nodes []uint64) (ranked []uint64, reachableCount int) {
-	ranked = make([]uint64, 0, len(nodes))
-	var local, penalized, unreachable []uint64
+// RankNodes returns the order in which to ask nodes.
+func (s *Selector) RankNodes(nodes []uint64) Ranking {
+	responsive := make([]uint64, 0, len(nodes))
+	var local, slow, unhealthy, unreachable []uint64
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -64,25 +78,38 @@ func (s *Selector) RankNodes(nodes []uint64) (ranked []uint64, reachableCount in
 		switch {
 		case !s.transport.IsReachable(node):
 			unreachable = append(unreachable, node)
-		case now.Before(s.penaltyEnds[node]):
-			penalized = append(penalized, node)
+		case now.Before(s.penalties[node].unhealthyEnd):
+			unhealthy = append(unhealthy, node)
+		case now.Before(s.penalties[node].slowEnd):
+			slow = append(slow, node)
 		case node == s.nodeID:
 			local = append(local, node)
 		default:
-			ranked = append(ranked, node)
+			responsive = append(responsive, node)
 		}
 	}
-	slices.SortFunc(penalized, func(a, b uint64) int { return cmp.Or(s.penaltyEnds[a].Compare(s.penaltyEnds[b]), cmp.Compare(a, b)) })
+	slices.SortStableFunc(slow, func(a, b uint64) int { return s.penalties[a].slowEnd.Compare(s.penalties[b].slowEnd) })
 	s.rotation++
-	start := s.rotation % max(len(ranked), 1)
-	return slices.Concat(local, ranked[start:], ranked[:start], penalized, unreachable), len(nodes) - len(unreachable)
+	start := s.rotation % max(len(responsive), 1)
+	return Ranking{
+		Nodes:          slices.Concat(local, responsive[start:], responsive[:start], slow, unhealthy, unreachable),
+		HealthyCount:   len(nodes) - len(unreachable) - len(unhealthy),
+		ReachableCount: len(nodes) - len(unreachable),
+	}
 }
 
-// Penalize ranks node after the responsive nodes for a while.
-func (s *Selector) Penalize(node uint64) {
+// MarkSlow ranks node after the responsive nodes for penaltyDuration.
+func (s *Selector) MarkSlow(node uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.penaltyEnds[node] = time.Now().Add(penaltyDuration)
+	s.penalties[node] = penalty{slowEnd: time.Now().Add(penaltyDuration), unhealthyEnd: s.penalties[node].unhealthyEnd}
+}
+
+// MarkUnhealthy ranks node after the slow nodes for penaltyDuration.
+func (s *Selector) MarkUnhealthy(node uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.penalties[node] = penalty{unhealthyEnd: time.Now().Add(penaltyDuration)}
 }
 
 // GetHedgeDelay returns the time after which a call counts as slow.
@@ -92,9 +119,15 @@ func (s *Selector) GetHedgeDelay() time.Duration {
 	return s.medianLatency * hedgeMultiplier
 }
 
-func (s *Selector) observeLatency(latency time.Duration) {
+func (s *Selector) observeSuccess(node uint64, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if end := time.Now().Add(recoveryMultiplier * latency); end.Before(s.penalties[node].unhealthyEnd) {
+		s.penalties[node] = penalty{unhealthyEnd: end}
+	}
+	if node == s.nodeID {
+		return
+	}
 	step := time.Duration(float64(s.medianLatency) * medianStep)
 	if latency < s.medianLatency {
 		step = -step
@@ -107,9 +140,9 @@ func (s *Selector) Call(ctx context.Context, node uint64, parts ...[]byte) ([]by
 	start := time.Now()
 	reply, err := s.transport.Call(ctx, node, s.method, parts...)
 	if err != nil && ctx.Err() == nil {
-		s.Penalize(node)
-	} else if err == nil && node != s.nodeID {
-		s.observeLatency(time.Since(start))
+		s.MarkUnhealthy(node)
+	} else if err == nil {
+		s.observeSuccess(node, time.Since(start))
 	}
 	return reply, err
 }
@@ -118,10 +151,10 @@ func (s *Selector) Call(ctx context.Context, node uint64, parts ...[]byte) ([]by
 var ErrExhausted = errors.New("no further node to ask")
 
 // Gather calls the first of the ranked nodes with the request parts, and passes
-// the replies to consume, one at a time. It keeps neededCount calls in flight,
+// the replies to consume, one at a time. It keeps one call in flight,
 // then as many as consume last returned, and succeeds when that is zero. A call
 // that is slow stays in flight, but the next node is asked as well.
-func (s *Selector) Gather(ctx context.Context, ranked []uint64, neededCount int, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
+func (s *Selector) Gather(ctx context.Context, ranked []uint64, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
 	type outcome struct {
 		node  uint64
 		reply []byte
@@ -135,7 +168,7 @@ func (s *Selector) Gather(ctx context.Context, ranked []uint64, neededCount int,
 	defer timer.Stop()
 	var timely []uint64 // The calls in flight that were not hedged yet.
 	failure := ErrExhausted
-	for pendingCount := 0; neededCount > 0; {
+	for neededCount, pendingCount := 1, 0; neededCount > 0; {
 		for ; len(timely) < neededCount && len(ranked) > 0; ranked = ranked[1:] {
 			node := ranked[0]
 			timely = append(timely, node)
@@ -154,7 +187,7 @@ func (s *Selector) Gather(ctx context.Context, ranked []uint64, neededCount int,
 			return ctx.Err()
 		case <-timer.C:
 			for _, node := range timely {
-				s.Penalize(node)
+				s.MarkSlow(node)
 			}
 			timely = timely[:0]
 			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)

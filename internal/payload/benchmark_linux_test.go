@@ -104,6 +104,8 @@ func (c *loopbackCluster) readCounters(b *testing.B) map[string]float64 {
 				counters["network-KB"] += metric.Counter.GetValue() / 1e3
 			case "acfl_storage_written_bytes_total":
 				counters["disk-KB"] += metric.Counter.GetValue() / 1e3
+			case "acfl_payload_reencodings_total":
+				counters["reencodings"] += metric.Counter.GetValue()
 			case "acfl_storage_batch_duration_seconds":
 				counters["syncs"] += float64(metric.Histogram.GetSampleCount())
 			}
@@ -176,7 +178,8 @@ func (l load) verifyPayloads(b *testing.B, c *loopbackCluster, keys []Key) {
 }
 
 func runWithEachCoding(b *testing.B, name string, benchmark func(*testing.B, Options)) {
-	b.Run(name+"/copies", func(b *testing.B) { benchmark(b, Options{}) })
+	b.Run(name+"/copies", func(b *testing.B) { benchmark(b, Options{WholeCopies: true}) })
+	b.Run(name+"/fragments", func(b *testing.B) { benchmark(b, Options{}) })
 }
 
 // BenchmarkReplicate reports the cost of one payload, summed over all nodes.

@@ -1,6 +1,10 @@
 // Package payload keeps the bodies of accepted updates durable until their
 // epoch is published. Payloads travel from the ingress node directly to their
 // holders, never through the Raft leader.
+//
+// Each holder syncs one Reed-Solomon fragment. The number of data shards falls
+// as nodes fail, down to one, where every fragment is a whole copy. Fragments
+// describe themselves, so a reader needs no record of the encoding or the holders.
 package payload
 
 import (
@@ -10,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,37 +37,12 @@ const (
 
 // The suffix of a method name is the version of its messages.
 //
-//	store request: key | payload     reply: empty
-//	fetch request: key               reply: empty if absent, else 0x01 | payload
-//	key:           stamp 8 (little-endian) | attempt 16
+//	store request: fragments   reply: the lowest stamp that is not collected, 8 bytes little-endian
+//	fetch request: key         reply: the node's fragments of that payload
 var (
-	storeMethod = transport.Method{Name: "payload.store.1", Bulk: true}
-	fetchMethod = transport.Method{Name: "payload.fetch.1", Bulk: true}
+	storeMethod = transport.Method{Name: "payload.store.2", Bulk: true}
+	fetchMethod = transport.Method{Name: "payload.fetch.2", Bulk: true}
 )
-
-const keyBytes = 24
-
-// Key identifies the payload of one upload attempt. Stamp is the epoch that its ingress saw.
-type Key struct {
-	Stamp   uint64
-	Attempt [16]byte
-}
-
-func (k Key) encode() []byte {
-	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, keyBytes), k.Stamp), k.Attempt[:]...)
-}
-
-func decodeKey(request []byte) (Key, error) {
-	if len(request) < keyBytes {
-		return Key{}, fmt.Errorf("payload request has %d bytes, expected at least %d", len(request), keyBytes)
-	}
-	return Key{Stamp: binary.LittleEndian.Uint64(request), Attempt: [16]byte(request[8:])}, nil
-}
-
-func (k Key) toRecordKey() (recordKey segment.Key) {
-	copy(recordKey[:], k.encode())
-	return recordKey
-}
 
 // Options configures a Store.
 type Options struct {
@@ -75,14 +55,27 @@ type Options struct {
 	// CacheBytes limits the payloads that this node keeps in memory as their
 	// ingress. Zero means 1 GiB.
 	CacheBytes int64
+	// WholeCopies makes this node send whole copies to a majority instead of
+	// fragments. A payload then survives on any one of its holders, and fewer
+	// holders must answer. It is off because it takes three times the bytes on 12
+	// nodes; turn it on when latency between sites matters more than bandwidth.
+	// See journal/payload-coding.md.
+	WholeCopies bool
 }
 
 // Store is safe for concurrent use.
 type Store struct {
-	nodeID                       uint64
-	records                      *segment.Store
-	cache                        *cache
-	storeSelector, fetchSelector *holder.Selector
+	nodeID         uint64
+	records        *segment.Store
+	cache          *cache
+	dataShardLimit int
+	coder          coder
+	sender         *sender
+	fetchSelector  *holder.Selector
+	metrics        metrics
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
 
 	// mutex guards collectedBelow, the lowest stamp that is not collected.
 	mutex          sync.Mutex
@@ -98,12 +91,19 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		nodeID:        options.NodeID,
-		records:       records,
-		cache:         newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
-		storeSelector: holder.NewSelector(options.Transport, options.NodeID, storeMethod),
-		fetchSelector: holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
+		nodeID:         options.NodeID,
+		records:        records,
+		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		dataShardLimit: maxDataShards,
+		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),
+		metrics:        newMetrics(options.Registerer),
+		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}
+	if options.WholeCopies {
+		s.dataShardLimit = 1
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(func() { s.sender.run(s.ctx) })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
 	return s, nil
@@ -111,27 +111,9 @@ func Open(options Options) (*Store, error) {
 
 // Close stops the store. Later requests from peers fail.
 func (s *Store) Close() error {
+	s.cancel()
+	s.goroutines.Wait()
 	return s.records.Close()
-}
-
-// Replicate returns nil once data survives the loss of any majority-minus-one
-// of voters. The store keeps data, which the caller must not modify afterwards.
-func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []uint64) error {
-	majority, err := holder.ComputeMajority(voters)
-	if err != nil {
-		return err
-	}
-	ranked, _ := s.storeSelector.RankNodes(voters)
-	neededCount := majority
-	err = s.storeSelector.Gather(ctx, ranked, neededCount, func([]byte) int {
-		neededCount--
-		return neededCount
-	}, key.encode(), data)
-	if err != nil {
-		return fmt.Errorf("payload is durable on %d of the required %d nodes: %w", majority-neededCount, majority, err)
-	}
-	s.cache.addPayload(key, data)
-	return nil
 }
 
 // Release drops the payloads with a stamp of at most throughStamp from memory only.
@@ -150,13 +132,10 @@ func (s *Store) Collect(throughStamp uint64) {
 	s.records.Collect(throughStamp, nil)
 }
 
-func (s *Store) checkStamp(stamp uint64) error {
+func (s *Store) getCollectedBelow() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stamp < s.collectedBelow {
-		return fmt.Errorf("payload stamp %d is already collected", stamp)
-	}
-	return nil
+	return s.collectedBelow
 }
 
 // CheckWritable returns an error while the disk is nearly full or writes fail.
@@ -168,35 +147,51 @@ func (s *Store) CheckWritable() error {
 	return err
 }
 
+// handleStore syncs the fragments whose stamp is at least the one that it replies with.
 func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	defer bufferpool.Put(request)
-	key, err := decodeKey(request)
-	if err != nil {
+	fragments, err := parseFragments(request)
+	if err := cmp.Or(err, s.CheckWritable()); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.CheckWritable(), s.checkStamp(key.Stamp)); err != nil {
+	before := s.getCollectedBelow()
+	records := make([]segment.Record, 0, len(fragments))
+	for _, f := range fragments {
+		if f.key.Stamp >= before {
+			records = append(records, segment.Record{Key: f.key.toRecordKey(f.dataShardCount), Stamp: f.key.Stamp, Body: f.encoded})
+		}
+	}
+	if err := s.records.Put(ctx, records...); err != nil {
 		return nil, err
 	}
-	if err := s.records.Put(ctx, segment.Record{Key: key.toRecordKey(), Stamp: key.Stamp, Body: request[keyBytes:]}); err != nil {
-		return nil, err
+	after := s.getCollectedBelow()
+	if slices.ContainsFunc(records, func(record segment.Record) bool { return record.Stamp < after }) {
+		s.records.Collect(after-1, nil) // Collect ran during the write, and may have missed these records.
 	}
-	if err := s.checkStamp(key.Stamp); err != nil {
-		s.records.Collect(key.Stamp, nil) // Collect ran during the write, and missed this record.
-		return nil, err
-	}
-	return nil, nil
+	return binary.LittleEndian.AppendUint64(nil, after), nil
 }
 
-func (s *Store) handleFetch(_ context.Context, _ uint64, request []byte) ([]byte, error) {
-	key, err := decodeKey(request)
-	if err != nil {
-		return nil, err
+func (s *Store) handleFetch(_ context.Context, _ uint64, request []byte) (reply []byte, err error) {
+	if len(request) != keyBytes {
+		return nil, fmt.Errorf("payload fetch request has %d bytes, expected %d", len(request), keyBytes)
 	}
-	body, err := s.records.Get(key.toRecordKey())
-	if errors.Is(err, segment.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	key := decodeKey([keyBytes]byte(request))
+	for dataShardCount := 1; dataShardCount <= maxDataShards; dataShardCount++ {
+		body, readError := s.records.Get(key.toRecordKey(dataShardCount))
+		switch {
+		case errors.Is(readError, segment.ErrNotFound):
+		case readError != nil:
+			err = readError
+		case dataShardCount == 1:
+			return body, nil
+		case reply == nil:
+			reply = body
+		default:
+			reply = append(reply, body...)
+		}
 	}
-	return append([]byte{1}, body...), nil
+	if reply != nil {
+		return reply, nil
+	}
+	return nil, err
 }

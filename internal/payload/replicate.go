@@ -1,0 +1,220 @@
+package payload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/bufferpool"
+	"github.com/acfl/acfl/internal/holder"
+	"github.com/acfl/acfl/internal/segment"
+)
+
+const (
+	// spareHolderCount reachable nodes are left out of an encoding, so that a slow
+	// holder is hedged with one more fragment instead of a new encoding.
+	spareHolderCount = 1
+	// stallMultiplier hedge delays pass before an encoding that has no spare holder
+	// left is replaced. That doubles the payload's cost, so it must stay rare.
+	stallMultiplier = 3
+)
+
+// A round tries to make a payload durable with one encoding. It succeeds when
+// dataShardCount + majority - 1 distinct voters have each synced a different
+// shard: after the loss of any majority - 1 nodes, dataShardCount shards remain.
+// Acknowledgments of different rounds are never added together.
+type round struct {
+	encoding
+	shards        [][]byte
+	fragmentBytes int
+	outcomes      chan<- outcome
+	isAbandoned   atomic.Bool
+	// scratch returns to the pool when Replicate and every delivery have released it.
+	scratch        []byte
+	referenceCount atomic.Int32
+
+	// Only Replicate's goroutine uses the remaining fields.
+	neededCount int
+	stallTime time.Time
+	// candidates have not been asked. Of the holders that have not answered, late
+	// ones have exceeded the hedge delay, and timely ones have not.
+	candidates, timely, late []uint64
+}
+
+type outcome struct {
+	round *round
+	node  uint64
+	err   error
+}
+
+func (r *round) finishDelivery(node uint64, err error) {
+	r.outcomes <- outcome{r, node, err}
+	r.releaseScratch()
+}
+
+func (r *round) releaseScratch() {
+	if r.referenceCount.Add(-1) == 0 {
+		bufferpool.Put(r.scratch)
+	}
+}
+
+// A replication is one call of Replicate. If its newest round stalls or fails,
+// it starts another with fewer data shards, which needs fewer holders. The
+// earlier rounds stay in flight, and the first to succeed ends the call.
+type replication struct {
+	store    *Store
+	data     []byte
+	encoding encoding
+	// voters is sorted, and a holder's position in it is its shard's index.
+	voters   []uint64
+	majority int
+	rounds   []*round
+	outcomes chan outcome
+	timer    *time.Timer
+}
+
+// Replicate returns nil once data survives the loss of any majority-minus-one
+// of voters. The store keeps data, which the caller must not modify afterwards.
+// A key must not be used again with other data or other voters.
+func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []uint64) error {
+	majority, err := holder.ComputeMajority(voters)
+	if err != nil {
+		return err
+	}
+	if len(data) > MaxPayloadBytes || len(voters) > maxShards {
+		return fmt.Errorf("payload of %d bytes for %d voters exceeds the limits of %d and %d", len(data), len(voters), MaxPayloadBytes, maxShards)
+	}
+	s.sender.payloadCount.Add(1)
+	defer s.sender.payloadCount.Add(-1)
+	p := &replication{
+		store: s, data: data, voters: slices.Sorted(slices.Values(voters)), majority: majority, timer: time.NewTimer(time.Hour),
+		encoding: encoding{key: key, payloadBytes: len(data), checksum: xxh3.Hash(data)},
+	}
+	defer p.abandonRounds()
+	if err := p.waitUntilDurable(ctx); err != nil {
+		return fmt.Errorf("replicate payload to a majority of %d voters: %w", len(voters), err)
+	}
+	s.cache.addPayload(key, data)
+	return nil
+}
+
+func (p *replication) abandonRounds() {
+	p.timer.Stop()
+	for _, r := range p.rounds {
+		r.isAbandoned.Store(true)
+		r.releaseScratch()
+	}
+}
+
+// startRound uses as many data shards as the state of the voters allows, up to limit.
+func (p *replication) startRound(limit int) error {
+	ranking := p.store.sender.selector.RankNodes(p.voters)
+	holderCount := min(ranking.ReachableCount-spareHolderCount, ranking.HealthyCount)
+	r := &round{encoding: p.encoding, candidates: ranking.Nodes}
+	r.code = code{dataShardCount: max(1, min(limit, holderCount-p.majority+1)), shardCount: len(p.voters)}
+	var err error
+	if r.shards, r.scratch, err = p.store.coder.encodeShards(r.encoding, p.data); err != nil {
+		return err
+	}
+	if p.outcomes == nil {
+		// Each round has fewer data shards than the previous, so finishDelivery never blocks.
+		p.outcomes = make(chan outcome, r.dataShardCount*len(p.voters))
+	}
+	r.outcomes, r.neededCount, r.fragmentBytes = p.outcomes, r.dataShardCount+p.majority-1, fragmentHeaderBytes+r.computeShardBytes()
+	r.stallTime = time.Now().Add(stallMultiplier * p.getHedgeDelay())
+	r.referenceCount.Store(1)
+	p.rounds = append(p.rounds, r)
+	p.askCandidates(r)
+	return nil
+}
+
+// askCandidates brings the number of timely holders up to the number needed.
+func (p *replication) askCandidates(r *round) {
+	count := min(r.neededCount-len(r.timely), len(r.candidates))
+	if count <= 0 {
+		return
+	}
+	deliveries := make([]delivery, count)
+	for index, node := range r.candidates[:count] {
+		deliveries[index] = delivery{round: r, node: node, shardIndex: slices.Index(p.voters, node)}
+	}
+	r.timely, r.candidates = append(r.timely, r.candidates[:count]...), r.candidates[count:]
+	r.referenceCount.Add(int32(count))
+	p.store.sender.enqueueDeliveries(deliveries)
+	p.timer.Reset(p.getHedgeDelay())
+}
+
+func (p *replication) getHedgeDelay() time.Duration {
+	return p.store.sender.selector.GetHedgeDelay() + maxPause
+}
+
+func (p *replication) waitUntilDurable(ctx context.Context) error {
+	err := p.startRound(p.store.dataShardLimit)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-p.store.ctx.Done():
+			return segment.ErrClosed
+		case <-p.timer.C:
+			err = p.handleTimeout()
+		case result := <-p.outcomes:
+			r := result.round
+			isSender := func(node uint64) bool { return node == result.node }
+			r.timely, r.late = slices.DeleteFunc(r.timely, isSender), slices.DeleteFunc(r.late, isSender)
+			if result.err != nil {
+				err = p.handleFailure(r, result.err)
+			} else if r.neededCount--; r.neededCount == 0 {
+				p.store.metrics.dataShards.Observe(float64(r.dataShardCount))
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+func (p *replication) handleFailure(r *round, cause error) error {
+	if r != p.rounds[len(p.rounds)-1] {
+		return nil
+	}
+	if p.askCandidates(r); len(r.timely)+len(r.late) >= r.neededCount {
+		return nil
+	}
+	if r.dataShardCount == 1 {
+		return cause
+	}
+	return p.reencodePayload(r)
+}
+
+func (p *replication) handleTimeout() error {
+	r, selector := p.rounds[len(p.rounds)-1], p.store.sender.selector
+	p.timer.Reset(p.getHedgeDelay())
+	if len(r.timely) > 0 {
+		for _, node := range r.timely {
+			selector.MarkSlow(node)
+		}
+		p.store.metrics.lateFragments.Add(float64(len(r.timely)))
+		r.late, r.timely = append(r.late, r.timely...), r.timely[:0]
+		p.askCandidates(r)
+		return nil
+	}
+	// Unless a majority has answered, which leaves neededCount below dataShardCount,
+	// no encoding can succeed without the late holders. The likely cause is then
+	// this node's own link, and more bytes would only prolong the stall.
+	if r.neededCount >= r.dataShardCount || time.Now().Before(r.stallTime) {
+		return nil
+	}
+	for _, node := range r.late {
+		selector.MarkUnhealthy(node)
+	}
+	return p.reencodePayload(r)
+}
+
+func (p *replication) reencodePayload(previous *round) error {
+	p.store.metrics.reencodings.Inc()
+	return p.startRound(previous.dataShardCount - 1)
+}
