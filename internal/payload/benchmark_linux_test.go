@@ -24,7 +24,7 @@ import (
 const (
 	benchmarkNodeCount = 12
 	benchmarkEpoch     = time.Second
-	warmUpEpochs       = 6
+	warmUpEpochs       = 7
 	measuredEpochs     = 5
 )
 
@@ -155,7 +155,7 @@ func (l load) runEpochs(b *testing.B, c *loopbackCluster, firstStamp, epochCount
 			})
 		}
 		for _, store := range c.stores {
-			store.Collect(max(stamp, 2) - 2)
+			store.Collect(max(stamp, 3) - 3)
 		}
 	}
 	uploads.Wait()

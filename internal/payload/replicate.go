@@ -39,7 +39,7 @@ type round struct {
 
 	// Only Replicate's goroutine uses the remaining fields.
 	neededCount int
-	stallTime time.Time
+	stallTime   time.Time
 	// candidates have not been asked. Of the holders that have not answered, late
 	// ones have exceeded the hedge delay, and timely ones have not.
 	candidates, timely, late []uint64
@@ -149,7 +149,7 @@ func (p *replication) askCandidates(r *round) {
 }
 
 func (p *replication) getHedgeDelay() time.Duration {
-	return p.store.sender.selector.GetHedgeDelay() + maxPause
+	return p.store.sender.selector.GetHedgeDelay() + p.store.sender.getPause()
 }
 
 func (p *replication) waitUntilDurable(ctx context.Context) error {

@@ -20,11 +20,12 @@ const (
 	maxQueuedBytes      = 256 << 20
 	storeTimeout        = 10 * time.Second
 
-	// After a flush the sender pauses for pausePerPayload for each payload in
-	// progress. A busy node then puts several fragments in each packet and disk
-	// write, while an idle one adds almost no latency.
-	pausePerPayload = time.Millisecond
-	maxPause        = 10 * time.Millisecond
+	// A request costs its packets, system calls and a sync, however few fragments
+	// it carries. So after a flush the sender pauses, in proportion to the number
+	// of holders and of concurrent payloads. An idle node adds no latency.
+	pausePerFragment  = 350 * time.Microsecond
+	maxPausePerHolder = 2 * time.Millisecond
+	maxPause          = 20 * time.Millisecond
 )
 
 // A delivery is one shard on its way to one holder.
@@ -46,7 +47,9 @@ type sender struct {
 	selector *holder.Selector
 	// payloadCount is the number of calls of Replicate in progress.
 	payloadCount atomic.Int64
-	hasWork      chan struct{}
+	// pause is the latest pause, in nanoseconds.
+	pause   atomic.Int64
+	hasWork chan struct{}
 
 	mutex  sync.Mutex
 	queues map[uint64]*holderQueue
@@ -92,20 +95,36 @@ func (s *sender) run(ctx context.Context) {
 			return
 		case <-s.hasWork:
 		}
-		s.mutex.Lock()
-		for node, queue := range s.queues {
-			for queue.requestCount < maxRequestsInFlight {
-				batch := queue.takeBatch()
-				if len(batch) == 0 {
-					break
-				}
-				queue.requestCount++
-				requests.Go(func() { s.sendBatch(ctx, node, queue, batch) })
-			}
-		}
-		s.mutex.Unlock()
-		time.Sleep(min(time.Duration(s.payloadCount.Load()-1)*pausePerPayload, maxPause))
+		s.flushQueues(ctx, &requests)
+		time.Sleep(s.getPause())
 	}
+}
+
+// getPause returns how long a delivery that was just queued can wait for its flush.
+func (s *sender) getPause() time.Duration {
+	return time.Duration(s.pause.Load())
+}
+
+func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holderCount := 0
+	for node, queue := range s.queues {
+		if len(queue.deliveries) > 0 {
+			holderCount++
+		}
+		for queue.requestCount < maxRequestsInFlight {
+			batch := queue.takeBatch()
+			if len(batch) == 0 {
+				break
+			}
+			queue.requestCount++
+			requests.Go(func() { s.sendBatch(ctx, node, queue, batch) })
+		}
+	}
+	// One holder is this node, and one payload has just been sent.
+	perHolder := min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, maxPausePerHolder)
+	s.pause.Store(int64(min(time.Duration(max(holderCount-1, 0))*perHolder, maxPause)))
 }
 
 // takeBatch skips the deliveries whose Replicate has returned.
