@@ -22,6 +22,7 @@ type Config struct {
 	NodeID        uint64   `toml:"node_id" comment:"Unique in the cluster, from 1."`
 	DataDirectory string   `toml:"data_directory" comment:"A node with an empty directory rejoins the cluster; it never bootstraps one."`
 	EpochInterval Duration `toml:"epoch_interval" comment:"Interval between publications of new models."`
+	WholeCopies   bool     `toml:"whole_copies" comment:"Replicate uploads as whole copies instead of Reed-Solomon fragments: fewer nodes must answer, at three times the bytes on 12 nodes."`
 
 	Log      Log             `toml:"log"`
 	HTTP     HTTP            `toml:"http"`

@@ -57,6 +57,7 @@ func convertConfig(settings config.Config) node.Options {
 		Peers:             settings.GetPeerAddresses(),
 		TicketLifetime:    settings.Tickets.Lifetime.Duration,
 		EpochInterval:     settings.EpochInterval.Duration,
+		WholeCopies:       settings.WholeCopies,
 		Grouping:          settings.Grouping,
 	}
 }

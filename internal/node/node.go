@@ -54,6 +54,8 @@ type Options struct {
 	TicketKeys     [][]byte
 	TicketLifetime time.Duration
 	EpochInterval  time.Duration
+	// WholeCopies selects payload.Options.WholeCopies.
+	WholeCopies bool
 	// Grouping becomes the cluster's setting if this node creates the task.
 	Grouping grouping.Config
 
@@ -134,7 +136,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	}
 	n.closers = append(n.closers, n.ledger.Replica.Close)
 	payloads, err := payload.Open(payload.Options{
-		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID,
+		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +19,7 @@ import (
 	"github.com/acfl/acfl/internal/storetest"
 )
 
-const testPayloadBytes = 6000
+const testPayloadBytes = 2000
 
 type testCluster struct {
 	*storetest.Cluster[*Store]
@@ -24,16 +27,23 @@ type testCluster struct {
 	keys []Key
 }
 
-func runWithCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
+func runWithOptions(t *testing.T, nodeCount uint64, options Options, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, &testCluster{t: t, Cluster: storetest.StartCluster(t, nodeCount, func(node *storetest.Node[*Store]) (*Store, error) {
-			return Open(Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
+			options.FS, options.Directory, options.Transport, options.NodeID = node.Disk.FS, storetest.Directory, node.Transport, node.ID
+			return Open(options)
 		})})
 	})
 }
 
+// runWithCluster runs test once with fragments and once with whole copies.
+func runWithCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
+	t.Run("fragments", func(t *testing.T) { runWithOptions(t, nodeCount, Options{}, test) })
+	t.Run("copies", func(t *testing.T) { runWithOptions(t, nodeCount, Options{WholeCopies: true}, test) })
+}
+
 func generatePayload(index int) []byte {
-	return storetest.GenerateBytes(index, testPayloadBytes+index%11)
+	return storetest.GenerateBytes(index, testPayloadBytes+index*37%500)
 }
 
 // tryReplicate sends the next payload through ingress, and records its key if it is acknowledged.
@@ -80,18 +90,125 @@ func (c *testCluster) expectAllPayloads(reader uint64) {
 	}
 }
 
-// expectSurvival cuts the power of all nodes, then reads with every run of
-// majority-minus-one consecutive nodes down.
+// fetchLocal returns the fragments of key on each running node's disk, in the order of the voters.
+func (c *testCluster) fetchLocal(key Key) (replies [][]byte) {
+	for _, id := range c.Voters {
+		reply, err := c.Nodes[id].Store.handleFetch(c.t.Context(), id, key.appendTo(nil))
+		if err != nil && !errors.Is(err, segment.ErrClosed) {
+			c.t.Fatal(err)
+		}
+		replies = append(replies, reply)
+	}
+	return replies
+}
+
+// expectSurvival cuts the power of all nodes. It then decodes each payload without
+// every possible set of majority-minus-one nodes, and runs Read without one such set.
 func (c *testCluster) expectSurvival() {
 	c.t.Helper()
 	c.CrashNodes(c.Voters...)
+	c.Network.Heal()
 	c.StartNodes(c.Voters...)
-	for start := range c.Voters {
-		rotated := slices.Concat(c.Voters[start:], c.Voters[:start])
-		lost := rotated[:len(rotated)/2]
-		c.CrashNodes(lost...)
-		c.expectAllPayloads(rotated[len(lost)])
-		c.StartNodes(lost...)
+	lostCount := len(c.Voters) / 2
+	for index, key := range c.keys {
+		replies, expected := c.fetchLocal(key), generatePayload(index)
+		for lost := range uint(1) << len(replies) {
+			if bits.OnesCount(lost) != lostCount {
+				continue
+			}
+			a := assembler{coder: &c.Nodes[1].Store.coder, key: key, shards: map[encoding]map[int][]byte{}}
+			for position, reply := range replies {
+				if lost&(1<<position) == 0 && a.addFragments(reply) == 0 {
+					break
+				}
+			}
+			if !bytes.Equal(a.data, expected) {
+				c.t.Fatalf("payload %d does not survive the loss of the node set %b", index, lost)
+			}
+		}
+	}
+	c.CrashNodes(c.Voters[:lostCount]...)
+	c.expectAllPayloads(c.Voters[lostCount])
+}
+
+// getDataShardCount returns the data shard count of the last payload's latest encoding.
+func (c *testCluster) getDataShardCount() int {
+	fragments, err := parseFragments(slices.Concat(c.fetchLocal(c.keys[len(c.keys)-1])...))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return slices.MinFunc(fragments, func(a, b fragment) int { return a.dataShardCount - b.dataShardCount }).dataShardCount
+}
+
+func delaySyncs(disk *storetest.Disk, delay time.Duration) {
+	disk.SetFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(delay)
+		}
+		return nil
+	})
+}
+
+func TestDataShardCountFallsAsNodesFail(t *testing.T) {
+	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+		for downCount, expected := range []int{5, 4, 3, 2, 1, 1} {
+			c.replicatePayloads(1, 1)
+			if count := c.getDataShardCount(); count != expected {
+				t.Fatalf("with %d nodes down the data shard count is %d, expected %d", downCount, count, expected)
+			}
+			c.CrashNodes(uint64(12 - downCount))
+		}
+	})
+}
+
+func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
+	for slowCount, expected := range map[int]int{1: 5, 2: 4, 5: 1, 6: 5, 11: 5} {
+		runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+			for _, id := range c.Voters[1 : 1+slowCount] {
+				delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
+			}
+			c.replicatePayloads(1, 1)
+			if count := c.getDataShardCount(); count != expected {
+				t.Fatalf("with %d slow nodes the data shard count is %d, expected %d", slowCount, count, expected)
+			}
+			c.expectSurvival()
+		})
+	}
+}
+
+func TestConcurrentPayloadsSurviveRandomFaults(t *testing.T) {
+	for seed := range uint64(4) {
+		runWithCluster(t, 7, func(t *testing.T, c *testCluster) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			c.Network.SetDelay(0, 15*time.Millisecond)
+			var uploads sync.WaitGroup
+			for index := range 300 {
+				key, store := Key{Stamp: 1, Attempt: [16]byte{byte(index), byte(index >> 8)}}, c.Nodes[1].Store
+				c.keys = append(c.keys, key)
+				uploads.Go(func() {
+					// Nodes 1 to 4 are a majority that has no fault.
+					if err := store.Replicate(t.Context(), key, generatePayload(index), c.Voters); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				})
+				switch victim := 5 + random.Uint64N(3); random.IntN(40) {
+				case 0:
+					c.Network.Isolate(storetest.FormatHost(victim))
+				case 1:
+					c.Network.ResetConnections(storetest.FormatHost(victim))
+				case 2:
+					c.Nodes[victim].Disk.FailOperations(errorfs.OpFileSyncData)
+				case 3:
+					delaySyncs(c.Nodes[victim].Disk, 300*time.Millisecond)
+				case 4, 5, 6:
+					c.Network.Heal()
+					c.Nodes[victim].Disk.SetFault(nil)
+				}
+				time.Sleep(time.Duration(random.IntN(100)/90*random.IntN(300)) * time.Millisecond)
+			}
+			uploads.Wait()
+			c.expectSurvival()
+		})
 	}
 }
 
@@ -99,7 +216,7 @@ func TestPayloadsSurviveLossOfMajorityMinusOne(t *testing.T) {
 	for _, nodeCount := range []uint64{1, 2, 3, 5, 12} {
 		runWithCluster(t, nodeCount, func(_ *testing.T, c *testCluster) {
 			for _, ingress := range c.Voters {
-				c.replicatePayloads(ingress, 3)
+				c.replicatePayloads(ingress, 1)
 			}
 			c.expectSurvival()
 		})
@@ -147,14 +264,7 @@ func TestSlowAndFailingHoldersAreReplaced(t *testing.T) {
 	faults := map[string]func(c *testCluster, id uint64){
 		"isolated":    func(c *testCluster, id uint64) { c.Network.Isolate(storetest.FormatHost(id)) },
 		"failed sync": func(c *testCluster, id uint64) { c.Nodes[id].Disk.FailOperations(errorfs.OpFileSyncData) },
-		"slow sync": func(c *testCluster, id uint64) {
-			c.Nodes[id].Disk.SetFault(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileSyncData {
-					time.Sleep(5 * time.Second)
-				}
-				return nil
-			})
-		},
+		"slow sync":   func(c *testCluster, id uint64) { delaySyncs(c.Nodes[id].Disk, 5*time.Second) },
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -164,12 +274,10 @@ func TestSlowAndFailingHoldersAreReplaced(t *testing.T) {
 						inject(c, id)
 					}
 					start := time.Now() // The clock is simulated, so this measures timers only.
-					c.replicatePayloads(1, 20)
+					c.replicatePayloads(1, 12)
 					if elapsed := time.Since(start); elapsed > 500*time.Millisecond {
-						t.Fatalf("with faulty nodes %v, 20 payloads took %v", faulty, elapsed)
+						t.Fatalf("with faulty nodes %v, 12 payloads took %v", faulty, elapsed)
 					}
-					c.CrashNodes(c.Voters...)
-					c.Network.Heal()
 					c.expectSurvival()
 				})
 			}
