@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ const (
 	minHedgeDelay   = 20 * time.Millisecond
 	maxHedgeDelay   = 2 * time.Second
 	// medianStep is the relative change of the median estimate for each sample.
-	medianStep = 1.0 / 32
+	medianStep = 1.0 / 16
 	// penaltyDuration is how long a slow or failing node is ranked after the others.
 	penaltyDuration = 2 * time.Second
 	// A successful call ends an unhealthy node's penalty within recoveryMultiplier
@@ -52,6 +53,10 @@ type Selector struct {
 // A penalty holds the times until which a node counts as slow and as unhealthy.
 type penalty struct {
 	slowEnd, unhealthyEnd time.Time
+	// latency is the evidence for unhealthyEnd, and counts only while it exceeds the
+	// hedge delay. Avoiding a node adds load to the others; if that or an overload
+	// makes them about as slow, the node is used again.
+	latency time.Duration
 }
 
 // Ranking orders nodes by preference: this node, the other responsive ones in a
@@ -78,7 +83,7 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 		switch {
 		case !s.transport.IsReachable(node):
 			unreachable = append(unreachable, node)
-		case now.Before(s.penalties[node].unhealthyEnd):
+		case now.Before(s.penalties[node].unhealthyEnd) && s.penalties[node].latency > s.medianLatency*hedgeMultiplier:
 			unhealthy = append(unhealthy, node)
 		case now.Before(s.penalties[node].slowEnd):
 			slow = append(slow, node)
@@ -102,14 +107,17 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 func (s *Selector) MarkSlow(node uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.penalties[node] = penalty{slowEnd: time.Now().Add(penaltyDuration), unhealthyEnd: s.penalties[node].unhealthyEnd}
+	updated := s.penalties[node]
+	updated.slowEnd = time.Now().Add(penaltyDuration)
+	s.penalties[node] = updated
 }
 
-// MarkUnhealthy ranks node after the slow nodes for penaltyDuration.
-func (s *Selector) MarkUnhealthy(node uint64) {
+// MarkUnhealthy ranks node, which has not answered within latency, after the
+// slow nodes for at most penaltyDuration.
+func (s *Selector) MarkUnhealthy(node uint64, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.penalties[node] = penalty{unhealthyEnd: time.Now().Add(penaltyDuration)}
+	s.penalties[node] = penalty{unhealthyEnd: time.Now().Add(penaltyDuration), latency: latency}
 }
 
 // GetHedgeDelay returns the time after which a call counts as slow.
@@ -122,9 +130,12 @@ func (s *Selector) GetHedgeDelay() time.Duration {
 func (s *Selector) observeSuccess(node uint64, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if end := time.Now().Add(recoveryMultiplier * latency); end.Before(s.penalties[node].unhealthyEnd) {
-		s.penalties[node] = penalty{unhealthyEnd: end}
+	updated := s.penalties[node]
+	updated.latency = latency
+	if end := time.Now().Add(recoveryMultiplier * latency); end.Before(updated.unhealthyEnd) {
+		updated.unhealthyEnd = end
 	}
+	s.penalties[node] = updated
 	if node == s.nodeID {
 		return
 	}
@@ -140,7 +151,7 @@ func (s *Selector) Call(ctx context.Context, node uint64, parts ...[]byte) ([]by
 	start := time.Now()
 	reply, err := s.transport.Call(ctx, node, s.method, parts...)
 	if err != nil && ctx.Err() == nil {
-		s.MarkUnhealthy(node)
+		s.MarkUnhealthy(node, math.MaxInt64)
 	} else if err == nil {
 		s.observeSuccess(node, time.Since(start))
 	}

@@ -134,10 +134,12 @@ func (l load) getPayload(key Key) []byte {
 
 // runEpochs returns the keys of the last epoch, and the latencies from the intended send times.
 func (l load) runEpochs(b *testing.B, c *loopbackCluster, firstStamp, epochCount uint64) (keys []Key, latencies []time.Duration) {
-	var uploads sync.WaitGroup
+	var collections sync.WaitGroup
 	var mutex sync.Mutex
+	var previousFinished chan struct{}
 	intended := time.Now()
 	for stamp := firstStamp; stamp < firstStamp+epochCount; stamp++ {
+		var uploads sync.WaitGroup
 		keys = nil
 		for end := intended.Add(benchmarkEpoch); intended.Before(end); {
 			intended = intended.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(l.ratePerSecond)))
@@ -154,11 +156,20 @@ func (l load) runEpochs(b *testing.B, c *loopbackCluster, firstStamp, epochCount
 				latencies = append(latencies, time.Since(start))
 			})
 		}
-		for _, store := range c.stores {
-			store.Collect(max(stamp, 3) - 3)
-		}
+		// Like publication, collection waits for the uploads, so overload shows as latency.
+		previous, finished := previousFinished, make(chan struct{})
+		previousFinished = finished
+		collections.Go(func() {
+			defer close(finished)
+			if uploads.Wait(); previous != nil {
+				<-previous
+			}
+			for _, store := range c.stores {
+				store.Collect(max(stamp, 3) - 3)
+			}
+		})
 	}
-	uploads.Wait()
+	collections.Wait()
 	return keys, latencies
 }
 

@@ -39,7 +39,7 @@ type round struct {
 
 	// Only Replicate's goroutine uses the remaining fields.
 	neededCount int
-	stallTime   time.Time
+	startTime   time.Time
 	// candidates have not been asked. Of the holders that have not answered, late
 	// ones have exceeded the hedge delay, and timely ones have not.
 	candidates, timely, late []uint64
@@ -125,7 +125,7 @@ func (p *replication) startRound(limit int) error {
 		p.outcomes = make(chan outcome, r.dataShardCount*len(p.voters))
 	}
 	r.outcomes, r.neededCount, r.fragmentBytes = p.outcomes, r.dataShardCount+p.majority-1, fragmentHeaderBytes+r.computeShardBytes()
-	r.stallTime = time.Now().Add(stallMultiplier * p.getHedgeDelay())
+	r.startTime = time.Now()
 	r.referenceCount.Store(1)
 	p.rounds = append(p.rounds, r)
 	p.askCandidates(r)
@@ -205,11 +205,12 @@ func (p *replication) handleTimeout() error {
 	// Unless a majority has answered, which leaves neededCount below dataShardCount,
 	// no encoding can succeed without the late holders. The likely cause is then
 	// this node's own link, and more bytes would only prolong the stall.
-	if r.neededCount >= r.dataShardCount || time.Now().Before(r.stallTime) {
+	elapsed := time.Since(r.startTime)
+	if r.neededCount >= r.dataShardCount || elapsed < stallMultiplier*p.getHedgeDelay() {
 		return nil
 	}
 	for _, node := range r.late {
-		selector.MarkUnhealthy(node)
+		selector.MarkUnhealthy(node, elapsed)
 	}
 	return p.reencodePayload(r)
 }
