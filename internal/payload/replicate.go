@@ -21,6 +21,9 @@ const (
 	// stallMultiplier hedge delays pass before an encoding that has no spare holder
 	// left is replaced. That doubles the payload's cost, so it must stay rare.
 	stallMultiplier = 3
+	// extraBytesPerSecond limits the bytes that a node adds to avoid holders that are
+	// reachable but stalled. In an overload many holders stall, and more bytes make it worse.
+	extraBytesPerSecond = 64 << 20
 )
 
 // A round tries to make a payload durable with one encoding. It succeeds when
@@ -110,12 +113,30 @@ func (p *replication) abandonRounds() {
 	}
 }
 
-// startRound uses as many data shards as the state of the voters allows, up to limit.
-func (p *replication) startRound(limit int) error {
+// computeRoundBytes returns the bytes that a round with dataShardCount data shards stores.
+func (p *replication) computeRoundBytes(dataShardCount int) int {
+	return len(p.data) * (dataShardCount + p.majority - 1) / dataShardCount
+}
+
+func (p *replication) allowExtraBytes(size int) bool {
+	return p.store.extraBytes.AllowN(time.Now(), min(size, extraBytesPerSecond))
+}
+
+// chooseDataShardCount returns as many data shards as the state of the voters allows, up to limit.
+func (p *replication) chooseDataShardCount(ranking holder.Ranking, limit int) int {
+	forReachable := max(1, min(limit, ranking.ReachableCount-spareHolderCount-p.majority+1))
+	forHealthy := max(1, ranking.HealthyCount-p.majority+1)
+	// The bytes of a later round are either accounted for by handleTimeout, or required by failures.
+	if forHealthy < forReachable && (len(p.rounds) > 0 || p.allowExtraBytes(p.computeRoundBytes(forHealthy)-p.computeRoundBytes(forReachable))) {
+		return forHealthy
+	}
+	return forReachable
+}
+
+func (p *replication) startRound(dataShardLimit int) error {
 	ranking := p.store.sender.selector.RankNodes(p.voters)
-	holderCount := min(ranking.ReachableCount-spareHolderCount, ranking.HealthyCount)
 	r := &round{encoding: p.encoding, candidates: ranking.Nodes}
-	r.code = code{dataShardCount: max(1, min(limit, holderCount-p.majority+1)), shardCount: len(p.voters)}
+	r.code = code{dataShardCount: p.chooseDataShardCount(ranking, dataShardLimit), shardCount: len(p.voters)}
 	var err error
 	if r.shards, r.scratch, err = p.store.coder.encodeShards(r.encoding, p.data); err != nil {
 		return err
@@ -211,6 +232,9 @@ func (p *replication) handleTimeout() error {
 	}
 	for _, node := range r.late {
 		selector.MarkUnhealthy(node, elapsed)
+	}
+	if !p.allowExtraBytes(p.computeRoundBytes(r.dataShardCount - r.neededCount)) {
+		return nil
 	}
 	return p.reencodePayload(r)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/holder"
@@ -69,6 +70,7 @@ type Store struct {
 	records        *segment.Store
 	cache          *cache
 	dataShardLimit int
+	extraBytes     *rate.Limiter
 	coder          coder
 	sender         *sender
 	fetchSelector  *holder.Selector
@@ -95,6 +97,7 @@ func Open(options Options) (*Store, error) {
 		records:        records,
 		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		dataShardLimit: maxDataShards,
+		extraBytes:     rate.NewLimiter(extraBytesPerSecond, extraBytesPerSecond),
 		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),

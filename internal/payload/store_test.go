@@ -176,6 +176,20 @@ func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
 	}
 }
 
+func TestStalledHoldersAreAwaitedWhenExtraBytesAreExhausted(t *testing.T) {
+	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+		c.Nodes[1].Store.extraBytes.SetBurst(0)
+		for _, id := range c.Voters[1:6] {
+			delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
+		}
+		for range 2 {
+			if c.replicatePayloads(1, 1); c.getDataShardCount() != 5 {
+				t.Fatalf("the data shard count is %d, expected 5", c.getDataShardCount())
+			}
+		}
+	})
+}
+
 func TestConcurrentPayloadsSurviveRandomFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		runWithCluster(t, 7, func(t *testing.T, c *testCluster) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,9 @@ func (p *peer) monitor() {
 		case <-redial:
 			redial = nil // At most one early dial for each tick.
 		case <-ticker.C:
+			// A timer wakes this goroutine ahead of the run queue, in which readers with
+			// replies may be waiting. Yielding makes it wait, and miss ticks, as they do.
+			runtime.Gosched()
 			redial = p.redial
 			tickCount++
 			p.checkLiveness(tickCount%keepaliveTicks == 0)
