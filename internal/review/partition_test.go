@@ -1,0 +1,165 @@
+package review
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"gonum.org/v1/gonum/mat"
+
+	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
+)
+
+const testSignatureSize = 1024
+
+// generator makes samples of distinct clients in group 1.
+type generator struct {
+	*rand.Rand
+	clientCount int
+}
+
+func newGenerator() *generator { return &generator{Rand: rand.New(rand.NewPCG(3, 4))} }
+
+func (g *generator) drawVector(squaredNorm float64) []float32 {
+	vector := make([]float32, testSignatureSize)
+	for index := range vector {
+		vector[index] = float32(g.NormFloat64() * math.Sqrt(squaredNorm/testSignatureSize))
+	}
+	return vector
+}
+
+// drawSamples adds each client's offset, if getOffset is set, to noise of median squared norm 1.
+func (g *generator) drawSamples(count int, getOffset func() []float32) []Sample {
+	samples := make([]Sample, count)
+	for index := range samples {
+		g.clientCount++
+		exampleCount := 1 + uint32(500*math.Exp(0.6*g.NormFloat64()))
+		samples[index] = Sample{Signature: g.drawVector(500 / float64(exampleCount)), Update: grouping.Update{
+			Client:  grouping.ClientKey{byte(g.clientCount), byte(g.clientCount >> 8), byte(g.clientCount >> 16)},
+			Outcome: grouping.Outcome{Group: 1, Winner: 1}, Balance: grouping.BalanceOne, ExampleCount: exampleCount,
+		}}
+		if getOffset != nil {
+			tensor.Axpy(1, getOffset(), samples[index].Signature)
+		}
+	}
+	return samples
+}
+
+func (g *generator) drawCommunity(count int, squaredShift float64) []Sample {
+	shift := g.drawVector(squaredShift)
+	return g.drawSamples(count, func() []float32 { return shift })
+}
+
+func buildTestCohort(samples ...[]Sample) *cohort {
+	r := New(1)
+	r.Observe(slices.Concat(samples...), 0)
+	members := r.getSample(1).members
+	return newCohort(members, decodeSignatures(members))
+}
+
+func listRange(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// findSupported returns the candidates of a search that would cause a split.
+func findSupported(c *cohort) []candidate {
+	return (&round{config: grouping.DefaultConfig()}).selectSupported(c.searchCandidates(len(c.members)))
+}
+
+func TestScoresEqualExplicitLeaveOneOut(t *testing.T) {
+	g := newGenerator()
+	c := buildTestCohort(g.drawCommunity(12, 0.3), g.drawSamples(41, nil))
+	p := c.newPartition(listRange(12))
+	getKernel := func(row, column int) float64 {
+		return float64(tensor.Dot(c.units[row], c.units[column])) + interceptVariance*c.interceptBasis[row]*c.interceptBasis[column]
+	}
+	for heldOut := range c.members {
+		others := slices.Delete(listRange(len(c.members)), heldOut, heldOut+1)
+		system, targets, products := mat.NewDense(len(others), len(others), nil), mat.NewVecDense(len(others), nil), mat.NewVecDense(len(others), nil)
+		for row, index := range others {
+			for column, other := range others {
+				system.Set(row, column, getKernel(index, other))
+			}
+			system.Set(row, row, system.At(row, row)+ridge)
+			if p.labels[index] {
+				targets.SetVec(row, 1/c.radii[index])
+			}
+			products.SetVec(row, getKernel(heldOut, index))
+		}
+		var coefficients mat.VecDense
+		if err := coefficients.SolveVec(system, targets); err != nil {
+			t.Fatal(err)
+		}
+		if expected := c.radii[heldOut] * mat.Dot(products, &coefficients); math.Abs(p.scores[heldOut]-expected) > 1e-3 {
+			t.Errorf("client %d has the score %v; expected %v", heldOut, p.scores[heldOut], expected)
+		}
+	}
+}
+
+func TestSearchFindsSmallDialect(t *testing.T) {
+	g := newGenerator()
+	supported := findSupported(buildTestCohort(g.drawCommunity(20, 0.12), g.drawSamples(600, nil)))
+	if len(supported) == 0 {
+		t.Fatal("no candidate supports a split")
+	}
+	if inside := supported[0].listSide(true); len(inside) < 18 || inside[17] >= 20 || len(inside) > 22 {
+		t.Errorf("the candidate holds the clients %v; expected about the first 20", inside)
+	}
+}
+
+func TestDiscriminantClassifiesLaterClients(t *testing.T) {
+	g := newGenerator()
+	origin := g.drawVector(9)
+	center := slices.Clone(origin)
+	tensor.Axpy(1, g.drawVector(0.1), center)
+	dialect, parent := g.drawSamples(240, func() []float32 { return center }), g.drawSamples(600, func() []float32 { return origin })
+	fit := buildTestCohort(dialect[:40], parent[:400]).fitPartition(listRange(40)).makeFit(1, 0.1)
+	for _, side := range []struct {
+		samples  []Sample
+		isInside bool
+	}{{dialect[40:], true}, {parent[400:], false}} {
+		errorCount := 0
+		for _, sample := range side.samples {
+			product := float64(tensor.Dot(sample.Signature, fit.Discriminant))
+			logOdds := (product-fit.Boundary.Offset)/float64(tensor.SquaredDistance(sample.Signature, origin)) + fit.Boundary.LogPrior
+			if (logOdds > 0) != side.isInside {
+				errorCount++
+			}
+		}
+		if errorCount > 4 {
+			t.Errorf("%d of 200 clients with isInside %t are misclassified; expected at most 4", errorCount, side.isInside)
+		}
+	}
+}
+
+func TestVariationWithinCommunitySupportsNoSplit(t *testing.T) {
+	g := newGenerator()
+	directions := make([][]float32, 150)
+	for index := range directions {
+		directions[index] = g.drawVector(1)
+	}
+	combine := func(count int, getWeight func() float64, directionCount int) []float32 {
+		offset := make([]float32, testSignatureSize)
+		for _, index := range g.Perm(directionCount)[:count] {
+			tensor.Axpy(float32(getWeight()), directions[index], offset)
+		}
+		return offset
+	}
+	for name, getOffset := range map[string]func() []float32{
+		"noise":             nil,
+		"a long axis":       func() []float32 { return combine(1, g.NormFloat64, 1) },
+		"a skewed axis":     func() []float32 { return combine(1, func() float64 { return g.ExpFloat64() / 2 }, 1) },
+		"mixed topics": func() []float32 { return combine(2, func() float64 { return 0.6*g.Float64() }, 80) },
+		"personal quirks":   func() []float32 { return combine(8, func() float64 { return 0.28 }, 150) },
+	} {
+		if supported := findSupported(buildTestCohort(g.drawSamples(700, getOffset))); len(supported) > 0 {
+			t.Errorf("%s supports a split with %+v", name, supported[0].evidence)
+		}
+	}
+}
