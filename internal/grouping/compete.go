@@ -9,6 +9,10 @@ const (
 	maxBoundaryCrossings = 3
 )
 
+// maxBoundaryDetour bounds how much farther than the nearest group a boundary may send a signature,
+// as a share of its squared distance. A boundary is arbitrary for clients unlike both of its sides.
+const maxBoundaryDetour = 0.5
+
 // Outcome is the result of one signature's competition.
 type Outcome struct {
 	// Group serves the client and receives the delta. It is never a spare.
@@ -30,7 +34,7 @@ func (p *Pool) Compete(signature []float32) Outcome {
 	nearestSeed := ranking.findNearest(func(int) bool { return true })
 	nearestGroup := ranking.findNearest(func(index int) bool { return !p.seeds[index].Spare })
 	squaredDistance := p.measureSquaredDistance(signature, nearestGroup)
-	group := p.crossBoundaries(signature, nearestGroup, squaredDistance)
+	group := p.crossBoundaries(ranking, nearestGroup, squaredDistance)
 	winner := group
 	if p.seeds[nearestSeed].Spare {
 		winner = nearestSeed
@@ -51,12 +55,16 @@ func (p *Pool) measureSquaredDistance(signature []float32, index int) float64 {
 
 // crossBoundaries moves from the group at index current to the adjacent group with the best
 // positive log-odds, until there is none, and returns that group's index.
-func (p *Pool) crossBoundaries(signature []float32, current int, squaredDistance float64) int {
+func (p *Pool) crossBoundaries(ranking ranking, current int, squaredDistance float64) int {
+	scoreLimit := ranking.scores[current] + maxBoundaryDetour*squaredDistance
 	for range maxBoundaryCrossings {
 		best, bestLogOdds := current, 0.0
 		for _, sides := range p.boundaries[current] {
+			if !ranking.isWithin(sides.owner, scoreLimit) || !ranking.isWithin(sides.neighbor, scoreLimit) {
+				continue
+			}
 			owner := p.seeds[sides.owner]
-			product := float64(tensor.Dot(signature, owner.getDiscriminant()))
+			product := float64(tensor.Dot(ranking.signature, owner.getDiscriminant()))
 			logOdds := (product-owner.state.Boundary.Offset)/squaredDistance + owner.state.Boundary.LogPrior
 			other := sides.owner
 			if other == current {

@@ -38,6 +38,7 @@ type Config struct {
 	MinGroupClients int `toml:"min_group_clients" json:"min_group_clients"`
 
 	// StepSize is eta in the model step eta * b / (StepDamping + s), for balance b and staleness s.
+	// Below pi/2 the step is stable under any fixed delay, even if clients train to convergence.
 	StepSize float64 `toml:"step_size" json:"step_size"`
 	// StepDamping is the balanced mass that is added to every update's staleness.
 	StepDamping float64 `toml:"step_damping" json:"step_damping"`
@@ -64,8 +65,8 @@ func DefaultConfig() Config {
 		SplitEffectSize:        0.3,
 		MergeEffectSize:        0.22,
 		MinGroupClients:        8,
-		StepSize:               2,
-		StepDamping:            3,
+		StepSize:               1.5,
+		StepDamping:            2,
 		ClipMultiple:           3,
 		MinReleaseClients:      5,
 	}

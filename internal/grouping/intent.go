@@ -180,7 +180,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	parent := group.clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
 		CreatedAt: now, FadedAt: now, ActiveAt: now,
-		DeltaNorm: group.state.DeltaNorm, LongestGap: group.state.LongestGap, Support: group.state.Support * intent.ChildShare,
+		DeltaNorm: group.state.DeltaNorm, LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++

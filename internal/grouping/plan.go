@@ -197,6 +197,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	if len(indexes) > 0 {
 		gap := clampStatistic(p.now-state.ActiveAt, 0)
 		state.LongestGap = max(state.LongestGap*math.Exp2(-gap/p.config.RetireAfterSeconds), gap)
+		state.UsualGap = state.UsualGap.addValue(gap, 1)
 		state.ActiveAt = p.now
 	}
 }

@@ -36,7 +36,7 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
 	for index, seed := range sorted {
 		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
-		if neighbor, found := p.findIndex(seed.state.Boundary.GetNeighbor()); found {
+		if neighbor, found := p.findIndex(seed.state.Boundary.GetNeighbor()); found && !sorted[neighbor].Spare {
 			sides := boundarySides{owner: index, neighbor: neighbor}
 			p.boundaries[index] = append(p.boundaries[index], sides)
 			p.boundaries[neighbor] = append(p.boundaries[neighbor], sides)

@@ -53,14 +53,17 @@ func newTestSplit(group *Seed, threshold float64) Intent {
 
 func TestBoundaryOverrulesDistanceUntilMerge(t *testing.T) {
 	pool := newTestPool([]float32{0})
-	for _, threshold := range []float64{1, 3} {
+	for _, threshold := range []float64{1.8, 2.2} {
 		split, change, err := pool.ApplyIntent(newTestSplit(pool.GetSeed(1), threshold), 9, 0)
 		if err != nil || change.Child != 9 {
 			t.Fatalf("the split gave %+v and the error %v", change, err)
 		}
-		below, above := split.Compete([]float32{float32(threshold) - 0.1}), split.Compete([]float32{float32(threshold) + 0.1})
+		below, above := split.Compete([]float32{float32(threshold) - 0.01}), split.Compete([]float32{float32(threshold) + 0.01})
 		if below.Group != 1 || above.Group != 9 || above.Winner != 9 {
 			t.Errorf("the outcomes around %v are %+v and %+v; expected groups 1 and 9", threshold, below, above)
+		}
+		if group := split.Compete([]float32{4}).Group; group != 9 {
+			t.Errorf("the child's centroid went to group %d", group)
 		}
 		merged, change, err := split.ApplyIntent(Intent{Type: api.EventMerge, Group: 1, Successor: 9}, 10, 0)
 		if err != nil || merged.Compete([]float32{-1}).Group != 9 {
@@ -68,6 +71,14 @@ func TestBoundaryOverrulesDistanceUntilMerge(t *testing.T) {
 		}
 		checkClose(t, "the fold weight", change.FoldWeight, 0.75)
 		checkClose(t, "the merged centroid", merged.GetSeed(9).GetCentroid()[0], 2)
+	}
+}
+
+func TestBoundaryCannotSendSignatureToDistantGroup(t *testing.T) {
+	pool := newTestPool([]float32{0})
+	pool, _, err := pool.ApplyIntent(newTestSplit(pool.GetSeed(1), -5), 2, 0)
+	if err != nil || pool.Compete([]float32{1}).Group != 1 {
+		t.Errorf("the split gave the error %v, or a signature near group 1 crossed the boundary", err)
 	}
 }
 

@@ -47,7 +47,19 @@ func (r ranking) findNearest(isEligible func(index int) bool) int {
 		if nearest < 0 || r.isExact[nearest] {
 			return nearest
 		}
-		product := tensor.Dot(r.signature, r.pool.seeds[nearest].GetCentroid())
-		r.scores[nearest], r.isExact[nearest] = r.pool.computeScore(nearest, float64(product)), true
+		r.scoreExactly(nearest)
 	}
+}
+
+func (r ranking) scoreExactly(index int) {
+	product := tensor.Dot(r.signature, r.pool.seeds[index].GetCentroid())
+	r.scores[index], r.isExact[index] = r.pool.computeScore(index, float64(product)), true
+}
+
+// isWithin reports whether the score at index is at most limit.
+func (r ranking) isWithin(index int, limit float64) bool {
+	if r.scores[index] <= limit && !r.isExact[index] {
+		r.scoreExactly(index)
+	}
+	return r.scores[index] <= limit
 }

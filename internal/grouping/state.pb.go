@@ -45,7 +45,9 @@ type SeedState struct {
 	// The time of the last update.
 	ActiveAt float64 `protobuf:"fixed64,12,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	// The longest recent interval without an update, in seconds.
-	LongestGap     float64      `protobuf:"fixed64,13,opt,name=longest_gap,json=longestGap,proto3" json:"longest_gap,omitempty"`
+	LongestGap float64 `protobuf:"fixed64,13,opt,name=longest_gap,json=longestGap,proto3" json:"longest_gap,omitempty"`
+	// The mean interval between the epochs that had an update.
+	UsualGap       *RunningMean `protobuf:"bytes,22,opt,name=usual_gap,json=usualGap,proto3" json:"usual_gap,omitempty"`
 	Staleness      *RunningMean `protobuf:"bytes,14,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	ServedLoss     *RunningMean `protobuf:"bytes,15,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
 	LocalLoss      *RunningMean `protobuf:"bytes,16,opt,name=local_loss,json=localLoss,proto3" json:"local_loss,omitempty"`
@@ -185,6 +187,13 @@ func (x *SeedState) GetLongestGap() float64 {
 		return x.LongestGap
 	}
 	return 0
+}
+
+func (x *SeedState) GetUsualGap() *RunningMean {
+	if x != nil {
+		return x.UsualGap
+	}
+	return nil
 }
 
 func (x *SeedState) GetStaleness() *RunningMean {
@@ -409,7 +418,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\racfl.grouping\"\xf2\x06\n" +
+	"\vstate.proto\x12\racfl.grouping\"\xab\a\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -428,7 +437,8 @@ const file_state_proto_rawDesc = "" +
 	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +
-	"longestGap\x128\n" +
+	"longestGap\x127\n" +
+	"\tusual_gap\x18\x16 \x01(\v2\x1a.acfl.grouping.RunningMeanR\busualGap\x128\n" +
 	"\tstaleness\x18\x0e \x01(\v2\x1a.acfl.grouping.RunningMeanR\tstaleness\x12;\n" +
 	"\vserved_loss\x18\x0f \x01(\v2\x1a.acfl.grouping.RunningMeanR\n" +
 	"servedLoss\x129\n" +
@@ -471,16 +481,17 @@ var file_state_proto_goTypes = []any{
 var file_state_proto_depIdxs = []int32{
 	3, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
 	3, // 1: acfl.grouping.SeedState.delta_norm:type_name -> acfl.grouping.RunningMedian
-	2, // 2: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	2, // 3: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	2, // 4: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	2, // 5: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	1, // 6: acfl.grouping.SeedState.boundary:type_name -> acfl.grouping.Boundary
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 2: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	2, // 3: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	2, // 4: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	2, // 5: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	2, // 6: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	1, // 7: acfl.grouping.SeedState.boundary:type_name -> acfl.grouping.Boundary
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -5,17 +5,23 @@ import (
 	"fmt"
 	"math"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	"github.com/acfl/acfl/internal/grouping"
 )
 
-// Positions between the larger side's mean score (0) and the smaller side's (1).
+// The half-widths of the score intervals midway between the sides and around the smaller side's
+// mean, as shares of the gap.
 const (
-	valleyPosition, valleyHalfWidth = 0.5, 0.15
-	modePosition, modeHalfWidth     = 1.0, 0.25
+	valleyHalfWidth = 0.15
+	modeHalfWidth   = 0.25
 )
 
 // clearSeparationMultiple is a multiple of split_separation.
 const clearSeparationMultiple = 2
+
+// minSelectionRatio is below 1 because that bound is for the best of all subsets, which no search finds.
+const minSelectionRatio = 0.85
 
 // evidence holds the cross-validated statistics of a partition. Events record it.
 type evidence struct {
@@ -33,8 +39,9 @@ type evidence struct {
 	// EffectSize is the share that the shift between the sides has in a client's lasting difference
 	// from the larger side. The rest is personal.
 	EffectSize float64 `json:"effect_size"`
-	// ValleyRatio is the number of low-noise clients midway between the sides over the number
-	// around the smaller side's mean. It exceeds 1 for the tail of a single population.
+	// ValleyRatio is the number of low-noise clients midway between the sides, beyond what two
+	// normal distributions would put there, over the number around the smaller side's mean. It
+	// exceeds 1 for the heavy tail of a single population.
 	ValleyRatio float64 `json:"valley_ratio"`
 	// SelectionRatio is the gap over the largest gap that a search would find among independent
 	// clients of a single population.
@@ -51,18 +58,9 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 	gap := math.Abs(smaller.mean - larger.mean)
 	smallerDeviation, largerDeviation := math.Sqrt(smaller.variance), math.Sqrt(larger.variance)
 
-	valleyCount, modeCount := 0.5, 0.5
 	var affinities []float64
-	for index, score := range p.scores {
-		if p.labels[index] != smallerSide {
-			affinities = append(affinities, p.cohort.affinities[index])
-		}
-		position := (score - larger.mean) / (smaller.mean - larger.mean)
-		if residuals[index] <= 1 && math.Abs(position-valleyPosition) < valleyHalfWidth {
-			valleyCount++
-		} else if residuals[index] <= 1 && math.Abs(position-modePosition) < modeHalfWidth {
-			modeCount++
-		}
+	for _, index := range p.listSide(!smallerSide) {
+		affinities = append(affinities, p.cohort.affinities[index])
 	}
 	dependence := max(grouping.ComputeMedian(affinities), 1)
 	// The densest m of n independent clients score about 2 sqrt(ln(e n / m)) deviations each.
@@ -74,9 +72,33 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 		Dependence:     dependence,
 		Strength:       separation * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
 		EffectSize:     squaredShift / max(squaredShift+p.estimatePersonalVariance(absoluteResiduals, !smallerSide), minVariance),
-		ValleyRatio:    valleyCount / modeCount,
+		ValleyRatio:    p.measureValley(residuals, smaller, larger, dependence),
 		SelectionRatio: gap / chanceGap,
 	}
+}
+
+// measureValley counts the less noisy half of the clients. Dependent clients come in clusters,
+// between which shallow valleys are common, so each one in the valley counts for more.
+func (p *partition) measureValley(residuals []float64, smaller, larger sideMoments, dependence float64) float64 {
+	valleyCount, modeCount, expectedCount := 0.5, 0.5, 0.0
+	gap := smaller.mean - larger.mean
+	for index, score := range p.scores {
+		if residuals[index] > 1 {
+			continue
+		}
+		if position := (score - larger.mean) / gap; math.Abs(position-0.5) < valleyHalfWidth {
+			valleyCount++
+		} else if math.Abs(position-1) < modeHalfWidth {
+			modeCount++
+		}
+		side := larger
+		if p.labels[index] == (p.inside.count <= p.outside.count) {
+			side = smaller
+		}
+		distance := distuv.Normal{Sigma: math.Sqrt(side.variance*residuals[index]) / math.Abs(gap)}
+		expectedCount += distance.CDF(0.5+valleyHalfWidth) - distance.CDF(0.5-valleyHalfWidth)
+	}
+	return max(valleyCount*dependence*dependence-expectedCount, 0) / modeCount
 }
 
 // supportsSplit reports whether the smaller side may become a group.
@@ -86,20 +108,20 @@ func (e evidence) supportsSplit(c grouping.Config) bool {
 
 // supportsConfirming reports whether the sides are two communities, to the standard of a new group.
 func (e evidence) supportsConfirming(c grouping.Config) bool {
-	return e.Separation >= c.SplitSeparation && e.Strength >= c.SplitEvidence &&
-		e.hasValley() && e.SelectionRatio > 1 && (e.EffectSize >= c.SplitEffectSize || e.isClear(c))
-}
-
-// hasValley reports whether ValleyRatio is below 1. Dependent clients come in clusters, between
-// which shallow valleys are common, so their limit is lower.
-func (e evidence) hasValley() bool {
-	return e.ValleyRatio*e.Dependence*e.Dependence < 1
+	return e.isSeparatedBy(c.SplitSeparation) && e.Strength >= c.SplitEvidence &&
+		e.ValleyRatio < 1 && e.SelectionRatio > minSelectionRatio && (e.EffectSize >= c.SplitEffectSize || e.isClear(c))
 }
 
 // supportsKeeping applies the lower standard of an existing group, so that decisions do not oscillate.
 func (e evidence) supportsKeeping(c grouping.Config) bool {
-	return e.Separation >= c.MergeSeparation && e.Strength >= c.MergeEvidence &&
+	return e.isSeparatedBy(c.MergeSeparation) && e.Strength >= c.MergeEvidence &&
 		(e.EffectSize >= c.MergeEffectSize || e.isClear(c))
+}
+
+// isSeparatedBy raises threshold for dependent clients: a client's close neighbors help to predict
+// its label under any partition that keeps them together.
+func (e evidence) isSeparatedBy(threshold float64) bool {
+	return e.Separation >= threshold*math.Sqrt(e.Dependence)
 }
 
 // isClear reports whether the sides are so far apart that no finer test is needed.

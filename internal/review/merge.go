@@ -13,8 +13,12 @@ const (
 	// representativeShare is the share of a group's confirmed clients that the sample must
 	// account for before a failed test counts against the group.
 	representativeShare = 0.75
-	// retireGapMultiple is the multiple of a group's longest recent gap that its clients must be absent for.
-	retireGapMultiple = 4
+	// A group's clients must be absent for these multiples of its usual gap and of a recent outage.
+	usualGapMultiple = 10
+	outageMultiple   = 4
+	// memberExpiryMultiple is the multiple of the absence limit at which a member leaves the sample.
+	// Members were last seen some time before their group fell silent, and must outlast that limit.
+	memberExpiryMultiple = 1.5
 	// minSpareSupport is the support below which a spare has faded, and maxSpareMass the mass at
 	// which it is taken to follow a part of an existing group.
 	minSpareSupport = 0.25
@@ -31,7 +35,7 @@ func (r *round) testPair(group *grouping.Seed) {
 		return
 	}
 	other := r.getSample(neighbor.ID)
-	mark.neighbor, mark.neighborArrivalCount = neighbor.ID, other.arrivalCount
+	mark.neighbor, mark.neighborRevision, mark.neighborArrivalCount = neighbor.ID, neighbor.GetState().Revision, other.arrivalCount
 	sample.pair = mark
 	sample.movedCount, sample.departureCount = sample.movedCount+sample.departureCount, 0
 
@@ -80,7 +84,8 @@ func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
 // confirmation. They are not just after a leader change, or while the group's clients are silent.
 func (r *round) isRepresentative(group *grouping.Seed, sample, other *groupSample) bool {
 	required := representativeShare * float64(min(int(group.GetState().ConfirmedClients), quickTestClients, r.getCohortLimit()/2))
-	isComplete := float64(len(sample.members)+sample.movedCount) >= required || r.lastSeenAt-r.firstSeenAt > r.getAbsenceLimit(group)
+	observedSeconds := r.lastSeenAt - max(r.firstSeenAt, group.GetState().CreatedAt)
+	isComplete := float64(len(sample.members)+sample.movedCount) >= required || observedSeconds > memberExpiryMultiple*r.getAbsenceLimit(group)
 	return isComplete && float64(len(other.members)) >= min(required, float64(len(sample.members)))
 }
 
@@ -99,14 +104,15 @@ func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate, is
 }
 
 func (r *round) mergeGroup(group, successor *grouping.Seed, result *candidate) {
-	clientCount := len(r.getSample(group.ID).members)
+	sample := r.getSample(group.ID)
+	clientCount := len(sample.members)
 	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID}
 	switch {
-	case clientCount < max(minSideClients, int(group.GetState().ConfirmedClients)/4):
+	case clientCount < max(minSideClients, sample.expiredCount):
 		intent.Type = api.EventRetire
 		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": clientCount})
 	case result == nil:
-		intent.Evidence = encodeEvidence(map[string]any{"reason": "no stable boundary", "client_count": clientCount})
+		intent.Evidence = encodeEvidence(map[string]any{"reason": "no separation", "client_count": clientCount})
 	default:
 		intent.Evidence = encodeEvidence(result.evidence)
 	}
@@ -120,7 +126,7 @@ func (r *round) addRemoval(intent grouping.Intent) {
 
 // getAbsenceLimit returns the time after which a client of group is taken to have left.
 func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
-	return max(r.config.RetireAfterSeconds, retireGapMultiple*max(group.GetState().LongestGap, r.outageSeconds))
+	return max(r.config.RetireAfterSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*r.outageSeconds)
 }
 
 // retireAbsentGroups expires old members, and retires the groups that have had no update for their
@@ -128,14 +134,15 @@ func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
 func (r *round) retireAbsentGroups() {
 	groups := r.pool.ListGroups()
 	for _, group := range groups {
-		sample, expiry := r.getSample(group.ID), r.lastSeenAt-r.getAbsenceLimit(group)
+		sample, limit := r.getSample(group.ID), r.getAbsenceLimit(group)
 		for _, m := range slices.Clone(sample.members) {
-			if m.seenAt < expiry {
+			if r.lastSeenAt-m.seenAt > memberExpiryMultiple*limit {
 				r.removeMember(m)
 				sample.departureCount++
+				sample.expiredCount++
 			}
 		}
-		if group.Pinned || group.GetState().ActiveAt >= expiry || len(sample.members) > 0 {
+		if group.Pinned || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {

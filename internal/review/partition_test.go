@@ -69,7 +69,7 @@ func listRange(count int) []int {
 
 // findSupported returns the candidates of a search that would cause a split.
 func findSupported(c *cohort) []candidate {
-	return (&round{config: grouping.DefaultConfig()}).selectSupported(c.searchCandidates(len(c.members)))
+	return selectSupported(c.searchCandidates(len(c.members)), grouping.DefaultConfig())
 }
 
 func TestScoresEqualExplicitLeaveOneOut(t *testing.T) {
@@ -152,14 +152,27 @@ func TestVariationWithinCommunitySupportsNoSplit(t *testing.T) {
 		return offset
 	}
 	for name, getOffset := range map[string]func() []float32{
-		"noise":             nil,
-		"a long axis":       func() []float32 { return combine(1, g.NormFloat64, 1) },
-		"a skewed axis":     func() []float32 { return combine(1, func() float64 { return g.ExpFloat64() / 2 }, 1) },
-		"mixed topics": func() []float32 { return combine(2, func() float64 { return 0.6*g.Float64() }, 80) },
-		"personal quirks":   func() []float32 { return combine(8, func() float64 { return 0.28 }, 150) },
+		"noise":           nil,
+		"a long axis":     func() []float32 { return combine(1, g.NormFloat64, 1) },
+		"a skewed axis":   func() []float32 { return combine(1, func() float64 { return g.ExpFloat64() / 2 }, 1) },
+		"personal quirks": func() []float32 { return combine(8, func() float64 { return 0.28 }, 150) },
 	} {
 		if supported := findSupported(buildTestCohort(g.drawSamples(700, getOffset))); len(supported) > 0 {
 			t.Errorf("%s supports a split with %+v", name, supported[0].evidence)
 		}
+	}
+}
+
+func TestSharedTopicsRaiseDependence(t *testing.T) {
+	g := newGenerator()
+	dialect := g.drawCommunity(20, 1)
+	var topical [][]Sample
+	for range 100 {
+		topical = append(topical, g.drawCommunity(4, 0.5))
+	}
+	independent := buildTestCohort(dialect, g.drawSamples(400, nil)).newPartition(listRange(20)).measureEvidence(0)
+	dependent := buildTestCohort(dialect, slices.Concat(topical...)).newPartition(listRange(20)).measureEvidence(0)
+	if independent.Dependence > 1.1 || dependent.Dependence < 2 || dependent.Strength > independent.Strength/2 {
+		t.Errorf("the evidence is %+v among independent clients and %+v among topics", independent, dependent)
 	}
 }

@@ -70,7 +70,9 @@ type groupSample struct {
 	// departureCount counts the members that moved to another group since the last pair test.
 	departureCount int
 	// movedCount counts the earlier departures since the group last passed that test.
-	movedCount   int
+	movedCount int
+	// expiredCount counts the members that have left through absence.
+	expiredCount int
 	search, pair reviewMark
 }
 

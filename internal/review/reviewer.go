@@ -43,6 +43,7 @@ type Reviewer struct {
 	// observedCount updates have been observed from firstSeenAt to lastSeenAt.
 	observedCount           int
 	firstSeenAt, lastSeenAt float64
+	isWarm                  bool
 	// pairDebt and searchDebt are the work that earlier calls did beyond their budgets.
 	pairDebt, searchDebt float64
 	newcomerSearch       reviewMark
@@ -55,9 +56,9 @@ type reviewMark struct {
 	revision     uint64
 	arrivalCount int
 	reviewCount  int
-	// neighbor and neighborArrivalCount describe the other group of a pair test.
-	neighbor             uint64
-	neighborArrivalCount int
+	// The neighbor fields describe the other group of a pair test.
+	neighbor, neighborRevision uint64
+	neighborArrivalCount       int
 	// isUndecided marks a pair test that failed on a sample too incomplete to act on.
 	isUndecided bool
 }
@@ -127,15 +128,24 @@ func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
 	current := r.newRound(pool)
 	current.renewSpares(now)
 	current.retireAbsentGroups()
-	// The seeds compete first. Before that, a group's sample says little about the group.
-	warmUpCount := min(warmUpUpdatesPerSeed*current.config.InitialSeeds, warmUpUpdatesPerClient*len(r.members))
-	if r.observedCount < max(warmUpCount, 2*current.config.MinGroupClients) {
+	if r.isWarm = r.isWarm || current.hasWarmSample(); !r.isWarm {
 		return current.intents
 	}
 	current.runDueTests(&r.pairDebt, current.measurePairUrgency, current.testPair)
 	current.searchNewcomers()
 	current.runDueTests(&r.searchDebt, current.measureSearchUrgency, current.searchGroup)
 	return current.intents
+}
+
+// hasWarmSample reports whether the seeds have competed, and the sample has caught up with the
+// clients that they won, for long enough that a group's sample says something about the group.
+func (r *round) hasWarmSample() bool {
+	requiredCount := 0.0
+	for _, group := range r.pool.ListGroups() {
+		requiredCount += min(group.GetState().CentroidMass/2, quickTestClients)
+	}
+	count := max(int(requiredCount), warmUpUpdatesPerSeed*r.config.InitialSeeds)
+	return r.observedCount >= max(min(count, warmUpUpdatesPerClient*len(r.members)), 2*r.config.MinGroupClients)
 }
 
 // runDueTests runs test on the groups whose urgency is at least 1, most urgent first. debt carries
@@ -192,7 +202,7 @@ func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	if sample.pair.neighbor == 0 {
 		return urgency
 	}
-	if r.pool.GetSeed(sample.pair.neighbor) == nil {
+	if neighbor := r.pool.GetSeed(sample.pair.neighbor); neighbor == nil || neighbor.GetState().Revision != sample.pair.neighborRevision {
 		return urgency + 1
 	}
 	return max(urgency, r.measureGrowth(r.getSample(sample.pair.neighbor), sample.pair.neighborArrivalCount)/2)
@@ -215,8 +225,9 @@ func (r *round) buildCohort(members []*member, signatures matrix) *cohort {
 	return newCohort(members, signatures)
 }
 
-// comparePair fits a partition that starts from inside against outside, which are disjoint. It
-// returns nil if there is no stable one, or if the stable one is about other clients.
+// comparePair fits a partition that starts from inside against outside, which are disjoint. If
+// no stable one is about those clients, it measures the sets as given. It returns nil if a set is
+// too small, or if the clients are no nearer to their own set than to the other.
 func (r *round) comparePair(inside, outside []*member) *candidate {
 	if min(len(inside), len(outside)) < minSideClients {
 		return nil
@@ -226,9 +237,12 @@ func (r *round) comparePair(inside, outside []*member) *candidate {
 	for index := range start {
 		start[index] = index
 	}
-	p := r.buildCohort(members, decodeSignatures(members)).fitPartition(start)
+	c := r.buildCohort(members, decodeSignatures(members))
+	p := c.fitPartition(start)
 	if p == nil || !p.overlaps(start) {
-		return nil
+		if p = c.newPartition(start); !p.isSeparated() {
+			return nil
+		}
 	}
 	return &candidate{p, p.measureEvidence(len(members))}
 }

@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
@@ -51,6 +55,8 @@ func (c *cohort) listStarts() [][]int {
 		selectTightest(whitened, smallNeighborhood),
 		selectTightest(plain, smallNeighborhood),
 		selectTightest(plain, largeNeighborhood))
+	// Halving breaks up a group of many communities in a logarithmic number of splits.
+	starts = append(starts, c.bisect(0))
 	bySpare := map[uint64][]int{}
 	for index, m := range c.members {
 		if m.spare != 0 {
@@ -109,4 +115,23 @@ func selectTightest(neighborLists [][]neighbor, neighborCount int) [][]int {
 		}
 	}
 	return starts
+}
+
+// bisect returns one half of the cohort along its leading principal component, which power iteration finds from
+// the client at index start.
+func (c *cohort) bisect(start int) []int {
+	const iterations = 20
+	component := make([]float64, len(c.members))
+	component[start] = 1
+	for range iterations {
+		next := make([]float32, len(component))
+		norm := max(floats.Norm(component, 2), minVariance)
+		for index, value := range component {
+			tensor.Axpy(float32(value/norm), c.gram[index], next)
+		}
+		for index, value := range next {
+			component[index] = float64(value)
+		}
+	}
+	return sortIndexes(component)[:len(component)/2]
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/tensor"
@@ -22,11 +20,12 @@ const (
 	newcomerSearchArrivals = 32
 	// confirmationClients is the number of a group's clients that a proposed child is compared with.
 	confirmationClients = 384
-	// maxConfirmations bounds the candidates of one search that are compared with another group.
+	maxSplitsPerSearch  = 8
+	// maxConfirmations bounds the proposals of one search that are compared with a group.
 	maxConfirmations = 3
 )
 
-// searchGroup splits off the strongest subset of group that is a community of its own.
+// searchGroup splits off the subsets of group that are communities of their own.
 func (r *round) searchGroup(group *grouping.Seed) {
 	sample, mark := r.refreshSample(group)
 	sample.search = mark
@@ -35,19 +34,39 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	}
 	c := r.buildCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
 	retainClosePairs(c)
-	candidates := c.searchCandidates(sample.arrivalCount)
-	for _, found := range r.selectSupported(candidates) {
-		if intent := makeSplit(group, &found); r.isNewCommunity(group, &found, intent.ChildEstimate) {
-			intent.Estimate = c.estimateSide(found.labels, false)
-			r.addSplit(intent)
-			return
+	isTaken := make([]bool, len(c.members))
+	var splits []grouping.Intent
+	for _, found := range selectSupported(c.searchCandidates(sample.arrivalCount), r.config) {
+		intent := makeSplit(group, &found)
+		if !r.isNewCommunity(group, &found, intent.ChildEstimate) {
+			continue
 		}
+		for _, index := range found.listSide(true) {
+			isTaken[index] = true
+		}
+		intent.Revision += uint64(len(splits))
+		intent.Estimate = c.estimateSide(isTaken, false)
+		splits = append(splits, intent)
 	}
+	r.addSplits(splits...)
 }
 
-func (r *round) selectSupported(candidates []candidate) []candidate {
-	supported := slices.DeleteFunc(candidates, func(c candidate) bool { return !c.evidence.supportsSplit(r.config) })
-	return supported[:min(len(supported), maxConfirmations)]
+// selectSupported returns the strongest disjoint candidates that support a split. Together they
+// leave the parent at least as many clients as any one of them has.
+func selectSupported(candidates []candidate, config grouping.Config) []candidate {
+	var selected []candidate
+	isTaken := map[int]bool{}
+	for _, c := range candidates {
+		inside := c.listSide(true)
+		if len(selected) < maxSplitsPerSearch && c.evidence.supportsSplit(config) && len(isTaken)+len(inside) <= c.outside.count &&
+			!slices.ContainsFunc(inside, func(index int) bool { return isTaken[index] }) {
+			selected = append(selected, c)
+			for _, index := range inside {
+				isTaken[index] = true
+			}
+		}
+	}
+	return selected
 }
 
 func (r *round) canAddGroup() bool { return len(r.pool.ListGroups()) < r.config.MaxGroups }
@@ -111,7 +130,7 @@ func (r *round) searchNewcomers() {
 	candidates := r.buildCohort(members, residuals).searchCandidates(len(members))
 	// Residuals from different centroids blur a community, so these are only proposals.
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || !c.evidence.hasValley() || c.evidence.SelectionRatio < 1
+		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || c.evidence.ValleyRatio >= 1 || c.evidence.SelectionRatio < 1
 	})
 	for _, proposal := range candidates[:min(len(candidates), maxConfirmations)] {
 		estimate := proposal.cohort.estimateSide(proposal.labels, true)
@@ -121,7 +140,7 @@ func (r *round) searchNewcomers() {
 		}
 		found := r.compareWithGroup(proposal.listMembers(), parent)
 		if found != nil && found.inside.count <= found.outside.count && found.evidence.supportsSplit(r.config) {
-			r.addSplit(makeSplit(parent, found))
+			r.addSplits(makeSplit(parent, found))
 			return
 		}
 	}
@@ -156,13 +175,15 @@ func makeSplit(parent *grouping.Seed, found *candidate) grouping.Intent {
 	}
 }
 
-func (r *round) addSplit(intent grouping.Intent) {
-	r.intents = append(r.intents, intent)
-	r.isChanged[intent.Group] = true
+func (r *round) addSplits(splits ...grouping.Intent) {
+	for _, intent := range splits {
+		r.intents = append(r.intents, intent)
+		r.isChanged[intent.Group] = true
+	}
 }
 
-// ForceSplit returns the best split of group, whether or not it passes the tests. Unless the
-// operator pins the child, a later review may merge it again.
+// ForceSplit returns the best split of the group that passes the tests, or else halves the group.
+// Unless the operator pins the child, a later review may merge it again.
 func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, error) {
 	group := pool.GetSeed(id)
 	if group == nil || group.Spare {
@@ -174,10 +195,10 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	}
 	c := newCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
 	var found candidate
-	if candidates := c.searchCandidates(len(c.members)); len(candidates) > 0 {
+	if candidates := selectSupported(c.searchCandidates(len(c.members)), pool.GetConfig()); len(candidates) > 0 {
 		found = candidates[0]
 	} else {
-		found.partition = c.bisect(r.random.IntN(len(c.members)))
+		found.partition = c.newPartition(c.bisect(r.random.IntN(len(c.members))))
 		found.evidence = found.measureEvidence(len(c.members))
 	}
 	if !found.isSeparated() {
@@ -186,23 +207,4 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	intent := makeSplit(group, &found)
 	intent.Estimate = c.estimateSide(found.labels, false)
 	return intent, nil
-}
-
-// bisect halves the cohort along its leading principal component, which power iteration finds from
-// the client at index start.
-func (c *cohort) bisect(start int) *partition {
-	const iterations = 20
-	component := make([]float64, len(c.members))
-	component[start] = 1
-	for range iterations {
-		next := make([]float32, len(component))
-		norm := max(floats.Norm(component, 2), minVariance)
-		for index, value := range component {
-			tensor.Axpy(float32(value/norm), c.gram[index], next)
-		}
-		for index, value := range next {
-			component[index] = float64(value)
-		}
-	}
-	return c.newPartition(sortIndexes(component)[:len(component)/2])
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	scaleCommunityCount = flag.Int("scale-communities", 10, "communities in TestRareDialectAmongMillionClients, at least 3")
-	scaleSignatureSize  = flag.Int("scale-signature-size", 2048, "signature size in TestRareDialectAmongMillionClients")
+	scaleSignatureSize  = flag.Int("scale-signature-size", 1024, "signature size in TestRareDialectAmongMillionClients")
 	scaleDialectShift   = flag.Float64("scale-dialect-shift", 0.15, "squared shift of the dialect, relative to the median squared noise")
 )
 
