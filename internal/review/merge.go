@@ -31,42 +31,40 @@ func (r *round) testPair(group *grouping.Seed) {
 	sample, mark := r.refreshSample(group)
 	neighbor := r.findLargerNeighbor(group)
 	if neighbor == nil {
-		sample.pair, sample.departureCount = mark, 0
+		sample.pair = mark
 		return
 	}
 	other := r.getSample(neighbor.ID)
 	mark.neighbor, mark.neighborRevision, mark.neighborArrivalCount = neighbor.ID, neighbor.GetState().Revision, other.arrivalCount
 	sample.pair = mark
-	sample.movedCount, sample.departureCount = sample.movedCount+sample.departureCount, 0
 
-	isEstablished := group.GetState().Boundary != nil
-	passes := func(c *candidate) bool {
-		if c == nil || !isEstablished {
-			return c != nil && c.evidence.supportsConfirming(r.config)
-		}
-		return c.evidence.supportsKeeping(r.config)
-	}
-	inside := sample.getLatest(min(quickTestClients, r.getCohortLimit()/2))
-	result := r.comparePair(inside, other.getLatest(min(quickTestClients, r.getCohortLimit()/2)))
-	isClear := passes(result) && result.evidence.isClear(r.config)
-	if !isClear && max(len(sample.members), len(other.members)) > quickTestClients {
-		// A group that never passed is merged on less evidence, since a split can undo that at no cost.
-		limit := r.getCohortLimit()
-		if !isEstablished {
-			limit = min(limit, 4*quickTestClients)
-		}
-		inside = sample.getLatest(limit / 4)
-		result = r.comparePair(inside, other.getLatest(limit*3/4))
-	}
+	result, passes := r.compareSamples(sample, other, group.GetState().Boundary != nil)
 	switch {
-	case passes(result):
-		sample.movedCount = 0
-		r.refitGroup(group, neighbor, result, len(inside) == len(sample.members))
-	case r.isRepresentative(group, sample, other):
+	case passes:
+		r.refitGroup(group, neighbor, result)
+	case r.isRepresentative(group) && r.isRepresentative(neighbor):
 		r.mergeGroup(group, neighbor, result)
 	default:
 		sample.pair.isUndecided = true
 	}
+}
+
+// compareSamples tries cohorts of growing size. A clear result needs only the first, and a boundary
+// gains little beyond the second. The largest is the last chance of a group that has passed before.
+func (r *round) compareSamples(sample, other *groupSample, isEstablished bool) (result *candidate, passes bool) {
+	sideLimits := []int{quickTestClients, 6 * quickTestClients}
+	if isEstablished {
+		sideLimits = append(sideLimits, maxCohortClients)
+	}
+	for attempt, sideLimit := range sideLimits {
+		inside := sample.getLatest(min(sideLimit, r.getCohortLimit()/4))
+		result = r.comparePair(inside, other.getLatest(min(sideLimit, r.getCohortLimit()-len(inside))))
+		passes = result != nil && (result.evidence.supportsConfirming(r.config) || isEstablished && result.evidence.supportsKeeping(r.config))
+		if passes && (attempt > 0 || result.evidence.isClear(r.config)) || max(len(sample.members), len(other.members)) <= sideLimit {
+			break
+		}
+	}
+	return result, passes
 }
 
 func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
@@ -80,23 +78,23 @@ func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
 	})
 }
 
-// isRepresentative reports whether the samples are complete enough to overturn the group's last
-// confirmation. They are not just after a leader change, or while the group's clients are silent.
-func (r *round) isRepresentative(group *grouping.Seed, sample, other *groupSample) bool {
-	required := representativeShare * float64(min(int(group.GetState().ConfirmedClients), quickTestClients, r.getCohortLimit()/2))
-	observedSeconds := r.lastSeenAt - max(r.firstSeenAt, group.GetState().CreatedAt)
-	isComplete := float64(len(sample.members)+sample.movedCount) >= required || observedSeconds > memberExpiryMultiple*r.getAbsenceLimit(group)
-	return isComplete && float64(len(other.members)) >= min(required, float64(len(sample.members)))
+// isRepresentative reports whether the sample accounts for the clients with which group was last
+// confirmed. It does not just after a leader change, or while those clients stay silent.
+func (r *round) isRepresentative(group *grouping.Seed) bool {
+	sample, state := r.getSample(group.ID), group.GetState()
+	required := representativeShare * float64(min(int(state.ConfirmedClients), quickTestClients, r.getCohortLimit()/4))
+	return state.CreatedAt > r.firstSeenAt || float64(len(sample.members)+sample.departureCount) >= required ||
+		r.lastSeenAt-r.firstSeenAt > memberExpiryMultiple*r.getAbsenceLimit(group)
 }
 
-func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate, isWholeSample bool) {
+func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate) {
 	// Samples are capped and enriched, so the prior odds come from the supports.
 	priorOdds := (group.GetState().Support + 1) / (neighbor.GetState().Support + 1)
 	intent := grouping.Intent{
 		Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision,
 		Fit: result.makeFit(neighbor.ID, priorOdds),
 	}
-	if isWholeSample && result.inside.count >= int(group.GetState().ConfirmedClients) {
+	if len(r.getSample(group.ID).members) <= quickTestClients && result.inside.count >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
 		intent.Estimate = result.cohort.estimateSide(result.labels, true)
 	}
@@ -149,6 +147,10 @@ func (r *round) retireAbsentGroups() {
 			return !other.Pinned && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
 		})
 		if successor != nil {
+			// Left in the sample, its members would be split off from the successor again.
+			for _, m := range slices.Clone(sample.members) {
+				r.removeMember(m)
+			}
 			r.addRemoval(grouping.Intent{
 				Type: api.EventRetire, Group: group.ID, Successor: successor.ID,
 				Evidence: encodeEvidence(map[string]any{"reason": "clients absent", "idle_s": r.lastSeenAt - group.GetState().ActiveAt}),

@@ -67,12 +67,12 @@ type groupSample struct {
 	members []*member // oldest first
 	// arrivalCount counts the signatures that were new to this sample.
 	arrivalCount int
-	// departureCount counts the members that moved to another group since the last pair test.
+	// departureCount counts the members that moved to another group or expired.
 	departureCount int
-	// movedCount counts the earlier departures since the group last passed that test.
-	movedCount int
 	// expiredCount counts the members that have left through absence.
 	expiredCount int
+	// isKnown is set once a review has seen the group in its pool.
+	isKnown      bool
 	search, pair reviewMark
 }
 

@@ -52,10 +52,11 @@ type Reviewer struct {
 
 // reviewMark records the state in which a test last ran.
 type reviewMark struct {
-	isSet        bool
-	revision     uint64
-	arrivalCount int
-	reviewCount  int
+	isSet          bool
+	revision       uint64
+	arrivalCount   int
+	departureCount int
+	reviewCount    int
 	// The neighbor fields describe the other group of a pair test.
 	neighbor, neighborRevision uint64
 	neighborArrivalCount       int
@@ -107,13 +108,31 @@ type round struct {
 	outageSeconds float64
 }
 
-func (r *Reviewer) newRound(pool *grouping.Pool) *round {
+// followEvents moves members out of the groups that are gone, and into those that are new.
+func (r *Reviewer) followEvents(pool *grouping.Pool) {
+	isParent := map[uint64]bool{}
+	for _, group := range pool.ListGroups() {
+		if sample := r.getSample(group.ID); !sample.isKnown {
+			sample.isKnown = true
+			isParent[group.GetState().Boundary.GetNeighbor()] = true
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
-		if pool.GetSeed(id) == nil {
+		isGone := pool.GetSeed(id) == nil
+		if isGone || isParent[id] {
 			r.reassignMembers(pool, r.groups[id].members)
+		}
+		if isGone {
 			delete(r.groups, id)
 		}
 	}
+	if len(isParent) > 0 {
+		r.reassignMembers(pool, r.newcomers)
+	}
+}
+
+func (r *Reviewer) newRound(pool *grouping.Pool) *round {
+	r.followEvents(pool)
 	return &round{
 		Reviewer: r, pool: pool, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
 		outageSeconds: pool.GetSeed(pool.GetDefaultGroup()).GetState().LongestGap,
@@ -192,7 +211,7 @@ func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	urgency := r.measureUrgency(group, sample, sample.pair) + float64(sample.departureCount)/float64(len(sample.members)/2+minReviewArrivals)
+	urgency := r.measureUrgency(group, sample, sample.pair) + float64(sample.departureCount-sample.pair.departureCount)/float64(len(sample.members)/2+minReviewArrivals)
 	if age := r.reviewCount - sample.pair.reviewCount; age > 0 && age%pairRecheckInterval == 0 {
 		// Supports and centroids move without any new signature.
 		if neighbor := r.findLargerNeighbor(group); neighbor != nil && (neighbor.ID != sample.pair.neighbor || sample.pair.isUndecided && age >= maxReviewInterval) {
@@ -213,7 +232,10 @@ func (r *round) refreshSample(group *grouping.Seed) (*groupSample, reviewMark) {
 	sample := r.getSample(group.ID)
 	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.Seeds()))
 	r.reassignMembers(r.pool, sample.members)
-	return sample, reviewMark{isSet: true, revision: group.GetState().Revision, arrivalCount: sample.arrivalCount, reviewCount: r.reviewCount}
+	return sample, reviewMark{
+		isSet: true, revision: group.GetState().Revision,
+		arrivalCount: sample.arrivalCount, departureCount: sample.departureCount, reviewCount: r.reviewCount,
+	}
 }
 
 // buildCohort accounts for the work of newCohort.
