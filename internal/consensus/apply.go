@@ -80,9 +80,11 @@ func (s *session) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *ap
 	}
 	isLocal := commands.Proposer == s.incarnation.Nonce
 	for _, command := range commands.Commands {
-		value, err := s.options.StateMachine.Apply(batch, command.Data)
-		if err != nil {
-			return false, err
+		var value any
+		if !command.IsBarrier {
+			if value, err = s.options.StateMachine.Apply(batch, command.Data); err != nil {
+				return false, err
+			}
 		}
 		if isLocal {
 			result.outcomes = append(result.outcomes, outcome{sequence: command.Sequence, value: value})

@@ -50,32 +50,32 @@ type proposal struct {
 // does not wrap ErrRejected the command may still be applied, and the caller
 // must not modify it.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
-	result, err := r.submitProposal(ctx, command, false)
+	result, err := r.submitProposal(ctx, &wire.Command{Data: command}, false)
 	return result.value, err
 }
 
 // ProposeAndSnapshot is Propose that also returns the state exactly after
 // command. The caller closes the Snapshot.
 func (r *Replica) ProposeAndSnapshot(ctx context.Context, command []byte) (any, Snapshot, error) {
-	result, err := r.submitProposal(ctx, command, true)
+	result, err := r.submitProposal(ctx, &wire.Command{Data: command}, true)
 	return result.value, result.snapshot, err
 }
 
-func (r *Replica) submitProposal(ctx context.Context, command []byte, needsSnapshot bool) (outcome, error) {
-	if len(command) > MaxCommandBytes {
-		return outcome{}, fmt.Errorf("%w: command has %d bytes, the limit is %d", ErrRejected, len(command), MaxCommandBytes)
+func (r *Replica) submitProposal(ctx context.Context, command *wire.Command, needsSnapshot bool) (outcome, error) {
+	if len(command.Data) > MaxCommandBytes {
+		return outcome{}, fmt.Errorf("%w: command has %d bytes, the limit is %d", ErrRejected, len(command.Data), MaxCommandBytes)
 	}
 	s, err := r.getSession()
 	if err != nil {
 		return outcome{}, err
 	}
-	cost := int64(len(command) + proposalOverheadBytes)
+	cost := int64(len(command.Data) + proposalOverheadBytes)
 	if err := s.proposalBudget.Acquire(ctx, cost); err != nil {
 		return outcome{}, err
 	}
 	defer s.proposalBudget.Release(cost)
 	startTime := time.Now()
-	p := &proposal{command: &wire.Command{Data: command}, needsSnapshot: needsSnapshot, done: make(chan struct{})}
+	p := &proposal{command: command, needsSnapshot: needsSnapshot, done: make(chan struct{})}
 	select {
 	case s.newProposals <- p:
 	case <-ctx.Done():

@@ -114,7 +114,11 @@ func (s *session) handleChange(ctx context.Context, _ uint64, request *wire.Chan
 		current := settled.membership
 		next, err := planChange(current, request)
 		if err == nil && proto.Equal(next, current) {
-			return &wire.ChangeReply{}, nil
+			// A node that restarts without knowing that the change is committed
+			// needs the previous quorum. The commit index is stored only along
+			// with entries, so one more entry makes the change final.
+			_, err := s.submitProposal(ctx, &wire.Command{IsBarrier: true}, false)
+			return &wire.ChangeReply{}, err
 		}
 		if err == nil {
 			err = s.checkQuorumAfter(next, request)
@@ -195,7 +199,7 @@ func (s *session) proposeChange(ctx context.Context, current, next *wire.Members
 // runPromotion takes an empty or learner replica to a voter.
 func (s *session) runPromotion() {
 	startTime := time.Now()
-	for s.view.Load().membership.FindMember(s.options.NodeID).GetVoterId() != s.raftID {
+	for !s.isPromoted.Load() {
 		err := s.tryPromotion()
 		if s.ctx.Err() != nil {
 			return
@@ -235,5 +239,7 @@ func (s *session) tryPromotion() error {
 	if err := s.sendChange(s.ctx, request); err != nil {
 		return fmt.Errorf("request promotion: %w", err)
 	}
-	return s.WaitForRead(s.ctx)
+	err := s.WaitForRead(s.ctx)
+	s.isPromoted.Store(err == nil)
+	return err
 }

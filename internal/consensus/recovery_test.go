@@ -55,6 +55,21 @@ func TestFiveOfTwelveWipedAtOnce(t *testing.T) {
 	})
 }
 
+// Nodes that restart without knowing that the joint configuration is over need
+// its old quorum, which the second wipe destroys.
+func TestServingNodeSurvivesPowerLossAndNextWipe(t *testing.T) {
+	runClusterTest(t, 3, 35, nil, func(t *testing.T, c *testCluster) {
+		for nodeID := range uint64(3) {
+			c.wipeNodes(nodeID + 1)
+			_, err := c.nodes[nodeID+1].waitForView(c.newContext(waitTimeout), func(v *view) bool { return v.state == StateServing })
+			requireNoError(t, err)
+			c.crashNodes(1, 2, 3)
+			c.startNodes(1, 2, 3)
+		}
+		c.waitForConvergence()
+	})
+}
+
 func TestWipedMajorityNeverBootstraps(t *testing.T) {
 	runClusterTest(t, 3, 22, nil, func(t *testing.T, c *testCluster) {
 		c.writeKeys(1, 3)
@@ -291,7 +306,7 @@ func TestHeartbeatContradictsTrustedDisk(t *testing.T) {
 // injectMessage delivers message as if the network had delayed it.
 func (c *testCluster) injectMessage(from, to, incarnationNumber uint64, message *raftpb.Message) {
 	message.From, message.To = new(c.nodes[from].getRaftID()), new(c.nodes[to].getRaftID())
-	data, err := encodeEnvelope(incarnationNumber, []*raftpb.Message{message})
+	data, err := encodeEnvelope(&wire.Envelope{IncarnationNumber: incarnationNumber}, []*raftpb.Message{message})
 	requireNoError(c.t, err)
 	c.nodes[to].receiveEnvelope(from, data)
 }

@@ -177,15 +177,31 @@ func TestLeaderCoalescesMessagesUnderLoad(t *testing.T) {
 	runClusterTest(t, 12, 7, nil, func(t *testing.T, c *testCluster) {
 		leader, _ := c.findRoles()
 		envelopes := c.nodes[leader].metrics.sentEnvelopes
-		before, startTime := testutil.ToFloat64(envelopes), time.Now()
-		stopLoad := c.startLoad(100, time.Millisecond)
-		time.Sleep(500 * time.Millisecond)
+		stopLoad := c.startLoad(200, time.Millisecond)
+		// The followers first have to measure the load.
+		time.Sleep(300 * time.Millisecond)
+		const window = 300 * time.Millisecond
+		before := testutil.ToFloat64(envelopes)
+		time.Sleep(window)
+		count := testutil.ToFloat64(envelopes) - before
 		stopLoad()
-		limit := float64(time.Since(startTime)/flushIntervalPerPeer) + 11*(flushBurst+1)
-		if count := testutil.ToFloat64(envelopes) - before; count > limit || len(c.listAcknowledged()) < 500 {
+		if limit := float64(window/flushIntervalPerPeer + 11*(flushBurst+1)); count > limit || len(c.listAcknowledged()) < 500 {
 			t.Fatalf("the leader sent %v envelopes for %d writes, expected at most %v", count, len(c.listAcknowledged()), limit)
 		}
 		c.waitForConvergence()
+	})
+}
+
+func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
+	runClusterTest(t, 12, 12, nil, func(t *testing.T, c *testCluster) {
+		const delay = 1500 * time.Microsecond
+		c.network.SetDelay(delay, delay)
+		_, followers := c.findRoles()
+		const timeout = 4*delay + 11*flushIntervalPerPeer + time.Microsecond
+		for range 100 {
+			requireNoError(t, c.tryWrite(c.nodes[followers[0]].Replica, timeout))
+			requireNoError(t, c.nodes[followers[1]].WaitForRead(c.newContext(timeout)))
+		}
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -49,6 +50,8 @@ type session struct {
 	hashes         hashHistory
 	receiver       snapshotReceiver
 	reads          readQueue
+	// isPromoted: this disk votes, and no quorum depends on its predecessor any more.
+	isPromoted atomic.Bool
 
 	// The remaining fields belong to the loop.
 	raft       *raft.RawNode
@@ -102,6 +105,8 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents) *sess
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
 	s.retainedBytes = measureEntries(s.listAppliedEntries())
 	s.hashes.recordHash(s.applied.Position.GetIndex(), s.applied.StateHash)
+	s.isPromoted.Store(s.membership.FindMember(r.options.NodeID).GetVoterId() == s.raftID &&
+		(!s.membership.IsJoint() || slices.Contains(s.membership.OutgoingVoterIds, s.raftID)))
 	s.buildRaft()
 	s.adoptMembership(contents.Membership)
 	s.publishState()
@@ -161,8 +166,10 @@ func (s *session) runLoop() (err error) {
 		case envelope := <-s.inbox:
 			s.stepEnvelope(envelope)
 		case next := <-s.newProposals:
+			s.outbox.requestMeter.Allow()
 			s.proposals.addProposal(next)
 		case <-s.reads.wake:
+			s.outbox.requestMeter.Allow()
 			s.reads.needsRequest = true
 		case <-s.outbox.timer.C:
 			s.flush()
@@ -213,7 +220,7 @@ func (s *session) handleTick() {
 	if s.tickCount++; s.tickCount%heartbeatTicks != 0 {
 		return
 	}
-	if s.tickCount-s.lastHeartbeatTick > 2*electionTicks && s.membership.FindMember(s.options.NodeID).GetVoterId() != s.raftID {
+	if s.tickCount-s.lastHeartbeatTick > 2*electionTicks && !s.isPromoted.Load() {
 		// A learner never campaigns, so nothing else clears its silent leader.
 		_ = s.raft.ForgetLeader()
 	}
@@ -234,6 +241,9 @@ func (s *session) processReady() {
 }
 
 func (s *session) dispatchReady(ready raft.Ready) {
+	if len(ready.Entries) > 0 {
+		s.outbox.noteAppend(ready.Entries[len(ready.Entries)-1].GetIndex())
+	}
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
 		case raft.LocalAppendThread:
@@ -283,6 +293,7 @@ func (s *session) publishState() {
 	if isNewLeader && next.leaderNodeID != 0 {
 		s.options.Logger.Info("leader elected", "leader", next.leaderNodeID, "term", next.term)
 		s.metrics.leaderChanges.Inc()
+		clear(s.outbox.expressPeers)
 		s.proposals.requeueSentBefore(time.Now())
 		s.reads.retryIfSentBefore(time.Now())
 	}
@@ -297,7 +308,7 @@ func (s *session) computeState() string {
 	switch {
 	case !s.recovery.isAdmitted:
 		return StateStarting
-	case s.membership.FindMember(s.options.NodeID).GetVoterId() == s.raftID:
+	case s.isPromoted.Load():
 		return StateServing
 	default:
 		return StateRecovering

@@ -516,9 +516,11 @@ func (x *Batch) GetCaptureSnapshot() bool {
 }
 
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// A barrier is replicated, but not passed to the state machine.
+	IsBarrier     bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,13 +569,22 @@ func (x *Command) GetData() []byte {
 	return nil
 }
 
+func (x *Command) GetIsBarrier() bool {
+	if x != nil {
+		return x.IsBarrier
+	}
+	return false
+}
+
 // Envelope holds the Raft messages of one flush to one node.
 type Envelope struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IncarnationNumber uint64                 `protobuf:"varint,1,opt,name=incarnation_number,json=incarnationNumber,proto3" json:"incarnation_number,omitempty"`
 	Messages          [][]byte               `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender has few requests, so each answer is worth an envelope of its own.
+	IsLightlyLoaded bool `protobuf:"varint,3,opt,name=is_lightly_loaded,json=isLightlyLoaded,proto3" json:"is_lightly_loaded,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -618,6 +629,13 @@ func (x *Envelope) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Envelope) GetIsLightlyLoaded() bool {
+	if x != nil {
+		return x.IsLightlyLoaded
+	}
+	return false
 }
 
 // PollRequest asks a peer to fence the sender's earlier incarnations and to
@@ -1225,13 +1243,16 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x123\n" +
 	"\bcommands\x18\x03 \x03(\v2\x17.acfl.consensus.CommandR\bcommands\x12)\n" +
-	"\x10capture_snapshot\x18\x04 \x01(\bR\x0fcaptureSnapshot\"9\n" +
+	"\x10capture_snapshot\x18\x04 \x01(\bR\x0fcaptureSnapshot\"X\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"U\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"\x81\x01\n" +
 	"\bEnvelope\x12-\n" +
 	"\x12incarnation_number\x18\x01 \x01(\x04R\x11incarnationNumber\x12\x1a\n" +
-	"\bmessages\x18\x02 \x03(\fR\bmessages\"e\n" +
+	"\bmessages\x18\x02 \x03(\fR\bmessages\x12*\n" +
+	"\x11is_lightly_loaded\x18\x03 \x01(\bR\x0fisLightlyLoaded\"e\n" +
 	"\vPollRequest\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12=\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\"\xab\x02\n" +
