@@ -9,7 +9,8 @@ Noise comes from windows into precomputed tables. Each check-in uses a new `Clie
 
 **Overload.** The first version retried refused check-ins for 10 s. At 8,000 arrivals a second against a capacity of 1,300, the waiting ones filled all 4,096 slots,
 83% of the arrivals were dropped in the generator, and the cluster saw only about 900 refusals a second: it was shielded from the overload under test.
-Now a failed download is abandoned once half of the slots are in use. Uploads are always retried, since verification needs their outcome.
+Now a failed download is abandoned once half of the slots are in use. At 4,000 arrivals a second against 2,100 acknowledged, 36% were still dropped, since slow replies also hold slots:
+an overload test needs more shards or a higher `--max-in-flight` until `dropped_count` is small. Uploads are always retried, since verification needs their outcome.
 Percentiles of the acknowledged check-ins flatter an overloaded cluster, so the report adds `on_time_share`, over all arrivals.
 
 **Unique receipts across machines.** A bitset of indexes would put megabytes into each report. The receipts must instead be exactly the indexes that the cluster's counter passed,
