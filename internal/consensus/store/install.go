@@ -101,6 +101,7 @@ func (s *Store) Install(staging *Staging, message *raftpb.Message, applied *wire
 	// An excise also removes data from open Pebble snapshots, so they must not be read afterwards.
 	s.closeMutex.Lock()
 	s.releaseSnapshots()
+	s.cache.evictAll()
 	span := pebble.KeyRange{Start: []byte(hardStateKey), End: []byte(stateEnd)}
 	_, err = s.db.IngestAndExcise(context.Background(), staging.paths, nil, nil, span)
 	s.closeMutex.Unlock()

@@ -83,6 +83,7 @@ type Store struct {
 	directory string
 	options   *pebble.Options
 	db        *pebble.DB
+	cache     writeCache
 	hardState *raftpb.HardState // owned by the writer of the log
 
 	failure       context.Context

@@ -74,24 +74,32 @@ func listPairs(t failer, reader kv.Reader, start, end []byte) (pairs []string) {
 // the batches end.
 func TestStateMatchesMemory(t *testing.T) {
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
+	valueSizes := rapid.OneOf(rapid.IntRange(0, slotPairBytes+1), rapid.IntRange(0, minPageBytes))
 	rapid.Check(t, func(t *rapid.T) {
 		s, contents := createStore(t, vfs.NewMem())
 		defer s.Close()
 		expected, batch, singleBatch := kv.NewMemory(), s.NewBatch(contents.Applied), s.NewBatch(contents.Applied)
+		var writtenKeys [][]byte
+		requireEqualValues := func(t *rapid.T, getValue func([]byte) ([]byte, error)) {
+			for _, key := range writtenKeys {
+				value, err := getValue(key)
+				expectedValue, _ := expected.Get(key)
+				if err != nil || !bytes.Equal(value, expectedValue) || (value == nil) != (expectedValue == nil) {
+					t.Fatalf("Get(%x) returned %d bytes and error %v, expected %d bytes", key, len(value), err, len(expectedValue))
+				}
+			}
+		}
 		requireEqualReads := func(t *rapid.T, reader kv.Reader) {
 			start, end := keys.Draw(t, "start"), rapid.OneOf(keys, rapid.Just([]byte(nil))).Draw(t, "end")
-			value, err := reader.Get(start)
-			expectedValue, _ := expected.Get(start)
-			if err != nil || !bytes.Equal(value, expectedValue) || (value == nil) != (expectedValue == nil) {
-				t.Fatalf("Get(%x) returned %d bytes and error %v, expected %d bytes", start, len(value), err, len(expectedValue))
-			}
+			requireEqualValues(t, reader.Get)
 			if actual, expected := fmt.Sprint(listPairs(t, reader, start, end)), fmt.Sprint(listPairs(t, expected, start, end)); actual != expected {
 				t.Fatalf("Scan returned %s, expected %s", actual, expected)
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
-				key, value := keys.Draw(t, "key"), make([]byte, rapid.IntRange(0, minPageBytes).Draw(t, "valueBytes"))
+				key, value := keys.Draw(t, "key"), make([]byte, valueSizes.Draw(t, "valueBytes"))
+				writtenKeys = append(writtenKeys, key)
 				previousHash := batch.GetStateHash()
 				for _, target := range []kv.Store{expected, batch, singleBatch} {
 					target.Set(key, value)
@@ -113,6 +121,7 @@ func TestStateMatchesMemory(t *testing.T) {
 				snapshot, err := s.NewSnapshot()
 				requireNoError(t, err)
 				requireEqualReads(t, snapshot)
+				requireEqualValues(t, s.Get)
 			},
 			"": func(t *rapid.T) {
 				requireEqualReads(t, batch)
@@ -258,7 +267,7 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 	defer target.Close()
 	requireNoError(t, errors.Join(appendEntries(target, 2, 2, 9, 1), target.SaveFence(7, &wire.Incarnation{Number: 3})))
 	batch = target.NewBatch(contents.Applied)
-	batch.Set([]byte("obsolete"), nil)
+	batch.Set([]byte("obsolete"), []byte("cached"))
 	_, err = batch.Commit(&wire.Position{Term: 2, Index: 2})
 	requireNoError(t, err)
 	earlier, err := target.NewSnapshot()
@@ -273,6 +282,9 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 	}
 	requireNoError(t, target.Install(staging, &raftpb.Message{Term: new(uint64(3)), Commit: new(uint64(5))}, applied, contents.Membership))
 	staging.Discard()
+	if value, err := target.Get([]byte("obsolete")); value != nil || err != nil {
+		t.Fatalf("a replaced key has value %q and error %v", value, err)
+	}
 	if _, err := earlier.Get([]byte("obsolete")); !errors.Is(err, ErrClosed) {
 		t.Fatalf("a snapshot from before Install gave error %v, expected ErrClosed", err)
 	}
