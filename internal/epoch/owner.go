@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +16,28 @@ import (
 	"github.com/acfl/acfl/internal/transport"
 )
 
-// maxChunkBytes bounds the models that an owner advances at a time, and so each reply of partial sums.
-const maxChunkBytes = 4 << 20
+// maxChunkBytes bounds the vectors that an owner advances at a time, unless one seed's are larger. A chunk is
+// received from every worker and sent to every voter, so a small one keeps check-ins from queuing behind it.
+const maxChunkBytes = 512 << 10
+
+// splitIntoChunks groups seeds by the size of the vectors that the epoch changes.
+func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
+	modelBytes, centroidBytes := map[uint64]int{}, map[uint64]int{}
+	for _, step := range e.plan.Steps {
+		modelBytes[step.Group] = 4 * e.state.Task.ParameterCount
+		centroidBytes[step.Winner], centroidBytes[step.Rival] = 4*e.state.Task.SignatureSize, 4*e.state.Task.SignatureSize
+	}
+	var chunks [][]uint64
+	var chunkBytes int
+	for _, seed := range seeds {
+		seedBytes := modelBytes[seed] + centroidBytes[seed]
+		if chunkBytes += seedBytes; len(chunks) == 0 || (seedBytes > 0 && chunkBytes > maxChunkBytes) {
+			chunks, chunkBytes = append(chunks, nil), seedBytes
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], seed)
+	}
+	return chunks
+}
 
 func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
@@ -26,8 +45,7 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 		return nil, err
 	}
 	reply := &epochpb.AdvanceSeedsReply{}
-	chunkLength := max(1, maxChunkBytes/(4*sealed.state.Task.ParameterCount))
-	for seeds := range slices.Chunk(request.Seeds, chunkLength) {
+	for _, seeds := range sealed.splitIntoChunks(request.Seeds) {
 		sums, err := r.gatherPartialSums(ctx, request, seeds)
 		if err != nil {
 			return nil, err
