@@ -22,6 +22,10 @@ const (
 	maxStepTimeout     = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxRetryDelay      = 2 * time.Second
+	// An epoch moves every changed model to every node, however few updates it holds. So when epochs are slow
+	// the interval stretches, up to maxStretchedInterval, until they take 1/intervalPerDuration of the time.
+	intervalPerDuration  = 5
+	maxStretchedInterval = 6 * time.Second
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
@@ -35,6 +39,8 @@ type driver struct {
 	suspectWorkers, suspectOwners suspects
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
+	// lastDuration is how long the last successful attempt took.
+	lastDuration time.Duration
 }
 
 // suspects maps a node to the time of its last failure.
@@ -97,7 +103,8 @@ func sleep(ctx context.Context, duration time.Duration) {
 // sealEpoch seals the open epoch when the interval has passed or an operation waits, unless a flush seals it first.
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
-	waitContext, cancel := context.WithDeadline(ctx, d.lastSealTime.Add(d.Interval))
+	interval := max(d.Interval, min(intervalPerDuration*d.lastDuration, maxStretchedInterval))
+	waitContext, cancel := context.WithDeadline(ctx, d.lastSealTime.Add(interval))
 	defer cancel()
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
@@ -120,13 +127,15 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
-	startTime, timeout, delay := time.Now(), initialStepTimeout, retryDelay
+	startTime, timeout, delay := time.Now(), max(initialStepTimeout, 2*d.lastDuration), retryDelay
 	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
+		attemptTime := time.Now()
 		err := d.attemptEpoch(ctx, number, timeout)
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
+			d.lastDuration = time.Since(attemptTime)
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return
 		}
