@@ -25,7 +25,7 @@ const (
 
 	// electionWaitDuration is how long requests wait for a new leader before they are refused at once.
 	electionWaitDuration = 2 * time.Second
-	drainPollInterval    = 10 * time.Millisecond
+	pollInterval         = 100 * time.Millisecond
 )
 
 func computePressure(value, softLimit, hardLimit float64) float64 {
@@ -128,11 +128,34 @@ func (c *Coordinator) checkPressure(clientID string, pressure float64, cause str
 	return api.NewProblem(api.CodeOverloaded, "node %d is overloaded: %s", c.NodeID, cause)
 }
 
+// watchQuorum ends the requests in progress whenever the quorum is found missing, until ctx ends.
+func (c *Coordinator) watchQuorum(ctx context.Context) {
+	for ctx.Err() == nil {
+		quorum, cancel := context.WithCancel(ctx)
+		c.quorum.Store(&quorum)
+		for waitForPoll(ctx) == nil && c.checkQuorum() == nil {
+			continue
+		}
+		cancel()
+	}
+}
+
+func waitForPoll(ctx context.Context) error {
+	select {
+	case <-time.After(pollInterval):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // beginRequest counts a check-in or an upload as in progress, and bounds its duration.
 func (c *Coordinator) beginRequest(ctx context.Context) (_ context.Context, end func()) {
 	c.requestsInFlight.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	stop := context.AfterFunc(*c.quorum.Load(), cancel)
 	return ctx, func() {
+		stop()
 		cancel()
 		c.requestsInFlight.Add(-1)
 	}
@@ -142,10 +165,8 @@ func (c *Coordinator) beginRequest(ctx context.Context) (_ context.Context, end 
 func (c *Coordinator) Drain(ctx context.Context) error {
 	c.isDraining.Store(true)
 	for c.requestsInFlight.Load() > 0 {
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := waitForPoll(ctx); err != nil {
+			return err
 		}
 	}
 	return nil

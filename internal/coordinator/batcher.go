@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync"
 
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
@@ -38,22 +37,15 @@ func (c *Coordinator) proposeAccept(ctx context.Context, accept *ledgerpb.Accept
 	}
 }
 
-// Run proposes the queued updates until ctx ends.
-func (c *Coordinator) Run(ctx context.Context) {
-	var proposers sync.WaitGroup
-	for range proposerCount {
-		proposers.Go(func() {
-			for {
-				select {
-				case first := <-c.acceptQueue:
-					c.proposeBatch(ctx, c.extendBatch(first))
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
+func (c *Coordinator) proposeBatches(ctx context.Context) {
+	for {
+		select {
+		case first := <-c.acceptQueue:
+			c.proposeBatch(ctx, c.extendBatch(first))
+		case <-ctx.Done():
+			return
+		}
 	}
-	proposers.Wait()
 }
 
 func (c *Coordinator) extendBatch(batch ...*pendingAccept) []*pendingAccept {

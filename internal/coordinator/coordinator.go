@@ -56,6 +56,8 @@ type Coordinator struct {
 	// requestsInFlight counts the check-ins and uploads in progress.
 	requestsInFlight atomic.Int64
 	isDraining       atomic.Bool
+	// quorum ends when this node is next found to have no quorum.
+	quorum atomic.Pointer[context.Context]
 
 	encodeReference sync.Once
 	reference       api.Model
@@ -64,10 +66,19 @@ type Coordinator struct {
 // New returns a coordinator. The caller runs Run.
 func New(options Options) *Coordinator {
 	coordinator := &Coordinator{Options: options, acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
-	if options.Registerer != nil {
-		options.Registerer.MustRegister(metricsCollector{coordinator})
-	}
+	coordinator.quorum.Store(new(context.Background()))
+	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator
+}
+
+// Run does the coordinator's background work until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	for range proposerCount {
+		running.Go(func() { c.proposeBatches(ctx) })
+	}
+	c.watchQuorum(ctx)
+	running.Wait()
 }
 
 // computeClientKey returns the fixed-size key by which the ledger and the reviewer know a client.

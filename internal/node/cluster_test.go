@@ -33,6 +33,7 @@ type testCluster struct {
 	options map[uint64]Options
 	nodes   map[uint64]*Node
 	task    api.Task
+	network *memnet.Network
 }
 
 func runWithCluster(t *testing.T, test func(*testCluster)) {
@@ -51,8 +52,8 @@ func runWithCluster(t *testing.T, test func(*testCluster)) {
 }
 
 func startCluster(t *testing.T) *testCluster {
-	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}}
-	network, peers := memnet.New(1), map[uint64]string{}
+	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}, network: memnet.New(1)}
+	peers := map[uint64]string{}
 	for id := uint64(1); id <= testNodeCount; id++ {
 		peers[id] = fmt.Sprintf("host%d:1", id)
 	}
@@ -67,7 +68,7 @@ func startCluster(t *testing.T) *testCluster {
 		c.options[id] = Options{
 			ClusterID: "test", NodeID: id, DataDirectory: "/data", PeerListenAddress: address, Peers: peers,
 			TicketKeys: [][]byte{[]byte("key")}, EpochInterval: 1000 * time.Hour, TicketLifetime: time.Minute, Grouping: config,
-			FS: vfs.NewMem(), Network: network.Host(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			FS: vfs.NewMem(), Network: c.network.Host(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
 		c.checkError(Format(c.options[id]))
 		c.startNode(id)

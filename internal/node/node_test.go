@@ -162,3 +162,15 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestInProgressEndsWhenTheQuorumIsLost(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.network.Isolate("host1")
+		// The clock is simulated. Without the quorum check, a check-in would wait for its 5 s timeout.
+		startTime := time.Now()
+		_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "client", TaskID: c.task.TaskID})
+		if elapsed := time.Since(startTime); err == nil || elapsed > 2*time.Second {
+			c.Errorf("the check-in ended after %s with error %v", elapsed, err)
+		}
+	})
+}
