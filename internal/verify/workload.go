@@ -21,6 +21,8 @@ const (
 	noMark = 0
 	// signatureNoise is a client's distance from its community's center, relative to the center's norm.
 	signatureNoise = 0.5
+	// dialectDistance is the distance between the centers of two related communities, on the same scale.
+	dialectDistance = 0.5
 	// The first busyClientShare of the clients send busyUpdateShare of the updates.
 	busyClientShare = 0.2
 	busyUpdateShare = 0.7
@@ -60,6 +62,11 @@ func newWorkload(options Options) *workload {
 	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
 	for community := range w.centers {
 		w.centers[community] = drawVector(random, options.SignatureSize)
+	}
+	// The operator merges 2 into 1, and the smallest community must stay apart from the largest.
+	for dialect, relative := range map[int]int{2: 1, communityCount - 1: 0} {
+		tensor.Scale(dialectDistance, w.centers[dialect])
+		tensor.Axpy(1, w.centers[relative], w.centers[dialect])
 	}
 	// Community k has a share proportional to (k+2)^-1.5: from 37% down to 4%.
 	communitySizes := rand.NewZipf(random, 1.5, 2, communityCount-1)
