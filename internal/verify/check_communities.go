@@ -16,6 +16,8 @@ const (
 	// if that share of its updates go to groups that belong to it, and none if at most lostShare do.
 	ownedShare = 0.8
 	lostShare  = 0.2
+
+	settledEpochCount = 5
 )
 
 // window counts consecutive updates by group and community.
@@ -59,38 +61,62 @@ func (w window) countUpdates(community int) (ownCount, totalCount float64) {
 	return ownCount, totalCount
 }
 
-// isMergedByOperator reports whether the operator merged one of the community's groups during the two windows.
-func isMergedByOperator(events []api.Event, community int, previous, current window) bool {
+// windowPair is a window and its predecessor, as one community sees them.
+type windowPair struct {
+	previous, current window
+	community         int
+}
+
+func (p windowPair) computeShare(group uint64) float64 {
+	return max(p.previous.computeShare(p.community, group), p.current.computeShare(p.community, group))
+}
+
+func (p windowPair) hasEvent(events []api.Event, matches func(api.Event) bool) bool {
 	return slices.ContainsFunc(events, func(event api.Event) bool {
-		return event.Source == operatorSource && event.Successor != 0 &&
-			event.Version >= previous.firstEpoch && event.Version <= current.lastEpoch &&
-			max(previous.computeShare(community, event.Group), previous.computeShare(community, event.Successor),
-				current.computeShare(community, event.Group), current.computeShare(community, event.Successor)) > lostShare
+		return event.Version >= p.previous.firstEpoch && event.Version <= p.current.lastEpoch && matches(event)
 	})
 }
 
+func (p windowPair) isOperatorMerge(event api.Event) bool {
+	return event.Source == operatorSource && event.Successor != 0 && max(p.computeShare(event.Group), p.computeShare(event.Successor)) > lostShare
+}
+
+// isForeignMerge reports whether event merges a group of the community into one that did not serve it.
+func (p windowPair) isForeignMerge(event api.Event) bool {
+	return event.Type == api.EventMerge && p.computeShare(event.Group) >= ownedShare &&
+		p.previous.computeShare(p.community, event.Successor) <= lostShare
+}
+
 // checkCommunities verifies that a community with a group of its own keeps one, unless the operator merges it.
+// While seeds still compete, a community may hold one briefly and then move. So a group that
+// was held for less than settledEpochCount epochs counts as lost only if the reviewer merged it away.
 func checkCommunities(history *History, result *CheckResult) {
 	updates := history.listAcknowledged()
 	slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Index, b.Receipts[0].Index) })
-	var hasGroup [communityCount]bool
+	// ownedSince is the epoch from which a community has had a group, or 0.
+	var ownedSince [communityCount]uint64
 	var previous window
 	for chunk := range slices.Chunk(updates, communityWindowSize) {
 		current := newWindow(chunk)
 		for community := range communityCount {
+			pair := windowPair{previous, current, community}
 			ownCount, totalCount := current.countUpdates(community)
 			switch {
-			case isMergedByOperator(history.Events, community, previous, current):
-				hasGroup[community] = false
+			case pair.hasEvent(history.Events, pair.isOperatorMerge):
+				ownedSince[community] = 0
 			case totalCount < minCommunityUpdates:
-			case !hasGroup[community]:
-				hasGroup[community] = ownCount >= ownedShare*totalCount
-			case ownCount <= lostShare*totalCount:
-				hasGroup[community] = false
-				result.addViolation("community %d lost its group: in epochs %d to %d, %.0f of its %.0f updates went to groups of its own",
-					community, current.firstEpoch, current.lastEpoch, ownCount, totalCount)
-			default:
+			case ownedSince[community] == 0:
+				if ownCount >= ownedShare*totalCount {
+					ownedSince[community] = current.firstEpoch
+				}
+			case ownCount > lostShare*totalCount:
 				result.ObservationCount++
+			default:
+				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {
+					result.addViolation("community %d lost its group: in epochs %d to %d, %.0f of its %.0f updates went to groups of its own",
+						community, current.firstEpoch, current.lastEpoch, ownCount, totalCount)
+				}
+				ownedSince[community] = 0
 			}
 		}
 		previous = current

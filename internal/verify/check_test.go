@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	testEpochCount = 4
+	testEpochCount = settledEpochCount + 1
 	// Community c starts in group c+1. The operator merges group 3 into 2 at mergeVersion, and splits 2 a version later.
 	mergeVersion = 2
 	childGroup   = communityCount + 1
@@ -130,11 +130,11 @@ func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
 		// counts holds the number of times that mark is added in each epoch.
 		counts [testEpochCount + 1]float32
 	}{
-		{"never applied", CheckMarks, [...]float32{0, 0, 0, 0, 0}},
-		{"applied late", CheckMarks, [...]float32{0, 0, 1, 0, 0}},
-		{"applied in two epochs", CheckMarks, [...]float32{0, 1, 0, 1, 0}},
-		{"overwritten", CheckMarks, [...]float32{0, 1, 0, -1, 0}},
-		{"applied twice in its epoch", CheckMarkWeights, [...]float32{0, 2, 0, 0, 0}},
+		{"never applied", CheckMarks, [testEpochCount + 1]float32{0, 0, 0, 0, 0}},
+		{"applied late", CheckMarks, [testEpochCount + 1]float32{0, 0, 1, 0, 0}},
+		{"applied in two epochs", CheckMarks, [testEpochCount + 1]float32{0, 1, 0, 1, 0}},
+		{"overwritten", CheckMarks, [testEpochCount + 1]float32{0, 1, 0, -1, 0}},
+		{"applied twice in its epoch", CheckMarkWeights, [testEpochCount + 1]float32{0, 2, 0, 0, 0}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			builder := newHistoryBuilder()
@@ -152,15 +152,32 @@ func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
 }
 
 func TestSwallowedCommunityIsFound(t *testing.T) {
-	builder := newHistoryBuilder()
-	builder.chooseGroup = func(community int, epoch uint64) uint64 {
-		if community == communityCount-1 && epoch == testEpochCount {
-			return 1
-		}
-		return computeTestGroup(community, epoch)
-	}
-	if failed := listFailedChecks(builder.buildHistory()); !slices.Equal(failed, []string{CheckCommunities}) {
-		t.Errorf("failed checks are %v, expected %s", failed, CheckCommunities)
+	const community, group = communityCount - 1, communityCount
+	for _, test := range []struct {
+		name                  string
+		firstSharedEpoch      uint64
+		isMerged, isViolation bool
+	}{
+		{"a settled community moves", testEpochCount, false, true},
+		{"an unsettled community moves", 3, false, false},
+		{"an unsettled community is merged away", 3, true, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			builder := newHistoryBuilder()
+			builder.chooseGroup = func(candidate int, epoch uint64) uint64 {
+				if candidate == community && epoch >= test.firstSharedEpoch {
+					return 1
+				}
+				return computeTestGroup(candidate, epoch)
+			}
+			history := builder.buildHistory()
+			if test.isMerged {
+				history.Events = append(history.Events, api.Event{Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1})
+			}
+			if failed := listFailedChecks(history); slices.Contains(failed, CheckCommunities) != test.isViolation {
+				t.Errorf("failed checks are %v; a violation of %s is expected: %t", failed, CheckCommunities, test.isViolation)
+			}
+		})
 	}
 }
 
