@@ -1,0 +1,63 @@
+# Recovering a node whose disk is lost or rolled back
+
+## Problem
+
+Raft assumes that a member never forgets. A wiped disk is easy to recognise; a rolled-back one is not. The rules are in
+docs/recovery.md. This entry records why they are what they are.
+
+## Replacing the Raft ID
+
+Three ways to exchange a lost Raft ID for a new one, compared by reasoning only:
+
+| Option | Why not |
+|---|---|
+| Remove the old ID, then add the new | With 5 of 12 wiped, 4 nodes would be a quorum, and an acknowledged entry would not be on a majority |
+| Promote the new ID, then remove the old | With 3 nodes, a second wipe of the same node in between leaves 2 dead voters of 4, for good |
+| **One joint change** | Chosen. The set of voter node IDs never changes, so the ledger does not see a membership change |
+
+**The joint change had a liveness bug.** 700 seeds of the random fault test passed; in a run of 2,000, 6 stalled for good.
+A node reported `serving` on entering the joint configuration, and the test then wiped the next node. Even waiting for the
+exit was not enough. etcd's Raft adopts a configuration when it is applied, and the commit index reaches the disk only with the
+next entry. After a power loss the nodes were back in the joint configuration, whose old half had two dead voters.
+Now the leader commits one more entry before it reports any change as done. The same 2,000 seeds pass.
+The first hint was a single failure during a mutation test, which 360 reruns did not reproduce and which was tempting to blame on the mutation.
+
+## One round of polls was not enough
+
+The first version polled once, and passed every test. Writing the model showed the hole, which comes from asynchronous log
+writes, where a leader can commit without its own disk:
+
+1. X acknowledges entry e, and is rolled back.
+2. P answers X's poll, without e.
+3. P receives e. The leader commits it on X's forgotten acknowledgment and P's.
+4. The leader crashes before its own fsync, restarts, and answers X's poll without e.
+
+X's floor lacks e, so X and the old leader elect each other. The first round now only fences, and the second collects.
+The cost is 100 ms at each start.
+
+A wrong guess in the model: without the fence I expected two leaders in a term, and then a lost entry. Within the model's bounds
+abstention and the floor prevent both. What remains is a leader whose match index names an entry that the follower lacks.
+
+The first model did not finish in 100 s. Clearing dead fields, ordering the two peers, and searching long logs and repeated
+restarts separately gave 1.5 and 0.9 million states, in 8 and 4 s.
+
+## Pebble and disk errors
+
+Pebble panics when a WAL write fails. Blocking the write until space returns would hold its mutexes, and retrying an fsync is unsafe.
+The store's file system instead records the first error and drops every later mutation, which leaves a crash image, and the store checks
+that error after every commit. A full disk is then an in-process restart. Tests fail each disk operation in turn.
+
+Pebble's source reads a damaged MANIFEST record as the end of the file. That can drop a flushed memtable and keep the later WAL,
+so the applied index would be right and the state wrong, and a hash over the writes would not notice. A merge counter
+that must equal the applied index detects it.
+
+## Who has diverged
+
+Comparing with the leader would stop every follower when the leader is the faulty one. A node stops only if a majority
+reports one other hash at the same index.
+
+## Mutation tests
+
+Removing the floor, its lowering, the fence, the incarnation check, the read nonce, the log retention or the fsync each failed a test.
+Removing the match check failed none, because the heartbeat check caught the same case; it now has a test of its own.
+The second round of polls is covered by the model only.
