@@ -1,0 +1,61 @@
+# Checking exactly-once in the parameters
+
+## Problem
+
+The ledger's counters and tallies can all be right while an update is missing from a model, or is in it twice.
+So the check must read the parameters. But an update's coefficient depends on balancing, staleness and clipping,
+merges rescale whole models, and the check has to run with the default settings.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Settings that make every coefficient 1 | Rejected: it tests another product. |
+| Recompute the coefficients from the receipts | Rejected: a second copy of the step rule, which changed twice while this was written. |
+| Reuse parameters, and compare consecutive models | Rejected on paper: each merge needs its weight solved by least squares, and float32 loses a coefficient of 1e-5 beside one of 0.5. |
+| One parameter for each marked update | Chosen. |
+
+A parameter that only one update touches keeps its full relative precision under any scaling. Splits copy it and merges mix it,
+so its maximum over all groups rises once and never returns to zero. Only the changes of that maximum are stored.
+At 667 check-ins a second for 225 s the tool's peak memory was 302 MB. The cost is coverage: such a run marks one update in four.
+
+That misses an update summed twice within its own epoch, because one rise looks like another. `mark_weights` compares updates that share an epoch,
+a group and a base model. Removing deduplication showed why it is needed: `marks` found nothing, since the parallel copies all landed in one epoch.
+
+Wrong guess: that the coefficient is at most proportional to the balance weight. A fault-free run gave 132 violations in 1,294 pairs.
+An update's own weight is left out of its staleness, so the heavier update's rate is up to 1 + 1/`step_damping` times the lighter's.
+The check now bounds the ratio of rates on both sides, which detects a doubling of either update.
+
+## The fence model
+
+`models/fences/fences.pml` first held payloads and blobs in one search, which had not ended at 8 million states.
+They do not interact; apart, the largest search has 649,399 states and takes 2 s.
+
+- It found a hole before the node first ran. A wiped node keeps its node ID, so the membership generation does not change,
+  and it voted again once it had every blob. Unpublished payloads that had counted it were then one holder short, and a second wipe lost them.
+  Waiting for the open epoch is not enough either, because an attempt in flight can be accepted one epoch later. The node now waits for both.
+- 13 of the 14 fences are needed. The generation in `Publish` is redundant: the flush before a membership change outdates every earlier `Publish`.
+
+## What the runs found
+
+| Finding | Cause | Change |
+|---|---|---|
+| With no fault, at 667 check-ins a second, 7 of 8 orthogonal communities were merged into one group | A pair test against a nearly empty sample failed, and that counted as evidence for a merge | The reviewer was fixed |
+| A merge could erase one side's updates (by reading the code) | The fold weight reaches exactly 0 or 1 in float32 | It is clamped |
+| Requests in progress when the quorum was lost waited 5 s for their 503 | Only new requests checked the quorum | They are canceled |
+| Publication stalled in 1 of 60 schedules | The leader of 3 nodes was rolled back, which no peer can detect, and a second node was destroyed 1.3 s later: two disks of three | A documented limit. The injector waits two publications after a rollback. |
+
+## Mistakes in the tests
+
+- **The load collapsed by itself.** It hedged after 500 ms with no limit on attempts. One paused leader filled the load machine's link with retries,
+  and it never recovered: 44,450 of 200,100 arrivals were acknowledged, with 1.2 million timeouts and 4.3 GB of memory, while the servers were at 35% CPU.
+  With at most 32 attempts for each node, sent to the least busy one, the same faults on a shorter schedule gave 138,948 of 150,075; the rest arrived with no majority up.
+- **The operator merged two orthogonal communities.** A spare seed then wins the smaller one, so the merged centroid is not pulled toward it,
+  and its clients drift into a third group: 2 of 4 runs failed. Weighting the merged centroid by support did not help (3 of 6). The merged pair is now two close dialects.
+- **One window of ownership counted as having a group.** In the first epochs a community can hold a seed and then move with no event (2 of 8 runs).
+  A loss now counts after 5 epochs, or at any age if the reviewer's merge caused it.
+- **A delay in the simulated fsync of Pebble's log hung 1 schedule in 10.** Pebble rotates its log under a mutex, and `testing/synctest` does not advance
+  its clock while a goroutine waits for one. Only segment files are delayed now, so a slow log is tested on real machines only.
+- **A removal was confirmed on one lagging node**, and the test then stopped a node that still voted. It now asks every founding node.
+- **An unconditional publish rarely does harm by itself**: a deposed leader cancels its proposal. The planted bug comes with a second edit that makes
+  a late `Publish` race with every fifth epoch, and a control shows that this edit alone is harmless.
