@@ -65,3 +65,9 @@ A node's profile showed 8% of its CPU in Pebble's `Get` with only 40,000 keys. I
 It holds half a million records, so it does little for 20 million uniformly drawn keys. There a `Get` costs about 65 µs, spread over
 the skiplist, the block cache and one `pread`: 0.45 of a core at 7,000 a second, on the one goroutine that applies.
 That is the next limit. Reading a batch's keys in parallel before applying it would lift it, and is not built.
+
+## Reads on a sole voter
+
+Raft postpones a ReadIndex until the leader has committed in its term, except when the leader is the only voter. The commit index is
+stored only with later entries, so after `kill -9` a one-node cluster answered with the previous receipt in 5 of 6 restarts.
+The loop now postpones those reads itself (`mustPostponeReads`).

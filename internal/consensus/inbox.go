@@ -73,7 +73,7 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 			}
 		case raftpb.MsgReadIndex:
 			// A follower would forward it under the sender's ID, past that sender's fence.
-			if s.isLeader() {
+			if s.isLeader() && !s.mustPostponeReads() {
 				s.outbox.noteRequest(message, envelope.isLightlyLoaded)
 				s.stepMessage(message)
 			}

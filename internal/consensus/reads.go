@@ -69,10 +69,16 @@ func (q *readQueue) joinBatch() *readBatch {
 	return q.open
 }
 
+// mustPostponeReads reports whether Raft would answer a read with a stale index. A new leader's commit
+// index may be behind until it commits in its own term, and Raft waits for that only if it has other voters.
+func (s *session) mustPostponeReads() bool {
+	return s.leadership == nil && s.isLeader() && len(s.membership.ListVoterNodes()) == 1
+}
+
 // flushReads sends one request, which covers every batch so far.
 func (s *session) flushReads() {
 	q := &s.reads
-	if !q.needsRequest {
+	if !q.needsRequest || s.mustPostponeReads() {
 		return
 	}
 	q.needsRequest, q.lastSentAt = false, time.Now()

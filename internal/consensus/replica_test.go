@@ -267,3 +267,27 @@ func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
 		c.writeKeys(1, 1)
 	})
 }
+
+// A restart loses the commit index, which Raft uses to answer the reads of a sole voter.
+func TestSoleVoterReadsAcknowledgedKeysAfterRestart(t *testing.T) {
+	runClusterTest(t, 1, 1, nil, func(t *testing.T, c *testCluster) {
+		node := c.nodes[1]
+		node.diskFault.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		}))
+		for range 10 {
+			c.writeKeys(1, 1)
+			c.crashNodes(1)
+			c.startNodes(1)
+			requireNoError(t, node.WaitForRead(c.newContext(waitTimeout)))
+			for _, key := range c.listAcknowledged() {
+				if value, err := node.Get([]byte(key)); value == nil {
+					t.Fatalf("acknowledged key %s is absent after WaitForRead (error %v)", key, err)
+				}
+			}
+		}
+	})
+}
