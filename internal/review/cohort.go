@@ -45,6 +45,9 @@ type cohort struct {
 	// affinities[i] is client i's largest partial correlation with another client, relative to
 	// the largest that independent clients would have.
 	affinities []float64
+	// chanceVariance, times p (1 - p), is the variance of a median client's score when a random
+	// share p of the clients is labeled inside.
+	chanceVariance float64
 }
 
 // newCohort keeps signatures, whose rows belong to members, and overwrites them.
@@ -76,6 +79,7 @@ func newCohort(members []*member, signatures matrix) *cohort {
 	}
 	c.precision.invertInPlace(ridge)
 	c.affinities = c.measureAffinities()
+	c.chanceVariance = c.measureChanceVariance() * totalWeight / float64(size)
 	return c
 }
 
@@ -149,6 +153,22 @@ func (c *cohort) measureAffinities() []float64 {
 		affinities[index] = (float64(largest) - mean) / math.Sqrt(max(variance, minVariance)) / medianOfMaximum
 	})
 	return affinities
+}
+
+// measureChanceVariance returns the median over clients of the squared norm of the coefficients
+// that predict a client from the others, less the part that only estimates the intercept.
+func (c *cohort) measureChanceVariance() float64 {
+	basis := make([]float32, len(c.members))
+	for index, value := range c.interceptBasis {
+		basis[index] = float32(value)
+	}
+	variances := make([]float64, len(c.members))
+	for index, row := range c.precision {
+		diagonal, own := float64(row[index]), c.interceptBasis[index]
+		intercept := float64(tensor.Dot(row, basis))/diagonal - own
+		variances[index] = float64(tensor.Dot(row, row))/(diagonal*diagonal) - 1 - intercept*intercept/(1-own*own)
+	}
+	return max(grouping.ComputeMedian(variances), minVariance)
 }
 
 // estimateSide returns the centroid of the clients whose label equals side. There must be one.

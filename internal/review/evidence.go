@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"gonum.org/v1/gonum/stat"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"github.com/acfl/acfl/internal/grouping"
@@ -63,8 +64,6 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 		affinities = append(affinities, p.cohort.affinities[index])
 	}
 	dependence := max(grouping.ComputeMedian(affinities), 1)
-	// The densest m of n independent clients score about 2 sqrt(ln(e n / m)) deviations each.
-	chanceGap := 2 * largerDeviation * math.Sqrt(1+math.Log(float64(max(populationSize, len(p.labels)))/float64(smaller.count)))
 	separation := 2 * gap / (smallerDeviation + largerDeviation)
 	return evidence{
 		ClientCount: smaller.count, OtherClientCount: larger.count,
@@ -73,8 +72,17 @@ func (p *partition) measureEvidence(populationSize int) evidence {
 		Strength:       separation * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
 		EffectSize:     squaredShift / max(squaredShift+p.estimatePersonalVariance(absoluteResiduals, !smallerSide), minVariance),
 		ValleyRatio:    p.measureValley(residuals, smaller, larger, dependence),
-		SelectionRatio: gap / chanceGap,
+		SelectionRatio: gap / p.cohort.computeChanceGap(smaller.count, populationSize),
 	}
+}
+
+// computeChanceGap bounds the gap that the best choice of count clients would have if all were
+// independent: it is the gap for which the expected number of such subsets is 1.
+func (c *cohort) computeChanceGap(count, populationSize int) float64 {
+	share := float64(count) / float64(len(c.members))
+	populationShare := float64(count) / float64(max(populationSize, len(c.members)))
+	entropy := stat.Entropy([]float64{populationShare, 1 - populationShare})
+	return 2 * math.Sqrt(c.chanceVariance*share*(1-share)*entropy/(populationShare*(1-populationShare)))
 }
 
 // measureValley counts the less noisy half of the clients. Dependent clients come in clusters,

@@ -1,31 +1,25 @@
 package review
 
 import (
+	"cmp"
 	"slices"
+
+	"gonum.org/v1/gonum/stat"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
 	// quickTestClients is the size of each side in the first, cheap pair test.
 	quickTestClients = 96
 	// representativeShare is the share of a group's confirmed clients that the sample must
-	// account for before a failed test counts against the group.
+	// account for before the group is tested again.
 	representativeShare = 0.75
-	// A group's clients must be absent for these multiples of its usual gap and of a recent outage.
-	usualGapMultiple = 10
-	outageMultiple   = 4
-	// memberExpiryMultiple is the multiple of the absence limit at which a member leaves the sample.
-	// Members were last seen some time before their group fell silent, and must outlast that limit.
-	memberExpiryMultiple = 1.5
-	// minSpareSupport is the support below which a spare has faded, and maxSpareMass the mass at
-	// which it is taken to follow a part of an existing group.
-	minSpareSupport = 0.25
-	maxSpareMass    = 200
 )
 
-// testPair compares group with the nearest group that has more support. A group that passes gets
+// testPair compares group with the nearest larger group. A group that passes gets
 // a new boundary, and one that fails is merged.
 func (r *round) testPair(group *grouping.Seed) {
 	sample, mark := r.refreshSample(group)
@@ -38,15 +32,25 @@ func (r *round) testPair(group *grouping.Seed) {
 	mark.neighbor, mark.neighborRevision, mark.neighborArrivalCount = neighbor.ID, neighbor.GetState().Revision, other.arrivalCount
 	sample.pair = mark
 
-	result, passes := r.compareSamples(sample, other, group.GetState().Boundary != nil)
-	switch {
-	case passes:
-		r.refitGroup(group, neighbor, result)
-	case r.isRepresentative(group) && r.isRepresentative(neighbor):
-		r.mergeGroup(group, neighbor, result)
-	default:
+	if !r.isRepresentative(group) || !r.isRepresentative(neighbor) {
 		sample.pair.isUndecided = true
+		return
 	}
+	isEstablished := group.GetState().Boundary != nil
+	result, passes := r.compareSamples(sample, other, isEstablished)
+	if !passes {
+		r.mergeGroup(group, neighbor, result)
+		return
+	}
+	// The halves of an elongated community can each be nearer to a third group than to the other.
+	if second := r.findOverlappingNeighbor(group); second != nil && second != neighbor {
+		if secondResult, passes := r.compareSamples(sample, r.getSample(second.ID), isEstablished); !passes {
+			r.mergeGroup(group, second, secondResult)
+			return
+		}
+	}
+	sample.expiredCount = 0
+	r.refitGroup(group, neighbor, result)
 }
 
 // compareSamples tries cohorts of growing size. A clear result needs only the first, and a boundary
@@ -67,15 +71,43 @@ func (r *round) compareSamples(sample, other *groupSample, isEstablished bool) (
 	return result, passes
 }
 
+// canAbsorb orders groups by sample size, so that a test never fails for want of the larger side's
+// clients. Large samples are capped, and support orders those.
+func (r *round) canAbsorb(larger, group *grouping.Seed) bool {
+	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }
+	order := cmp.Or(getSize(larger)-getSize(group), cmp.Compare(larger.GetState().Support, group.GetState().Support), cmp.Compare(group.ID, larger.ID))
+	return order > 0 && getSize(larger) > 0 && !larger.Pinned && !r.isRemoved[larger.ID]
+}
+
 func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
-	support := group.GetState().Support
-	// A test against a much smaller sample would fail for want of evidence.
-	minCount := max(min(len(r.getSample(group.ID).members), minSideClients), min(len(r.getSample(group.ID).members), quickTestClients)/2, 1)
-	return r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
-		otherSupport := other.GetState().Support
-		isLarger := otherSupport > support || otherSupport == support && other.ID < group.ID
-		return isLarger && !other.Pinned && !r.isRemoved[other.ID] && len(r.getSample(other.ID).members) >= min(minCount, r.getCohortLimit())
-	})
+	return r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool { return r.canAbsorb(other, group) })
+}
+
+// findOverlappingNeighbor returns the larger group towards which group's clients spread the most,
+// relative to its distance. It returns nil if the sample is too small for a second test to be safe.
+func (r *round) findOverlappingNeighbor(group *grouping.Seed) (neighbor *grouping.Seed) {
+	members := r.getSample(group.ID).getLatest(quickTestClients)
+	if len(members) < quickTestClients/2 {
+		return nil
+	}
+	signatures := decodeSignatures(members)
+	positions := make([]float64, len(members))
+	largestSpread := 0.0
+	for _, other := range r.pool.ListGroups() {
+		if !r.canAbsorb(other, group) || !r.isRepresentative(other) {
+			continue
+		}
+		axis := slices.Clone(other.GetCentroid())
+		tensor.Axpy(-1, group.GetCentroid(), axis)
+		for index, signature := range signatures {
+			positions[index] = float64(tensor.Dot(signature, axis))
+		}
+		r.work += float64(len(members) * len(axis))
+		if spread := stat.StdDev(positions, nil) / max(float64(tensor.Dot(axis, axis)), minVariance); spread > largestSpread {
+			neighbor, largestSpread = other, spread
+		}
+	}
+	return neighbor
 }
 
 // isRepresentative reports whether the sample accounts for the clients with which group was last
@@ -120,60 +152,4 @@ func (r *round) mergeGroup(group, successor *grouping.Seed, result *candidate) {
 func (r *round) addRemoval(intent grouping.Intent) {
 	r.intents = append(r.intents, intent)
 	r.isRemoved[intent.Group], r.isChanged[intent.Group], r.isChanged[intent.Successor] = true, true, true
-}
-
-// getAbsenceLimit returns the time after which a client of group is taken to have left.
-func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
-	return max(r.config.RetireAfterSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*r.outageSeconds)
-}
-
-// retireAbsentGroups expires old members, and retires the groups that have had no update for their
-// absence limit. Absence is measured up to the last update of any group.
-func (r *round) retireAbsentGroups() {
-	groups := r.pool.ListGroups()
-	for _, group := range groups {
-		sample, limit := r.getSample(group.ID), r.getAbsenceLimit(group)
-		for _, m := range slices.Clone(sample.members) {
-			if r.lastSeenAt-m.seenAt > memberExpiryMultiple*limit {
-				r.removeMember(m)
-				sample.departureCount++
-				sample.expiredCount++
-			}
-		}
-		if group.Pinned || r.lastSeenAt-group.GetState().ActiveAt <= limit {
-			continue
-		}
-		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
-			return !other.Pinned && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
-		})
-		if successor != nil {
-			// Left in the sample, its members would be split off from the successor again.
-			for _, m := range slices.Clone(sample.members) {
-				r.removeMember(m)
-			}
-			r.addRemoval(grouping.Intent{
-				Type: api.EventRetire, Group: group.ID, Successor: successor.ID,
-				Evidence: encodeEvidence(map[string]any{"reason": "clients absent", "idle_s": r.lastSeenAt - group.GetState().ActiveAt}),
-			})
-		}
-	}
-}
-
-// renewSpares replaces the spares that have faded or settled, which keeps the pool over-specified.
-func (r *round) renewSpares(now float64) {
-	spareCount := 0
-	for _, seed := range r.pool.Seeds() {
-		if !seed.Spare {
-			continue
-		}
-		spareCount++
-		state := seed.GetState()
-		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && now-state.CreatedAt > r.config.SupportHalfLifeSeconds
-		if hasFaded || state.CentroidMass >= min(maxSpareMass, r.config.CentroidMemory) {
-			r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares, Group: seed.ID})
-		}
-	}
-	if spareCount != r.config.SpareSeeds {
-		r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares})
-	}
 }

@@ -69,7 +69,7 @@ type groupSample struct {
 	arrivalCount int
 	// departureCount counts the members that moved to another group or expired.
 	departureCount int
-	// expiredCount counts the members that have left through absence.
+	// expiredCount counts the members that have expired since the group last passed a pair test.
 	expiredCount int
 	// isKnown is set once a review has seen the group in its pool.
 	isKnown      bool

@@ -60,7 +60,7 @@ type reviewMark struct {
 	// The neighbor fields describe the other group of a pair test.
 	neighbor, neighborRevision uint64
 	neighborArrivalCount       int
-	// isUndecided marks a pair test that failed on a sample too incomplete to act on.
+	// isUndecided marks a pair test that was skipped because a sample was incomplete.
 	isUndecided bool
 }
 
@@ -211,10 +211,12 @@ func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	urgency := r.measureUrgency(group, sample, sample.pair) + float64(sample.departureCount-sample.pair.departureCount)/float64(len(sample.members)/2+minReviewArrivals)
-	if age := r.reviewCount - sample.pair.reviewCount; age > 0 && age%pairRecheckInterval == 0 {
+	departureShare := float64(sample.departureCount-sample.pair.departureCount) / float64(len(sample.members)/2+minReviewArrivals)
+	urgency := r.measureUrgency(group, sample, sample.pair) + departureShare
+	if (r.reviewCount-sample.pair.reviewCount)%pairRecheckInterval == 0 {
 		// Supports and centroids move without any new signature.
-		if neighbor := r.findLargerNeighbor(group); neighbor != nil && (neighbor.ID != sample.pair.neighbor || sample.pair.isUndecided && age >= maxReviewInterval) {
+		neighbor := r.findLargerNeighbor(group)
+		if neighbor != nil && (neighbor.ID != sample.pair.neighbor || sample.pair.isUndecided && r.isRepresentative(group) && r.isRepresentative(neighbor)) {
 			urgency++
 		}
 	}
@@ -247,9 +249,9 @@ func (r *round) buildCohort(members []*member, signatures matrix) *cohort {
 	return newCohort(members, signatures)
 }
 
-// comparePair fits a partition that starts from inside against outside, which are disjoint. If
-// no stable one is about those clients, it measures the sets as given. It returns nil if a set is
-// too small, or if the clients are no nearer to their own set than to the other.
+// comparePair measures inside against outside, which are disjoint, both as given and relabeled, and
+// returns the better separated. It returns nil if a set is too small, or if the clients are no
+// nearer to their own set than to the other.
 func (r *round) comparePair(inside, outside []*member) *candidate {
 	if min(len(inside), len(outside)) < minSideClients {
 		return nil
@@ -260,11 +262,13 @@ func (r *round) comparePair(inside, outside []*member) *candidate {
 		start[index] = index
 	}
 	c := r.buildCohort(members, decodeSignatures(members))
-	p := c.fitPartition(start)
-	if p == nil || !p.overlaps(start) {
-		if p = c.newPartition(start); !p.isSeparated() {
-			return nil
+	var best *candidate
+	for _, p := range []*partition{c.newPartition(start), c.fitPartition(start)} {
+		if p != nil && p.isSeparated() && p.overlaps(start) {
+			if e := p.measureEvidence(len(members)); best == nil || e.Separation > best.evidence.Separation {
+				best = &candidate{p, e}
+			}
 		}
 	}
-	return &candidate{p, p.measureEvidence(len(members))}
+	return best
 }
