@@ -63,9 +63,8 @@ func (p *Pool) crossBoundaries(ranking ranking, current int, squaredDistance flo
 			if !ranking.isWithin(sides.owner, scoreLimit) || !ranking.isWithin(sides.neighbor, scoreLimit) {
 				continue
 			}
-			owner := p.seeds[sides.owner]
-			product := float64(tensor.Dot(ranking.signature, owner.getDiscriminant()))
-			logOdds := (product-owner.state.Boundary.Offset)/squaredDistance + owner.state.Boundary.LogPrior
+			product := float64(tensor.Dot(ranking.signature, sides.discriminant))
+			logOdds := (product-sides.Offset)/squaredDistance + sides.LogPrior
 			other := sides.owner
 			if other == current {
 				other, logOdds = sides.neighbor, -logOdds

@@ -15,12 +15,15 @@ const (
 	// IntentRenewSpares replaces the spare named by Intent.Group, if any, and restores the configured
 	// number of spares.
 	IntentRenewSpares api.EventType = "renew_spares"
-	// IntentRefit replaces a group's boundary, and its centroid if Intent.Estimate is set.
+	// IntentRefit replaces a group's boundaries, and its centroid if Intent.Estimate is set.
 	IntentRefit api.EventType = "refit"
 )
 
 // minFoldWeight keeps the updates of a faded group in its successor's float32 parameters.
 const minFoldWeight = 1e-4
+
+// MaxBoundaries is the most boundaries that one group stores.
+const MaxBoundaries = 3
 
 // Intent is a change that the reviewer or the operator asks for.
 type Intent struct {
@@ -34,8 +37,8 @@ type Intent struct {
 
 	// Revision is the revision of Group that was reviewed. The intent is dropped if it has changed.
 	Revision uint64
-	// Fit belongs to the child of a split, or to Group in a refit.
-	Fit *Fit
+	// Fits become all the boundaries of the child of a split, or of Group in a refit.
+	Fits []*Fit
 	// Estimate replaces Group's centroid, if it is set. ChildEstimate is required for a split.
 	Estimate, ChildEstimate *Estimate
 	// ChildShare is the share of Group's support that moves to the child.
@@ -93,10 +96,10 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		return pool, change, err
 	case IntentRefit:
 		next := group.clone()
-		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFit(next, intent.Fit)); err != nil {
+		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFits(next, intent.Fits)); err != nil {
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
 		}
-		return p.replaceSeeds(0, next).confirmNeighbor(intent.Fit), Change{}, nil
+		return p.replaceSeeds(0, next).confirmNeighbors(intent.Fits), Change{}, nil
 	default:
 		return nil, Change{}, fmt.Errorf("intent type %q is unknown", intent.Type)
 	}
@@ -167,7 +170,24 @@ func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool,
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
 	}
-	return p.replaceSeeds(group.ID, next), change, nil
+	pool := p.replaceSeeds(group.ID, next)
+	if change.Type == api.EventMerge {
+		pool = pool.redirectBoundaries(group.ID, successorID)
+	}
+	return pool, change, nil
+}
+
+// redirectBoundaries keeps the boundaries against a merged group in force until they are refitted.
+func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
+	for _, seed := range p.seeds {
+		index := slices.IndexFunc(seed.state.Boundaries, func(b *Boundary) bool { return b.Neighbor == mergedID })
+		if index >= 0 && seed.ID != successorID {
+			next := seed.clone()
+			next.state.Boundaries[index].Neighbor = successorID
+			p = p.replaceSeeds(0, next)
+		}
+	}
+	return p
 }
 
 func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float64) (*Pool, error) {
@@ -185,22 +205,23 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),
-		p.setEstimate(child, intent.ChildEstimate), setFit(child, intent.Fit))
+		p.setEstimate(child, intent.ChildEstimate), setFits(child, intent.Fits))
 	if err != nil {
 		return nil, fmt.Errorf("split group %d: %w", group.ID, err)
 	}
-	return p.replaceSeeds(0, parent, child).confirmNeighbor(intent.Fit), nil
+	return p.replaceSeeds(0, parent, child).confirmNeighbors(intent.Fits), nil
 }
 
-// confirmNeighbor records the clients of the largest groups too, which never own a boundary.
-func (p *Pool) confirmNeighbor(fit *Fit) *Pool {
-	neighbor := p.GetSeed(fit.Boundary.Neighbor)
-	if neighbor == nil || neighbor.state.Boundary != nil {
-		return p
+// confirmNeighbors records the clients of the largest groups too, which never own a boundary.
+func (p *Pool) confirmNeighbors(fits []*Fit) *Pool {
+	for _, fit := range fits {
+		if neighbor := p.GetSeed(fit.Boundary.Neighbor); neighbor != nil && len(neighbor.state.Boundaries) == 0 {
+			next := neighbor.clone()
+			next.state.ConfirmedClients = uint32(max(fit.NeighborClientCount, 1))
+			p = p.replaceSeeds(0, next)
+		}
 	}
-	next := neighbor.clone()
-	next.state.ConfirmedClients = uint32(max(fit.NeighborClientCount, 1))
-	return p.replaceSeeds(0, next)
+	return p
 }
 
 func checkRevision(group *Seed, intent Intent) error {
@@ -228,17 +249,24 @@ func (p *Pool) setEstimate(seed *Seed, estimate *Estimate) error {
 	return nil
 }
 
-func setFit(seed *Seed, fit *Fit) error {
-	centroid := seed.GetCentroid()
-	if fit == nil || fit.Boundary == nil || len(fit.Discriminant) != len(centroid) || !tensor.IsFinite(fit.Discriminant) {
-		return fmt.Errorf("the boundary must have a discriminant of %d finite values", len(centroid))
+func setFits(seed *Seed, fits []*Fit) error {
+	if len(fits) == 0 || len(fits) > MaxBoundaries {
+		return fmt.Errorf("there are %d boundaries; expected 1 to %d", len(fits), MaxBoundaries)
 	}
-	seed.Centroid = slices.Concat(centroid, fit.Discriminant)
-	seed.state.Boundary = &Boundary{
-		Neighbor: fit.Boundary.Neighbor,
-		Offset:   clampStatistic(fit.Boundary.Offset, -maxStatistic),
-		LogPrior: clampStatistic(fit.Boundary.LogPrior, -maxStatistic),
+	vectors, size := slices.Clone(seed.GetCentroid()), len(seed.GetCentroid())
+	var boundaries []*Boundary
+	for _, fit := range fits {
+		if len(fit.Discriminant) != size || !tensor.IsFinite(fit.Discriminant) {
+			return fmt.Errorf("a discriminant must have %d finite values", size)
+		}
+		vectors = append(vectors, fit.Discriminant...)
+		boundaries = append(boundaries, &Boundary{
+			Neighbor: fit.Boundary.Neighbor,
+			Offset:   clampStatistic(fit.Boundary.Offset, -maxStatistic),
+			LogPrior: clampStatistic(fit.Boundary.LogPrior, -maxStatistic),
+		})
 	}
-	seed.state.ConfirmedClients = uint32(max(fit.ClientCount, 1))
+	seed.Centroid, seed.state.Boundaries = vectors, boundaries
+	seed.state.ConfirmedClients = uint32(max(fits[0].ClientCount, 1))
 	return nil
 }

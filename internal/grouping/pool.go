@@ -22,8 +22,12 @@ type Pool struct {
 	getQuantizedCentroids func() *tensor.QuantizedMatrix
 }
 
-// boundarySides holds the indexes of the seed that stores a boundary, and of its neighbor.
-type boundarySides struct{ owner, neighbor int }
+// boundarySides is a boundary with the indexes of the seed that stores it, and of its neighbor.
+type boundarySides struct {
+	*Boundary
+	discriminant    []float32
+	owner, neighbor int
+}
 
 // NewPool returns the pool of seeds. It keeps the seeds but not the slice.
 func NewPool(c Config, seeds []*Seed) *Pool {
@@ -36,10 +40,12 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
 	for index, seed := range sorted {
 		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
-		if neighbor, found := p.findIndex(seed.state.Boundary.GetNeighbor()); found && !sorted[neighbor].Spare {
-			sides := boundarySides{owner: index, neighbor: neighbor}
-			p.boundaries[index] = append(p.boundaries[index], sides)
-			p.boundaries[neighbor] = append(p.boundaries[neighbor], sides)
+		for position, boundary := range seed.state.Boundaries {
+			if neighbor, found := p.findIndex(boundary.Neighbor); found && !sorted[neighbor].Spare {
+				sides := boundarySides{boundary, seed.getDiscriminant(position), index, neighbor}
+				p.boundaries[index] = append(p.boundaries[index], sides)
+				p.boundaries[neighbor] = append(p.boundaries[neighbor], sides)
+			}
 		}
 	}
 	return p

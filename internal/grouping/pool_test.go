@@ -47,7 +47,7 @@ func newTestSplit(group *Seed, threshold float64) Intent {
 	return Intent{
 		Type: api.EventSplit, Group: group.ID, Revision: group.state.Revision, ChildShare: 0.25,
 		ChildEstimate: &Estimate{Centroid: []float32{4}, Mass: 10, SquaredRadius: 1},
-		Fit:           &Fit{Boundary: &Boundary{Neighbor: group.ID, Offset: threshold}, Discriminant: []float32{1}, ClientCount: 10},
+		Fits:          []*Fit{{Boundary: &Boundary{Neighbor: group.ID, Offset: threshold}, Discriminant: []float32{1}, ClientCount: 10}},
 	}
 }
 

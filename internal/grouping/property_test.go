@@ -75,7 +75,11 @@ func (m *poolMachine) applyIntent(t *rapid.T) {
 	intent := Intent{
 		Type: rapid.SampledFrom(types).Draw(t, "type"), Group: m.drawID(t), Successor: m.drawID(t),
 		Estimate: estimate, ChildEstimate: estimate, ChildShare: rapid.Float64Range(0, 1).Draw(t, "share"),
-		Fit: &Fit{Boundary: &Boundary{Neighbor: m.drawID(t), Offset: drawNumber(), LogPrior: drawNumber()}, Discriminant: anyVector.Draw(t, "discriminant")},
+	}
+	for range rapid.IntRange(0, MaxBoundaries+1).Draw(t, "fitCount") {
+		intent.Fits = append(intent.Fits, &Fit{
+			Boundary: &Boundary{Neighbor: m.drawID(t), Offset: drawNumber(), LogPrior: drawNumber()}, Discriminant: anyVector.Draw(t, "discriminant"),
+		})
 	}
 	if group := m.pool.GetSeed(intent.Group); group != nil {
 		intent.Revision = group.state.Revision
@@ -109,7 +113,7 @@ func (m *poolMachine) checkInvariants(t *rapid.T) {
 		}
 		decoded, err := UnmarshalSeed(seed.ID, seed.MarshalState(), seed.Centroid)
 		if err != nil || decoded.Spare != seed.Spare || decoded.Pinned != seed.Pinned ||
-			!slices.Equal(decoded.GetCentroid(), seed.GetCentroid()) || decoded.state.Boundary.GetOffset() != seed.state.Boundary.GetOffset() {
+			!slices.Equal(decoded.GetCentroid(), seed.GetCentroid()) || decoded.state.Support != seed.state.Support {
 			t.Fatalf("seed %+v was decoded as %+v with the error %v", seed, decoded, err)
 		}
 	}

@@ -29,7 +29,7 @@ type Seed struct {
 	// Pinned exempts a group from the reviewer.
 	Pinned bool
 	// Centroid is the seed's vector state, which callers store whole: the centroid, followed by
-	// the boundary's discriminant if the seed has a boundary.
+	// the discriminant of each boundary.
 	Centroid []float32
 
 	state *SeedState
@@ -87,17 +87,17 @@ func (s *Seed) clone() *Seed {
 
 // GetCentroid returns the centroid alone, which has the length of a signature.
 func (s *Seed) GetCentroid() []float32 {
-	if s.state.Boundary != nil {
-		return s.Centroid[:len(s.Centroid)/2]
-	}
-	return s.Centroid
+	return s.Centroid[:len(s.Centroid)/(1+len(s.state.Boundaries))]
 }
 
-func (s *Seed) getDiscriminant() []float32 { return s.Centroid[len(s.GetCentroid()):] }
+func (s *Seed) getDiscriminant(boundaryIndex int) []float32 {
+	size := len(s.GetCentroid())
+	return s.Centroid[(1+boundaryIndex)*size:][:size]
+}
 
-// setCentroid replaces the centroid and keeps the discriminant.
+// setCentroid replaces the centroid and keeps the discriminants.
 func (s *Seed) setCentroid(centroid []float32) {
-	s.Centroid = slices.Concat(centroid, s.getDiscriminant())
+	s.Centroid = slices.Concat(centroid, s.Centroid[len(centroid):])
 }
 
 // GetState returns the seed's statistics, which the caller must not modify.

@@ -55,8 +55,8 @@ type SeedState struct {
 	// The number of splits and merges that have changed the group's set of clients.
 	Revision uint64 `protobuf:"varint,19,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The number of the group's sampled clients when it was last told apart from another; 0 if never.
-	ConfirmedClients uint32    `protobuf:"varint,20,opt,name=confirmed_clients,json=confirmedClients,proto3" json:"confirmed_clients,omitempty"`
-	Boundary         *Boundary `protobuf:"bytes,21,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	ConfirmedClients uint32      `protobuf:"varint,20,opt,name=confirmed_clients,json=confirmedClients,proto3" json:"confirmed_clients,omitempty"`
+	Boundaries       []*Boundary `protobuf:"bytes,21,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -238,16 +238,16 @@ func (x *SeedState) GetConfirmedClients() uint32 {
 	return 0
 }
 
-func (x *SeedState) GetBoundary() *Boundary {
+func (x *SeedState) GetBoundaries() []*Boundary {
 	if x != nil {
-		return x.Boundary
+		return x.Boundaries
 	}
 	return nil
 }
 
 // Boundary decides between a group and its neighbor. For a signature x at squared distance r2 from
 // the nearer centroid, the log-odds of the group are (discriminant . x - offset) / r2 + log_prior.
-// The discriminant follows the centroid in the seed's vector state.
+// The discriminants follow the centroid in the seed's vector state, in order.
 type Boundary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Neighbor      uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
@@ -418,7 +418,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\racfl.grouping\"\xab\a\n" +
+	"\vstate.proto\x12\racfl.grouping\"\xaf\a\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -446,8 +446,10 @@ const file_state_proto_rawDesc = "" +
 	"local_loss\x18\x10 \x01(\v2\x1a.acfl.grouping.RunningMeanR\tlocalLoss\x12D\n" +
 	"\x10worse_than_local\x18\x11 \x01(\v2\x1a.acfl.grouping.RunningMeanR\x0eworseThanLocal\x12\x1a\n" +
 	"\brevision\x18\x13 \x01(\x04R\brevision\x12+\n" +
-	"\x11confirmed_clients\x18\x14 \x01(\rR\x10confirmedClients\x123\n" +
-	"\bboundary\x18\x15 \x01(\v2\x17.acfl.grouping.BoundaryR\bboundary\"[\n" +
+	"\x11confirmed_clients\x18\x14 \x01(\rR\x10confirmedClients\x127\n" +
+	"\n" +
+	"boundaries\x18\x15 \x03(\v2\x17.acfl.grouping.BoundaryR\n" +
+	"boundaries\"[\n" +
 	"\bBoundary\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +
@@ -486,7 +488,7 @@ var file_state_proto_depIdxs = []int32{
 	2, // 4: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
 	2, // 5: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
 	2, // 6: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	1, // 7: acfl.grouping.SeedState.boundary:type_name -> acfl.grouping.Boundary
+	1, // 7: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
 	8, // [8:8] is the sub-list for extension type_name

@@ -4,110 +4,87 @@ import (
 	"cmp"
 	"slices"
 
-	"gonum.org/v1/gonum/stat"
-
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
-	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
-	// quickTestClients is the size of each side in the first, cheap pair test.
+	// quickTestClients is the size of each side in the first, cheap pair test, and fullTestClients in the second.
 	quickTestClients = 96
+	fullTestClients  = 576
 	// representativeShare is the share of a group's confirmed clients that the sample must
 	// account for before the group is tested again.
 	representativeShare = 0.75
 )
 
-// testPair compares group with the nearest larger group. A group that passes gets
-// a new boundary, and one that fails is merged.
+// comparison is the state of the test of one group against one neighbor.
+type comparison struct {
+	neighbor *grouping.Seed
+	// result is nil if the clients are no nearer to their own group than to the other.
+	result *candidate
+	passes bool
+}
+
+func (c comparison) getSeparation() float64 {
+	if c.result == nil {
+		return 0
+	}
+	return c.result.evidence.Separation
+}
+
+// testPair compares group with the larger groups that it could be confused with. It gets new
+// boundaries if it differs from all of them, and is merged otherwise.
 func (r *round) testPair(group *grouping.Seed) {
 	sample, mark := r.refreshSample(group)
-	neighbor := r.findLargerNeighbor(group)
-	if neighbor == nil {
-		sample.pair = mark
+	nearest := r.findLargerNeighbor(group)
+	if nearest != nil {
+		mark.neighbor, mark.neighborRevision = nearest.ID, nearest.GetState().Revision
+		mark.neighborArrivalCount = r.getSample(nearest.ID).arrivalCount
+		mark.isUndecided = !r.isRepresentative(group) || !r.isRepresentative(nearest)
+	}
+	if sample.pair = mark; nearest == nil || mark.isUndecided {
 		return
 	}
-	other := r.getSample(neighbor.ID)
-	mark.neighbor, mark.neighborRevision, mark.neighborArrivalCount = neighbor.ID, neighbor.GetState().Revision, other.arrivalCount
-	sample.pair = mark
-
-	if !r.isRepresentative(group) || !r.isRepresentative(neighbor) {
-		sample.pair.isUndecided = true
-		return
+	var comparisons []comparison
+	for _, neighbor := range r.listNeighbors(group, nearest) {
+		comparisons = append(comparisons, r.compareGroups(group, neighbor, quickTestClients))
 	}
-	isEstablished := group.GetState().Boundary != nil
-	result, passes := r.compareSamples(sample, other, isEstablished)
-	if !passes {
-		r.mergeGroup(group, neighbor, result)
-		return
-	}
-	// The halves of an elongated community can each be nearer to a third group than to the other.
-	if second := r.findOverlappingNeighbor(group); second != nil && second != neighbor {
-		if secondResult, passes := r.compareSamples(sample, r.getSample(second.ID), isEstablished); !passes {
-			r.mergeGroup(group, second, secondResult)
+	slices.SortStableFunc(comparisons, func(a, b comparison) int { return cmp.Compare(a.getSeparation(), b.getSeparation()) })
+	for index, c := range comparisons {
+		// A boundary gains little beyond this size, and only the closest neighbor's needs that much.
+		if !c.passes || index == 0 && !c.result.evidence.isClear(r.config) {
+			c = r.enlargeComparison(group, c, quickTestClients, fullTestClients)
+		}
+		if !c.passes && isEstablished(group) {
+			c = r.enlargeComparison(group, c, fullTestClients, maxCohortClients)
+		}
+		if !c.passes {
+			r.mergeGroup(group, c.neighbor, c.result)
 			return
 		}
+		comparisons[index] = c
 	}
 	sample.expiredCount = 0
-	r.refitGroup(group, neighbor, result)
+	r.refitGroup(group, comparisons[:min(len(comparisons), grouping.MaxBoundaries)])
 }
 
-// compareSamples tries cohorts of growing size. A clear result needs only the first, and a boundary
-// gains little beyond the second. The largest is the last chance of a group that has passed before.
-func (r *round) compareSamples(sample, other *groupSample, isEstablished bool) (result *candidate, passes bool) {
-	sideLimits := []int{quickTestClients, 6 * quickTestClients}
-	if isEstablished {
-		sideLimits = append(sideLimits, maxCohortClients)
-	}
-	for attempt, sideLimit := range sideLimits {
-		inside := sample.getLatest(min(sideLimit, r.getCohortLimit()/4))
-		result = r.comparePair(inside, other.getLatest(min(sideLimit, r.getCohortLimit()-len(inside))))
-		passes = result != nil && (result.evidence.supportsConfirming(r.config) || isEstablished && result.evidence.supportsKeeping(r.config))
-		if passes && (attempt > 0 || result.evidence.isClear(r.config)) || max(len(sample.members), len(other.members)) <= sideLimit {
-			break
-		}
-	}
-	return result, passes
+// isEstablished reports whether group has passed a test, after which it is held to a lower standard.
+func isEstablished(group *grouping.Seed) bool { return len(group.GetState().Boundaries) > 0 }
+
+// compareGroups tests the latest sideLimit clients of each group.
+func (r *round) compareGroups(group, neighbor *grouping.Seed, sideLimit int) comparison {
+	inside := r.getSample(group.ID).getLatest(min(sideLimit, r.getCohortLimit()/4))
+	result := r.comparePair(inside, r.getSample(neighbor.ID).getLatest(min(sideLimit, r.getCohortLimit()-len(inside))))
+	passes := result != nil && (result.evidence.supportsConfirming(r.config) || isEstablished(group) && result.evidence.supportsKeeping(r.config))
+	return comparison{neighbor, result, passes}
 }
 
-// canAbsorb orders groups by sample size, so that a test never fails for want of the larger side's
-// clients. Large samples are capped, and support orders those.
-func (r *round) canAbsorb(larger, group *grouping.Seed) bool {
-	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }
-	order := cmp.Or(getSize(larger)-getSize(group), cmp.Compare(larger.GetState().Support, group.GetState().Support), cmp.Compare(group.ID, larger.ID))
-	return order > 0 && getSize(larger) > 0 && !larger.Pinned && !r.isRemoved[larger.ID]
-}
-
-func (r *round) findLargerNeighbor(group *grouping.Seed) *grouping.Seed {
-	return r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool { return r.canAbsorb(other, group) })
-}
-
-// findOverlappingNeighbor returns the larger group towards which group's clients spread the most,
-// relative to its distance. It returns nil if the sample is too small for a second test to be safe.
-func (r *round) findOverlappingNeighbor(group *grouping.Seed) (neighbor *grouping.Seed) {
-	members := r.getSample(group.ID).getLatest(quickTestClients)
-	if len(members) < quickTestClients/2 {
-		return nil
+// enlargeComparison repeats c with sideLimit clients, unless previousLimit already included all.
+func (r *round) enlargeComparison(group *grouping.Seed, c comparison, previousLimit, sideLimit int) comparison {
+	if len(r.getSample(c.neighbor.ID).members) <= previousLimit && len(r.getSample(group.ID).members) <= previousLimit {
+		return c
 	}
-	signatures := decodeSignatures(members)
-	positions := make([]float64, len(members))
-	largestSpread := 0.0
-	for _, other := range r.pool.ListGroups() {
-		if !r.canAbsorb(other, group) || !r.isRepresentative(other) {
-			continue
-		}
-		axis := slices.Clone(other.GetCentroid())
-		tensor.Axpy(-1, group.GetCentroid(), axis)
-		for index, signature := range signatures {
-			positions[index] = float64(tensor.Dot(signature, axis))
-		}
-		r.work += float64(len(members) * len(axis))
-		if spread := stat.StdDev(positions, nil) / max(float64(tensor.Dot(axis, axis)), minVariance); spread > largestSpread {
-			neighbor, largestSpread = other, spread
-		}
-	}
-	return neighbor
+	return r.compareGroups(group, c.neighbor, sideLimit)
 }
 
 // isRepresentative reports whether the sample accounts for the clients with which group was last
@@ -119,13 +96,14 @@ func (r *round) isRepresentative(group *grouping.Seed) bool {
 		r.lastSeenAt-r.firstSeenAt > memberExpiryMultiple*r.getAbsenceLimit(group)
 }
 
-func (r *round) refitGroup(group, neighbor *grouping.Seed, result *candidate) {
-	// Samples are capped and enriched, so the prior odds come from the supports.
-	priorOdds := (group.GetState().Support + 1) / (neighbor.GetState().Support + 1)
-	intent := grouping.Intent{
-		Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision,
-		Fit: result.makeFit(neighbor.ID, priorOdds),
+func (r *round) refitGroup(group *grouping.Seed, comparisons []comparison) {
+	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision}
+	for _, c := range comparisons {
+		// Samples are capped and enriched, so the prior odds come from the supports.
+		priorOdds := (group.GetState().Support + 1) / (c.neighbor.GetState().Support + 1)
+		intent.Fits = append(intent.Fits, c.result.makeFit(c.neighbor.ID, priorOdds))
 	}
+	result := comparisons[0].result
 	if len(r.getSample(group.ID).members) <= quickTestClients && result.inside.count >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
 		intent.Estimate = result.cohort.estimateSide(result.labels, true)

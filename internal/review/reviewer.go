@@ -114,7 +114,9 @@ func (r *Reviewer) followEvents(pool *grouping.Pool) {
 	for _, group := range pool.ListGroups() {
 		if sample := r.getSample(group.ID); !sample.isKnown {
 			sample.isKnown = true
-			isParent[group.GetState().Boundary.GetNeighbor()] = true
+			for _, boundary := range group.GetState().Boundaries {
+				isParent[boundary.Neighbor] = true
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {

@@ -169,7 +169,7 @@ func makeSplit(parent *grouping.Seed, found *candidate) grouping.Intent {
 	return grouping.Intent{
 		Type: api.EventSplit, Group: parent.ID, Revision: parent.GetState().Revision,
 		Evidence:      encodeEvidence(found.evidence),
-		Fit:           found.makeFit(parent.ID, insideCount/outsideCount),
+		Fits:          []*grouping.Fit{found.makeFit(parent.ID, insideCount/outsideCount)},
 		ChildEstimate: found.cohort.estimateSide(found.labels, true),
 		ChildShare:    insideCount / (insideCount + outsideCount),
 	}
