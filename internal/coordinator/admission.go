@@ -14,11 +14,11 @@ import (
 // A client is refused if its balance weight is under the pressure, so those that reported most recently go first.
 // Check-ins are shed before uploads, which already cost a download and local training.
 const (
-	checkInSoftLimit = 96
-	checkInHardLimit = 192
-	uploadHardLimit  = 384
+	checkInSoftLimit = 192
+	checkInHardLimit = 320
+	uploadHardLimit  = 512
 	// referenceUpdateBytes is the largest update that counts as one request in those limits.
-	referenceUpdateBytes = 1 << 20
+	referenceUpdateBytes = 512 << 10
 
 	publicationDelaySoftLimit = 8 * time.Second
 	publicationDelayHardLimit = 16 * time.Second
