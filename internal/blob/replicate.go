@@ -74,7 +74,7 @@ func (s *Store) handleStore(ctx context.Context, from uint64, request []byte) ([
 	}
 	if from != s.nodeID {
 		for _, record := range records {
-			s.cache.addBlob(Digest(record.Key), bytes.Clone(record.Body))
+			s.cache.Add(Digest(record.Key), bytes.Clone(record.Body))
 		}
 	}
 	return nil, s.records.Put(ctx, records...)
@@ -92,7 +92,7 @@ func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs [][]byte, vot
 	var totalBytes int64
 	for index, data := range blobs {
 		digests[index] = ComputeDigest(data)
-		s.cache.addBlob(digests[index], data)
+		s.cache.Add(digests[index], data)
 		totalBytes += int64(len(data))
 	}
 	requests := encodeStoreRequests(stamp, digests, blobs)

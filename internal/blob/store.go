@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/acfl/acfl/internal/bytecache"
 	"github.com/acfl/acfl/internal/holder"
 	"github.com/acfl/acfl/internal/segment"
 	"github.com/acfl/acfl/internal/transport"
@@ -71,7 +72,7 @@ type Store struct {
 	nodeID    uint64
 	logger    *slog.Logger
 	records   *segment.Store
-	cache     *cache
+	cache     *bytecache.Cache[Digest]
 	selector  *holder.Selector
 	loads     singleflight.Group
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
@@ -94,7 +95,7 @@ func Open(options Options) (*Store, error) {
 		nodeID:          options.NodeID,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		records:         records,
-		cache:           newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		cache:           bytecache.New[Digest](cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		selector:        holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
 	}
@@ -113,7 +114,7 @@ func (s *Store) Close() error {
 // Get returns the verified blob d from memory, the local disk or voters. The
 // caller must not modify it. Concurrent calls for one digest share one load.
 func (s *Store) Get(ctx context.Context, d Digest, voters []uint64) ([]byte, error) {
-	if data, exists := s.cache.getBlob(d); exists {
+	if data, exists := s.cache.Get(d); exists {
 		return data, nil
 	}
 	outcome := s.loads.DoChan(string(d[:]), func() (any, error) {
@@ -123,7 +124,7 @@ func (s *Store) Get(ctx context.Context, d Digest, voters []uint64) ([]byte, err
 				return nil, err
 			}
 		}
-		s.cache.addBlob(d, data)
+		s.cache.Add(d, data)
 		return data, nil
 	})
 	select {
@@ -156,7 +157,7 @@ func (s *Store) handleFetch(_ context.Context, _ uint64, request []byte) ([]byte
 	if len(request) != len(Digest{}) {
 		return nil, fmt.Errorf("blob fetch request has %d bytes, expected %d", len(request), len(Digest{}))
 	}
-	if data, exists := s.cache.getBlob(Digest(request)); exists {
+	if data, exists := s.cache.Get(Digest(request)); exists {
 		return data, nil
 	}
 	data, err := s.records.Get(segment.Key(request))
@@ -197,7 +198,7 @@ func (s *Store) Collect(throughStamp uint64, live []Digest) {
 		liveKeys[segment.Key(d)] = true
 	}
 	s.records.Collect(throughStamp, liveKeys)
-	s.cache.dropBlobs(func(d Digest) bool { return !liveKeys[segment.Key(d)] && !s.records.Retain(segment.Key(d), 0) })
+	s.cache.DeleteFunc(func(d Digest) bool { return !liveKeys[segment.Key(d)] && !s.records.Retain(segment.Key(d), 0) })
 }
 
 // Scrub reads every stored blob. Ensure later repairs those that are corrupt or unreadable.

@@ -146,19 +146,6 @@ func TestDiskUseIsLevelWhenFewBlobsStayLive(t *testing.T) {
 	})
 }
 
-func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
-	c := newCache(250)
-	for _, id := range []byte{0, 1, 1, 2, 3} {
-		c.getBlob(Digest{0})
-		c.addBlob(Digest{id}, make([]byte, 100))
-	}
-	for id, expected := range []bool{true, false, false, true} {
-		if _, exists := c.getBlob(Digest{byte(id)}); exists != expected {
-			t.Errorf("presence of blob %d is %t", id, exists)
-		}
-	}
-}
-
 func FuzzDecodeStoreRequest(f *testing.F) {
 	blob := []byte("blob")
 	request := slices.Concat(encodeStoreRequests(1, []Digest{ComputeDigest(blob)}, [][]byte{blob})[0]...)

@@ -1,0 +1,69 @@
+// Package bytecache is a cache of byte slices that is bounded by their memory.
+package bytecache
+
+import (
+	"container/list"
+	"sync"
+)
+
+type entry[Key comparable] struct {
+	key  Key
+	data []byte
+}
+
+// Cache evicts the least recently used entries. It is safe for concurrent use.
+type Cache[Key comparable] struct {
+	mutex     sync.Mutex
+	freeBytes int64
+	// recency holds entry values, the most recent first.
+	recency  list.List
+	elements map[Key]*list.Element
+}
+
+// New returns a cache whose slices have a total capacity of at most limitBytes.
+func New[Key comparable](limitBytes int64) *Cache[Key] {
+	return &Cache[Key]{freeBytes: limitBytes, elements: map[Key]*list.Element{}}
+}
+
+// Get returns the data of key, which the caller must not modify.
+func (c *Cache[Key]) Get(key Key) (data []byte, exists bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element, exists := c.elements[key]
+	if !exists {
+		return nil, false
+	}
+	c.recency.MoveToFront(element)
+	return element.Value.(entry[Key]).data, true
+}
+
+// Add keeps data, which the caller must not modify afterwards.
+func (c *Cache[Key]) Add(key Key, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element, exists := c.elements[key]; exists {
+		c.removeElement(element)
+	}
+	c.elements[key] = c.recency.PushFront(entry[Key]{key, data})
+	c.freeBytes -= int64(cap(data))
+	for c.freeBytes < 0 && c.recency.Len() > 0 {
+		c.removeElement(c.recency.Back())
+	}
+}
+
+// DeleteFunc removes the entries whose key matches.
+func (c *Cache[Key]) DeleteFunc(matches func(Key) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, element := range c.elements {
+		if matches(key) {
+			c.removeElement(element)
+		}
+	}
+}
+
+func (c *Cache[Key]) removeElement(element *list.Element) {
+	removed := c.recency.Remove(element).(entry[Key])
+	delete(c.elements, removed.key)
+	c.freeBytes += int64(cap(removed.data))
+}
