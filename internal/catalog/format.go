@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/acfl/acfl/internal/blob"
 	"github.com/acfl/acfl/internal/grouping"
@@ -92,6 +93,10 @@ func (s Settings) Encode() ([]byte, error) {
 
 // Patch returns the settings with the fields of a partial JSON object replaced. It refuses unknown and invalid ones.
 func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
+	// The event of the change keeps partial verbatim, and encoding/json does not check the text of a RawMessage.
+	if len(partial) > MaxSettingsBytes || !utf8.Valid(partial) {
+		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", MaxSettingsBytes)
+	}
 	// Decoding into a RawMessage overwrites its bytes, which the receiver shares.
 	s.ClientConfig = bytes.Clone(s.ClientConfig)
 	decoder := json.NewDecoder(bytes.NewReader(partial))

@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/acfl/acfl/internal/blob"
+	"github.com/acfl/acfl/internal/bytecache"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
@@ -41,6 +43,10 @@ type Store struct {
 	// loading lets one goroutine decode a new version while the others wait for it.
 	loading *semaphore.Weighted
 
+	servedBodies *bytecache.Cache[bodyKey]
+	// encodings lets concurrent requests share the encoding of a model. Its keys are ETags.
+	encodings singleflight.Group
+
 	mutex sync.Mutex
 	// retained counts, for each view, the reasons why its blobs must not be collected.
 	retained map[*ledger.View]int
@@ -50,8 +56,9 @@ type Store struct {
 func NewStore(replica *replicated.Ledger, blobs *blob.Store, payloads *payload.Store, logger *slog.Logger) *Store {
 	return &Store{
 		ledger: replica, blobs: blobs, payloads: payloads, logger: logger,
-		loading:  semaphore.NewWeighted(1),
-		retained: map[*ledger.View]int{},
+		loading:      semaphore.NewWeighted(1),
+		servedBodies: bytecache.New[bodyKey](maxServedBodyBytes),
+		retained:     map[*ledger.View]int{},
 	}
 }
 
@@ -62,8 +69,6 @@ type State struct {
 	Task     *task.Task
 	Settings Settings
 	Pool     *grouping.Pool
-
-	servedModels map[blob.Digest]*encodedModel
 }
 
 // GetVersion returns the catalog version.
@@ -100,11 +105,16 @@ func (s *Store) Load(ctx context.Context, view *ledger.View) (*State, error) {
 	if isCurrent(previous) {
 		return previous, nil
 	}
-	state, err := s.decodeState(ctx, s.ledger.GetView(), previous)
+	// The local view can also be older: a replica that reopens its store goes back to the last synced state.
+	if local := s.ledger.GetView(); local.Catalog.Version > view.Catalog.Version {
+		view = local
+	}
+	state, err := s.decodeState(ctx, view, previous)
 	if err != nil {
 		return nil, err
 	}
 	s.latest.Store(state)
+	s.dropOutdatedBodies(view)
 	return state, nil
 }
 
@@ -113,10 +123,9 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	if err != nil {
 		return nil, err
 	}
-	state := &State{View: view, Settings: settings, servedModels: map[blob.Digest]*encodedModel{}}
-	var previousModels map[blob.Digest]*encodedModel
+	state := &State{View: view, Settings: settings}
 	if previous != nil {
-		state.Task, previousModels = previous.Task, previous.servedModels
+		state.Task = previous.Task
 	} else if state.Task, err = s.readTask(ctx, view); err != nil {
 		return nil, err
 	}
@@ -125,15 +134,6 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 		return nil, err
 	}
 	state.Pool = grouping.NewPool(settings.Grouping, seeds)
-	for _, seed := range view.Catalog.Seeds {
-		if seed.Spare {
-			continue
-		}
-		digest := blob.Digest(seed.ServedModel)
-		if state.servedModels[digest] = previousModels[digest]; state.servedModels[digest] == nil {
-			state.servedModels[digest] = newEncodedModel()
-		}
-	}
 	return state, nil
 }
 

@@ -39,13 +39,7 @@ type testCluster struct {
 func runWithCluster(t *testing.T, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		body, err := client.EncodeTask(client.TaskSpec{
-			Parameters: client.Parameters{"w": make([]float32, testParameterCount)},
-			Options:    api.TaskOptions{SignatureSize: testSignatureSize},
-		})
-		c.checkError(err)
-		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, body)
-		c.checkError(err)
+		c.createTask("w")
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
 		test(c)
 	})
@@ -75,6 +69,16 @@ func startCluster(t *testing.T) *testCluster {
 	}
 	time.Sleep(startupDuration)
 	return c
+}
+
+func (c *testCluster) createTask(tensorName string) {
+	body, err := client.EncodeTask(client.TaskSpec{
+		Parameters: client.Parameters{tensorName: make([]float32, testParameterCount)},
+		Options:    api.TaskOptions{SignatureSize: testSignatureSize},
+	})
+	c.checkError(err)
+	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, body)
+	c.checkError(err)
 }
 
 func (c *testCluster) checkError(err error) {

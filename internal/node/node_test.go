@@ -174,3 +174,18 @@ func TestRequestInProgressEndsWhenTheQuorumIsLost(t *testing.T) {
 		}
 	})
 }
+
+// A client keeps its ETag when the operator moves the address to a cluster with a new task.
+func TestTasksWithEqualParametersHaveDifferentETags(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		other := startCluster(c.T)
+		other.createTask("other")
+		model, err := c.getCoordinator(1).GetGroupModel(c.ctx, 1, api.EncodingF32)
+		c.checkError(err)
+		otherModel, err := other.getCoordinator(1).GetGroupModel(c.ctx, 1, api.EncodingF32)
+		c.checkError(err)
+		if model.ETag == otherModel.ETag {
+			c.Errorf("two different bodies have the ETag %s", model.ETag)
+		}
+	})
+}
