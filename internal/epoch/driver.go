@@ -26,6 +26,9 @@ const (
 	// the interval stretches, up to maxStretchedInterval, until they take 1/intervalPerDuration of the time.
 	intervalPerDuration  = 5
 	maxStretchedInterval = 6 * time.Second
+	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
+	// win every seal, and no other node could flush, write a backup or prepare to vote.
+	durationPerPause = 32
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
@@ -104,7 +107,7 @@ func sleep(ctx context.Context, duration time.Duration) {
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
 	interval := max(d.Interval, min(intervalPerDuration*d.lastDuration, maxStretchedInterval))
-	waitContext, cancel := context.WithDeadline(ctx, d.lastSealTime.Add(interval))
+	waitContext, cancel := context.WithTimeout(ctx, max(interval-time.Since(d.lastSealTime), d.lastDuration/durationPerPause))
 	defer cancel()
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0

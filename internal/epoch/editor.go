@@ -136,7 +136,8 @@ func (e *editor) foldGroup(ctx context.Context, change grouping.Change) error {
 	tensor.Scale(1-change.FoldWeight, model)
 	tensor.Axpy(change.FoldWeight, groupModel, model)
 
-	seed := e.pool.GetSeed(group.Id)
+	// The checkpoint holds the served model, and so none of the unreleased updates.
+	seed := e.pool.ClearContributors(group.Id).GetSeed(group.Id)
 	merged := &ledgerpb.Seed{Id: group.Id, State: seed.MarshalState(), ServedModel: group.ServedModel}
 	var err error
 	if merged.Centroid, err = e.batch.AddVector(seed.Centroid); err != nil {

@@ -96,6 +96,7 @@ func (e *editor) rollBackGroup(ctx context.Context, group *ledgerpb.Seed, versio
 	undone := group.Checkpoints[index:]
 	group.Checkpoints = slices.Clone(group.Checkpoints[:index])
 	group.WorkingModel, group.ServedModel, group.ReleasedVersion = undone[0].ServedModel, undone[0].ServedModel, e.sealed.number
+	e.replacePool(e.pool.ClearContributors(group.Id))
 	e.addOperatorEvent(api.EventRollback, group.Id, 0, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
 	if undone[0].Merged == nil {
 		group.Checkpoints = append(group.Checkpoints, undone[0])

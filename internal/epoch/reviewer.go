@@ -72,11 +72,16 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 	return nil
 }
 
+// getSampleLimit returns the number of signatures that fill maxQueuedSampleBytes.
+func (e *sealedEpoch) getSampleLimit() int {
+	return maxQueuedSampleBytes / (4 * e.state.Task.SignatureSize)
+}
+
 func (b *backgroundReviewer) queueSamples(published *sealedEpoch, samples []*epochpb.Sample) error {
 	slices.SortFunc(samples, func(left, right *epochpb.Sample) int { return cmp.Compare(left.UpdateIndex, right.UpdateIndex) })
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
-	freeCount := maxQueuedSampleBytes/(4*published.state.Task.SignatureSize) - len(b.queuedSamples)
+	freeCount := published.getSampleLimit() - len(b.queuedSamples)
 	for _, sample := range samples[:min(len(samples), freeCount)] {
 		signature, err := tensor.DecodeFloats(sample.Signature)
 		if err != nil {

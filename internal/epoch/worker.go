@@ -128,7 +128,8 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, 
 	if step.Rival != 0 {
 		tensor.Axpy(step.Push, update.Signature, allocateVector(&s.seeds.getSum(step.Rival).centroid, task.SignatureSize))
 	}
-	if isSampled {
+	// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
+	if isSampled && len(s.samples) < sealed.getSampleLimit() {
 		s.samples = append(s.samples, &epochpb.Sample{UpdateIndex: uint32(updateIndex), Signature: tensor.EncodeFloats(update.Signature)})
 	}
 	return nil

@@ -113,6 +113,14 @@ func (p *Pool) getGroup(id uint64) (*Seed, error) {
 	return seed, nil
 }
 
+// ClearContributors returns the pool in which no client counts toward the next release of the live group id.
+// It must accompany any step that drops the group's unreleased updates.
+func (p *Pool) ClearContributors(id uint64) *Pool {
+	next := p.GetSeed(id).clone()
+	next.state.Contributors = nil
+	return p.replaceSeeds(0, next)
+}
+
 // replaceSeeds returns the pool without removedID, and with seeds added or replaced by ID.
 func (p *Pool) replaceSeeds(removedID uint64, seeds ...*Seed) *Pool {
 	kept := slices.DeleteFunc(slices.Clone(p.seeds), func(old *Seed) bool {
