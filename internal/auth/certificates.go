@@ -72,10 +72,16 @@ func (c *Certificates) verifyPeerCertificate(certificate *tls.Certificate) error
 		}
 		intermediates.AddCert(intermediate)
 	}
-	_, err := certificate.Leaf.Verify(x509.VerifyOptions{
-		DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates,
-	})
-	return err
+	// A node both accepts and dials. Verify would accept any one usage of a list, so each is checked alone.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		_, err := certificate.Leaf.Verify(x509.VerifyOptions{
+			DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetExpiry returns the time at which the first of the certificates in use expires.

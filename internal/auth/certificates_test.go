@@ -2,27 +2,36 @@ package auth
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/internal/config"
 )
 
-// createAuthority returns a function that writes a new certificate of that authority for a node, always to the same files.
-func createAuthority(t *testing.T) func(nodeID uint64) config.TLS {
+// createAuthorityFiles returns a new authority, and a function that writes a node's key pair, always to the same files.
+func createAuthorityFiles(t *testing.T) (*Authority, func(KeyPair) config.TLS) {
 	directory, root := t.TempDir(), requireValue(GenerateAuthority("test"))
 	write := func(name string, content []byte) string {
 		return writeEditedFile(t, filepath.Join(directory, name), string(content))
 	}
 	caFile := write("ca", root.Certificate)
 	authority := requireValue(LoadAuthority(caFile, write("ca-key", root.Key)))
-	return func(nodeID uint64) config.TLS {
-		pair := requireValue(authority.IssueNodeCertificate(nodeID, []string{"127.0.0.1", "localhost"}))
+	return authority, func(pair KeyPair) config.TLS {
 		return config.TLS{CAFile: caFile, CertificateFile: write("node", pair.Certificate), KeyFile: write("node-key", pair.Key)}
+	}
+}
+
+// createAuthority returns a function that writes a new certificate of that authority for a node, always to the same files.
+func createAuthority(t *testing.T) func(nodeID uint64) config.TLS {
+	authority, writePair := createAuthorityFiles(t)
+	return func(nodeID uint64) config.TLS {
+		return writePair(requireValue(authority.IssueNodeCertificate(nodeID, []string{"127.0.0.1", "localhost"})))
 	}
 }
 
@@ -71,6 +80,17 @@ func TestReloadServesOnlyAValidCertificate(t *testing.T) {
 	issue(1)
 	if err := certificates.Reload(); err != nil || getSerial() == first {
 		t.Fatalf("the renewed certificate is not served; error %v", err)
+	}
+}
+
+// A certificate of another authority often permits only server authentication, and peers would refuse its connections.
+func TestPeerCertificateNeedsBothKeyUsages(t *testing.T) {
+	authority, writePair := createAuthorityFiles(t)
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		pair := requireValue(generateKeyPair(&x509.Certificate{DNSNames: []string{"node-1.acfl"}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}, time.Hour, authority))
+		if _, err := LoadCertificates(writePair(pair), 1); err == nil || !strings.Contains(err.Error(), "key usage") {
+			t.Errorf("a certificate with only the usage %v gave the error %v", usage, err)
+		}
 	}
 }
 
