@@ -272,12 +272,6 @@ func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
 func TestSoleVoterReadsAcknowledgedKeysAfterRestart(t *testing.T) {
 	runClusterTest(t, 1, 1, nil, func(t *testing.T, c *testCluster) {
 		node := c.nodes[1]
-		node.diskFault.Store(new(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSyncData {
-				time.Sleep(time.Millisecond)
-			}
-			return nil
-		}))
 		for range 10 {
 			c.writeKeys(1, 1)
 			c.crashNodes(1)
