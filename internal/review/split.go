@@ -18,6 +18,9 @@ const (
 	// newcomerSearchInterval calls.
 	newcomerSearchInterval = 6
 	newcomerSearchArrivals = 32
+	// A proposal's clients were picked as extremes, which deepens the valley. Unless its separation
+	// is newcomerSeparationMultiple times the usual, a search of the whole group decides.
+	newcomerSeparationMultiple = 1.5
 	// confirmationClients is the number of a group's clients that a proposed child is compared with.
 	confirmationClients = 384
 	maxSplitsPerSearch  = 8
@@ -81,14 +84,23 @@ func retainClosePairs(c *cohort) {
 	}
 }
 
-// isNewCommunity rejects a candidate that consists of misassigned clients of a third group.
+// isNewCommunity rejects a candidate that consists of misassigned clients of a third group. The
+// parent's boundaries are then refitted.
 func (r *round) isNewCommunity(parent *grouping.Seed, found *candidate, child *grouping.Estimate) bool {
-	nearest := r.pool.FindNearestGroup(child.Centroid, func(*grouping.Seed) bool { return true })
-	if nearest == parent || nearest.GetState().ConfirmedClients == 0 {
-		return true
+	others := []*grouping.Seed{r.pool.FindNearestGroup(child.Centroid, func(*grouping.Seed) bool { return true })}
+	if boundaries := parent.GetState().Boundaries; len(boundaries) > 0 {
+		others = append(others, r.pool.GetSeed(boundaries[0].Neighbor))
 	}
-	result := r.compareWithGroup(found.listMembers(), nearest)
-	return result != nil && result.evidence.supportsKeeping(r.config)
+	for _, other := range slices.Compact(others) {
+		if other == nil || other == parent || len(r.getSample(other.ID).members) < min(found.inside.count, quickTestClients) {
+			continue
+		}
+		if result := r.compareWithGroup(found.listMembers(), other); result == nil || !result.evidence.supportsKeeping(r.config) {
+			r.getSample(parent.ID).pair.isSet = false
+			return false
+		}
+	}
+	return true
 }
 
 func (c *candidate) listMembers() []*member {
@@ -139,10 +151,14 @@ func (r *round) searchNewcomers() {
 			continue
 		}
 		found := r.compareWithGroup(proposal.listMembers(), parent)
-		if found != nil && found.inside.count <= found.outside.count && found.evidence.supportsSplit(r.config) {
+		if found == nil || found.inside.count > found.outside.count || !found.evidence.supportsSplit(r.config) {
+			continue
+		}
+		if found.evidence.isSeparatedBy(newcomerSeparationMultiple * r.config.SplitSeparation) {
 			r.addSplits(makeSplit(parent, found))
 			return
 		}
+		r.getSample(parent.ID).search.isSet = false
 	}
 }
 
