@@ -125,7 +125,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 			delay = max(failure.retryAfter, backoff/2) + rand.N(backoff/2)
 		}
 		if time.Until(deadline) < delay {
-			return fmt.Errorf("%s %s: retry timeout after %d attempts: %w", r.method, r.path, attemptIndex+1, err)
+			return fmt.Errorf("%s %s: retry timeout after attempt %d: %w", r.method, r.path, attemptIndex+1, err)
 		}
 		if !sleep(ctx, delay) {
 			return fmt.Errorf("%s %s: %w; last attempt: %w", r.method, r.path, ctx.Err(), err)

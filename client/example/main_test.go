@@ -1,0 +1,25 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/localcluster/clustertest"
+)
+
+func TestServedModelConvergesToTheData(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1})
+	var output strings.Builder
+	if err := trainDevices(t.Context(), cluster.Endpoints()[0], &output); err != nil {
+		t.Fatal(err)
+	}
+	t.Log(output.String())
+	_, lastLine, _ := strings.Cut(output.String(), fmt.Sprintf("round %d: ", roundCount))
+	var x, y float64
+	if _, err := fmt.Sscanf(lastLine, "served [%f %f]", &x, &y); err != nil || math.Hypot(x-8, y+4) > 2 {
+		t.Errorf("the last served model is [%v %v] (%v), expected it within 2 of [8 -4]", x, y, err)
+	}
+}
