@@ -99,7 +99,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	serveFailed := make(chan error, 1)
 	go func() { serveFailed <- httpServer.Serve(listener) }()
 	d.Logger.Info("node started", "version", d.Version, "cluster_id", d.Config.ClusterID, "http_address", listener.Addr().String(),
-		"tls", d.certificates != nil, "authentication", d.verifier != nil)
+		"data_directory", d.Config.DataDirectory, "tls", d.certificates != nil, "authentication", d.verifier != nil)
 
 	if err = d.superviseNode(ctx, running, serveFailed); err != nil {
 		d.Logger.Error("node failed", "error", err)

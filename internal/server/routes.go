@@ -71,6 +71,7 @@ func (s *Server) listOtherRoutes() []route {
 	routes := []route{
 		// The dashboard's files are static; the page calls the API with the operator's token.
 		{"dashboard", "GET " + dashboard.Path, nil, adaptHandler(dashboard.NewHandler())},
+		{"dashboard", "GET /{$}", nil, adaptHandler(http.RedirectHandler(dashboard.Path, http.StatusFound))},
 		{"unknown", fallbackPattern, nil, s.refuseUnknownRoute},
 	}
 	if s.options.EnableProfiling {

@@ -161,3 +161,10 @@ func TestProfilesNeedAnAdminAndStaticPagesNoToken(t *testing.T) {
 		}
 	}
 }
+
+func TestRootRedirectsToDashboard(t *testing.T) {
+	r := startServer(t, &fakeCoordinator{}, nil).sendRequest("GET /", nil)
+	if location := r.header.Get("Location"); r.status != http.StatusFound || location != "/dashboard/" {
+		t.Errorf("got status %d and Location %q, expected a redirect to /dashboard/", r.status, location)
+	}
+}
