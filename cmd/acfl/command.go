@@ -93,7 +93,8 @@ func defineOperatorCommand[Result any](command *cobra.Command, run func(operator
 			return result, err
 		}
 		defer admin.Close()
-		return run(operatorCall{ctx: ctx, admin: admin, target: target, arguments: arguments})
+		result, err = run(operatorCall{ctx: ctx, admin: admin, target: target, arguments: arguments})
+		return result, addHint(err)
 	}, printText)
 }
 

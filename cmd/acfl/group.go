@@ -13,7 +13,21 @@ import (
 )
 
 func newGroupsCommand() *cobra.Command {
-	return defineOperatorCommand(&cobra.Command{Use: "groups", Short: "List the live groups"},
+	return defineOperatorCommand(&cobra.Command{
+		Use:   "groups",
+		Short: "List the live groups",
+		Long: `List the live groups.
+
+  SUPPORT      decaying sum of balance weights; proportional to the count of active clients
+  SERVED LOSS  held-out loss that clients report for the group's model
+  LOCAL LOSS   held-out loss that they report for a model trained on their own data alone
+  WORSE SHARE  share of reports whose served loss exceeds their local loss
+  IDLE         time since the group's last update
+  CHECKPOINTS  versions that "acfl group rollback" accepts
+
+The losses and the share are running means over about the last 100 clients, so they lag behind
+a model that improves quickly.`,
+	},
 		func(call operatorCall) (api.GroupList, error) { return call.admin.ListGroups(call.ctx) }, printGroups)
 }
 

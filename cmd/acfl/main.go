@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -20,6 +21,9 @@ func main() {
 	// The first signal cancels ctx, so that the command cleans up. A second one ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("interrupted by a signal: %w", err)
+		}
 		fmt.Fprintln(os.Stderr, "acfl:", err)
 		os.Exit(1)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/provision"
 )
 
 type memberList struct {
@@ -39,9 +40,27 @@ A node that keeps its address needs no command: with an empty data directory it 
 	}, "replaced", func(call operatorCall, nodeID uint64) error {
 		return call.admin.ReplaceMember(call.ctx, api.Member{NodeID: nodeID, PeerAddress: call.arguments[1]})
 	})
-	remove := defineMemberChange(&cobra.Command{Use: "remove NODE_ID", Short: "Remove a node permanently"}, "removed",
-		func(call operatorCall, nodeID uint64) error { return call.admin.RemoveMember(call.ctx, nodeID) })
+	remove := defineMemberChange(&cobra.Command{
+		Use:   "remove NODE_ID",
+		Short: "Remove a node permanently",
+		Long:  "Remove a node permanently from the cluster, and from the inventory of the operator directory.",
+	}, "removed", removeMember)
 	return newParentCommand("member", "List or change the nodes of the cluster", list, add, replace, remove)
+}
+
+func removeMember(call operatorCall, nodeID uint64) error {
+	// With --endpoints, the operator directory may describe another cluster than the one that answers.
+	status, err := call.admin.GetStatus(call.ctx)
+	if err != nil {
+		return err
+	}
+	if err := call.admin.RemoveMember(call.ctx, nodeID); err != nil || call.target.OperatorDirectory == "" {
+		return err
+	}
+	if err := provision.RemoveNode(call.target.OperatorDirectory, status.ClusterID, nodeID); err != nil {
+		return fmt.Errorf("node %d is removed from the cluster, but not from the inventory: %w", nodeID, err)
+	}
+	return nil
 }
 
 func defineMemberChange(command *cobra.Command, result string, change func(call operatorCall, nodeID uint64) error) *cobra.Command {

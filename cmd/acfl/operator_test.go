@@ -11,12 +11,13 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/provision"
 )
 
 func TestTaskAndSettingsCommands(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, nil)
-	c.requireFailure("task_not_found", "groups")
+	c.requireFailure(`hint: run "acfl task create`, "groups")
 	c.requireOutput("Node 1 (serving) Leader 1 Members 1 of 1 reachable Task -", "status")
 
 	directory := t.TempDir()
@@ -34,6 +35,7 @@ func TestTaskAndSettingsCommands(t *testing.T) {
 	c.requireOutput("operator settings", "settings", "set", `client_config={"text":"a=b,c"}`, "grouping.min_release_clients=7")
 	c.requireOutput("operator settings", "settings", "pause")
 	c.requireFailure("no_such_key", "settings", "set", "grouping.no_such_key=1")
+	c.requireFailure(`hint: "acfl settings get"`, "settings", "set", "min_release_clients=1")
 	c.requireFailure("min_release_clients", "settings", "set", "grouping.min_release_clients=0")
 	c.requireFailure("not JSON", "settings", "set", "reviewer_paused=yes")
 	c.requireOutput(`client_config {"text":"a=b,c"} reviewer_paused true`, "settings", "get")
@@ -45,6 +47,28 @@ func TestTaskAndSettingsCommands(t *testing.T) {
 	if after := queryCluster[api.Task](c, "task", "show"); after.SettingsVersion <= before.SettingsVersion || after.TaskID != before.TaskID {
 		t.Errorf("the task changed from %+v to %+v", before, after)
 	}
+}
+
+func TestExportedModelKeepsTaskOptions(t *testing.T) {
+	t.Parallel()
+	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
+	model := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
+	expected := queryCluster[api.Task](source, "task", "create", model,
+		"--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`)
+	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
+	if created := queryCluster[api.Task](target, "task", "create", exported.File); !reflect.DeepEqual(created, expected) {
+		t.Errorf("the exported model created %+v, expected %+v", created, expected)
+	}
+}
+
+func TestConnectionErrorsNameTheirFlag(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	_, err := executeCommand(t, "status", "--endpoints", c.Endpoints()[0])
+	requireErrorText(t, err, "--ca-file")
+	_, err = executeCommand(t, "status", "--operator-dir", c.Directory)
+	requireErrorText(t, err, `--operator-dir must be the "operator" subdirectory`)
+	c.requireFailure("--token-file", "status", "--token-file", writeTestFile(t, filepath.Join(t.TempDir(), "token"), []byte("invalid")))
 }
 
 func TestGroupOperationsAreOrderedEvents(t *testing.T) {
@@ -204,7 +228,7 @@ func TestMembershipChanges(t *testing.T) {
 
 	requireNoError(t, c.Kill(2))
 	requireNoError(t, os.RemoveAll(filepath.Dir(c.GetNodes()[1].ConfigFile)))
-	c.requireFailure("is not serving", "cluster", "status")
+	c.requireFailure("1 of 4 endpoints are not confirmed as serving: "+c.Endpoints()[1], "cluster", "status")
 	replacement, err := c.AddNode(2)
 	requireNoError(t, err)
 	c.requireOutput("Node 2 is replaced", "member", "replace", 2, replacement.PeerAddress)
@@ -212,6 +236,11 @@ func TestMembershipChanges(t *testing.T) {
 
 	c.requireOutput("Node 1 is removed", "member", "remove", 1)
 	requireNoError(t, c.Terminate(1))
+	waitUntil(t, "the inventory's remaining nodes serve", func() bool {
+		_, err := c.tryCommand("cluster", "status")
+		return err == nil
+	})
+	requireErrorText(t, provision.RemoveNode(c.GetOperatorDirectory(), "other", 2), `expected "other"`)
 	requireNoError(t, c.Terminate(3))
 	// Only the two new nodes are left, and they are a majority only if node 1 is gone.
 	c.contributeUpdate(1, "after")

@@ -27,7 +27,7 @@ func newSettingsCommand() *cobra.Command {
 	set := defineOperation(&cobra.Command{
 		Use:   "set KEY=VALUE...",
 		Short: "Change settings, as one ordered event",
-		Long:  "Change settings, as one ordered event. VALUE is JSON, or @FILE for a file of JSON.",
+		Long:  "Change settings, as one ordered event. VALUE is JSON, or @FILE for a file of JSON.\nclient_config is replaced as a whole.",
 		Example: `  acfl settings set grouping.min_release_clients=10
   acfl settings set client_config='{"learning_rate": 0.05}'
   acfl settings set client_config=@client.json`,

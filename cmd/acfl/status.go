@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -71,10 +73,14 @@ func newClusterStatusCommand() *cobra.Command {
 			requests.Go(func() { statuses[index] = getEndpointStatus(call, endpoint) })
 		}
 		requests.Wait()
+		var failedEndpoints []string
 		for _, s := range statuses {
 			if s.Status == nil || s.Status.State != "serving" || s.Status.LeaderID == 0 {
-				failure = fmt.Errorf("%s is not serving", s.Endpoint)
+				failedEndpoints = append(failedEndpoints, s.Endpoint)
 			}
+		}
+		if len(failedEndpoints) > 0 {
+			failure = fmt.Errorf("%d of %d endpoints are not confirmed as serving: %s", len(failedEndpoints), len(statuses), strings.Join(failedEndpoints, ", "))
 		}
 		return statuses, nil
 	}, printEndpointStatuses)
@@ -92,6 +98,9 @@ func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {
 	ctx, cancel := context.WithTimeout(call.ctx, nodeStatusTimeout)
 	defer cancel()
 	status, err := admin.GetStatus(ctx)
+	if networkError, ok := errors.AsType[*url.Error](err); ok {
+		err = networkError.Err // The row already names the endpoint.
+	}
 	if err != nil {
 		return endpointStatus{Endpoint: endpoint, Error: err.Error()}
 	}

@@ -18,6 +18,8 @@ import (
 type clusterTarget struct {
 	Endpoints   []string
 	Credentials auth.Credentials
+	// OperatorDirectory is empty unless --operator-dir selected the cluster.
+	OperatorDirectory string
 	// Local is nil unless the command started the cluster.
 	Local *localcluster.Cluster
 }
@@ -52,7 +54,7 @@ func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, e
 	if f.operatorDirectory != "" {
 		inventory, err := provision.LoadInventory(f.operatorDirectory)
 		if err != nil {
-			return nil, fmt.Errorf("--operator-dir: %w", err)
+			return nil, fmt.Errorf("--operator-dir must be the %q subdirectory of a cluster's files: %w", provision.OperatorDirectory, err)
 		}
 		if len(endpoints) == 0 {
 			endpoints = inventory.GetEndpoints()
@@ -70,7 +72,7 @@ func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, e
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	return &clusterTarget{Endpoints: endpoints, Credentials: credentials}, nil
+	return &clusterTarget{Endpoints: endpoints, Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
 }
 
 // clusterFlags select the cluster of a load tool: its own by default, or a running one.

@@ -20,7 +20,8 @@ func newTaskCommand() *cobra.Command {
 		Use:   "create MODEL_FILE",
 		Short: "Create the task from an initial model in safetensors format",
 		Long: `Create the task from an initial model in safetensors format. A cluster trains one task:
-the same model again succeeds, and a different one is refused. The flags override the options in the file's metadata.`,
+the same model again succeeds, and a different one is refused. The flags override the options in the file's metadata.
+acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" write such a file.`,
 	}
 	var options api.TaskOptions
 	flags := create.Flags()
@@ -75,6 +76,20 @@ func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error)
 	return builder.Encode(), nil
 }
 
+// getTaskOptions returns the options that give a new task the same schema.
+func getTaskOptions(schema api.Task) api.TaskOptions {
+	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig}
+	for _, t := range schema.Tensors {
+		if !t.Trainable {
+			options.Frozen = append(options.Frozen, t.Name)
+		}
+		for _, alias := range t.Aliases {
+			options.Aliases[alias] = t.Name
+		}
+	}
+	return options
+}
+
 func printTask(output io.Writer, schema api.Task) {
 	fmt.Fprintf(output, "Task %s: %d trainable parameters, signature size %d\n", schema.TaskID, schema.ParameterCount, schema.SignatureSize)
 	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES")
@@ -91,7 +106,12 @@ type exportResult struct {
 }
 
 func newModelCommand() *cobra.Command {
-	export := &cobra.Command{Use: "export GROUP FILE", Short: "Write the model of a group, or of its successor, as float32 safetensors"}
+	export := &cobra.Command{
+		Use:   "export GROUP FILE",
+		Short: "Write the model of a group, or of its successor, as float32 safetensors",
+		Long: `Write the model of a group, or of its successor, as float32 safetensors. The metadata holds the task's
+frozen tensors, aliases, signature size and client_config, so that "acfl task create FILE" keeps them.`,
+	}
 	working := export.Flags().Bool("working", false, "include the updates that are not yet released to clients")
 	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
 		group, err := parseID("GROUP", call.arguments[0])
@@ -106,7 +126,15 @@ func newModelCommand() *cobra.Command {
 		if err != nil {
 			return exportResult{}, err
 		}
-		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, provision.WriteBytes(call.arguments[1], model.Body)
+		schema, err := call.admin.GetTask(call.ctx)
+		if err != nil {
+			return exportResult{}, err
+		}
+		body, err := overrideTaskOptions(model.Body, getTaskOptions(schema))
+		if err != nil {
+			return exportResult{}, err
+		}
+		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, provision.WriteBytes(call.arguments[1], body)
 	}, func(output io.Writer, result exportResult) {
 		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
 	})

@@ -128,6 +128,19 @@ func (i *Inventory) setNode(node Node) {
 	i.Nodes = append(i.Nodes, node)
 }
 
+// RemoveNode deletes nodeID from the inventory of operatorDirectory, which must belong to clusterID.
+func RemoveNode(operatorDirectory, clusterID string, nodeID uint64) error {
+	inventory, err := LoadInventory(operatorDirectory)
+	if err != nil {
+		return err
+	}
+	if inventory.ClusterID != clusterID {
+		return fmt.Errorf("%s belongs to cluster %q, expected %q", operatorDirectory, inventory.ClusterID, clusterID)
+	}
+	inventory.Nodes = slices.DeleteFunc(inventory.Nodes, func(node Node) bool { return node.ID == nodeID })
+	return inventory.save(operatorDirectory)
+}
+
 // GetURL returns the base URL of node.
 func (i *Inventory) GetURL(node Node) string {
 	if i.Secure {
