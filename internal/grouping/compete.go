@@ -11,7 +11,7 @@ const (
 
 // maxBoundaryDetour bounds how much farther than the nearest group a boundary may send a signature,
 // as a share of its squared distance. A boundary is arbitrary for clients unlike both of its sides.
-const maxBoundaryDetour = 0.5
+const maxBoundaryDetour = 1.0
 
 // Outcome is the result of one signature's competition.
 type Outcome struct {
