@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -61,6 +62,16 @@ func (w window) countUpdates(community int) (ownCount, totalCount float64) {
 	return ownCount, totalCount
 }
 
+func (w window) describeGroups(community int) string {
+	groups := map[uint64][communityCount]int{}
+	for group, counts := range w.counts {
+		if counts[community] > 0 {
+			groups[group] = *counts
+		}
+	}
+	return fmt.Sprintf("%v in epochs %d to %d", groups, w.firstEpoch, w.lastEpoch)
+}
+
 // windowPair is a window and its predecessor, as one community sees them.
 type windowPair struct {
 	previous, current window
@@ -113,8 +124,8 @@ func checkCommunities(history *History, result *CheckResult) {
 				result.ObservationCount++
 			default:
 				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {
-					result.addViolation("community %d lost its group: in epochs %d to %d, %.0f of its %.0f updates went to groups of its own",
-						community, current.firstEpoch, current.lastEpoch, ownCount, totalCount)
+					result.addViolation("community %d lost its group; its groups' updates by community were %s, then %s",
+						community, previous.describeGroups(community), current.describeGroups(community))
 				}
 				ownedSince[community] = 0
 			}
