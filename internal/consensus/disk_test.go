@@ -166,3 +166,18 @@ func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 		c.waitForConvergence()
 	})
 }
+
+// Pebble ingests a snapshot by hard links, and copies the files where there are none.
+func TestSnapshotIsInstalledWithoutHardLinks(t *testing.T) {
+	runClusterTest(t, 3, 1, nil, func(_ *testing.T, c *testCluster) {
+		c.writeKeys(1, 3)
+		c.nodes[3].diskFault.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpLink {
+				return syscall.ENOTSUP
+			}
+			return nil
+		}))
+		c.wipeNodes(3)
+		c.waitForConvergence()
+	})
+}

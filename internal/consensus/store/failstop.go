@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -93,8 +94,16 @@ func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	return f.wrapFile(f.FS.Open(name, options...))
 }
 
-func (f *failStopFS) Link(oldName, newName string) error {
-	return f.runMutation(func() error { return f.FS.Link(oldName, newName) })
+// Link passes on the error of a file system without hard links, after which Pebble copies the file.
+func (f *failStopFS) Link(oldName, newName string) (unsupported error) {
+	err := f.runMutation(func() error {
+		err := f.FS.Link(oldName, newName)
+		if errors.Is(err, errors.ErrUnsupported) {
+			unsupported, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(err, unsupported)
 }
 
 func (f *failStopFS) Rename(oldName, newName string) error {
