@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/grouping"
@@ -125,7 +126,7 @@ func (e *editor) replacePool(pool *grouping.Pool) {
 	}
 }
 
-// foldGroup mixes the working model of a merged or retired group into its successor's, and releases the result.
+// foldGroup mixes the working model of a merged or retired group into its successor's. A merge releases the result.
 func (e *editor) foldGroup(ctx context.Context, change grouping.Change) error {
 	group, successor := e.records[change.Group], e.records[change.Successor]
 	groupModel, groupErr := e.store.ReadPendingVector(ctx, &e.batch, group.WorkingModel)
@@ -136,16 +137,27 @@ func (e *editor) foldGroup(ctx context.Context, change grouping.Change) error {
 	tensor.Scale(1-change.FoldWeight, model)
 	tensor.Axpy(change.FoldWeight, groupModel, model)
 
+	// Retirements of unused initial seeds would evict the checkpoints of real merges.
+	if state := e.pool.GetSeed(group.Id).GetState(); change.Type == api.EventMerge || state.Support+state.AbsorbedMass > 0 {
+		if err := e.addFoldCheckpoint(group, successor); err != nil {
+			return err
+		}
+	}
+	var err error
+	successor.WorkingModel, err = e.batch.AddVector(model)
+	if change.Type == api.EventMerge {
+		successor.ServedModel, successor.ReleasedVersion = successor.WorkingModel, e.sealed.number
+	}
+	return err
+}
+
+// addFoldCheckpoint lets a rollback of successor restore group.
+func (e *editor) addFoldCheckpoint(group, successor *ledgerpb.Seed) (err error) {
 	// The checkpoint holds the served model, and so none of the unreleased updates.
 	seed := e.pool.ClearContributors(group.Id).GetSeed(group.Id)
 	merged := &ledgerpb.Seed{Id: group.Id, State: seed.MarshalState(), ServedModel: group.ServedModel}
-	var err error
-	if merged.Centroid, err = e.batch.AddVector(seed.Centroid); err != nil {
-		return err
-	}
+	merged.Centroid, err = e.batch.AddVector(seed.Centroid)
 	addCheckpoint(successor, &ledgerpb.Checkpoint{Version: e.sealed.number, TaskTimeMilliseconds: e.sealed.view.GetSealedTaskTime(), Merged: merged})
-	successor.WorkingModel, err = e.batch.AddVector(model)
-	successor.ServedModel, successor.ReleasedVersion = successor.WorkingModel, e.sealed.number
 	return err
 }
 

@@ -67,7 +67,7 @@ type Change struct {
 	Type api.EventType
 	// A Child starts from copies of Group's models.
 	Group, Successor, Child uint64
-	// FoldWeight w sets model[Successor] = (1-w) model[Successor] + w model[Group], which is released.
+	// FoldWeight w sets model[Successor] = (1-w) model[Successor] + w model[Group]. Only a merge releases the result.
 	FoldWeight float32
 	Evidence   json.RawMessage
 }
@@ -167,7 +167,12 @@ func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool,
 	change.Successor = successorID
 	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
 	to.Support += from.Support
-	to.Contributors = nil
+	if change.Type == api.EventMerge {
+		to.Contributors = nil
+	} else {
+		// A retired group may have had one client or none, so the result waits for an ordinary release.
+		to.Contributors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(to.Contributors, from.Contributors))))
+	}
 	to.Revision++
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)

@@ -100,3 +100,25 @@ func TestSettingsThatNoEventCanHoldAreRefused(t *testing.T) {
 		}
 	})
 }
+
+// The reviewer retires the unused initial seeds into the only group with an update.
+func TestRetirementReleasesNoUpdateOfOneClient(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
+		var group uint64
+		for sequence := uint64(1); sequence <= 40; sequence++ {
+			request := c.prepareUpload(1, 0, 0)
+			request.Sequence = sequence
+			group = c.sendUpload(1, request).Group
+			c.flushEpoch(1)
+		}
+		list, err := c.getCoordinator(1).ListGroups(c.ctx)
+		c.checkError(err)
+		if len(list.Groups) != 1 || len(list.Groups[0].Checkpoints) != 0 {
+			c.Fatalf("groups are %+v, expected one with no checkpoint of an unused seed", list.Groups)
+		}
+		if served := c.readServedModel(group); slices.Max(served) != 0 {
+			c.Errorf("group %d serves %v, which is the update of one client", group, served)
+		}
+	})
+}

@@ -201,7 +201,9 @@ func (b *Backend) applyIntent(intent grouping.Intent) {
 		tensor.Scale(1-change.FoldWeight, successor.working)
 		tensor.Axpy(change.FoldWeight, models.working, successor.working)
 		successor.appliedCount += models.appliedCount
-		b.releaseModel(successor)
+		if change.Type == api.EventMerge {
+			b.releaseModel(successor)
+		}
 		delete(b.groups, change.Group)
 	}
 	b.events = append(b.events, api.Event{
