@@ -13,9 +13,11 @@ const (
 	communityWindowSize = 50 * communityCount
 	// minCommunityUpdates is the fewest updates in a window that say anything about a community.
 	minCommunityUpdates = 8
-	// A group belongs to the community that sends ownedShare of its updates. A community has a group
-	// if that share of its updates go to groups that belong to it, and none if at most lostShare do.
+	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
+	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower
+	// threshold absorbs sampling noise, and the smaller of any two merged communities still falls below it.
 	ownedShare = 0.8
+	keptShare  = 0.55
 	lostShare  = 0.2
 
 	settledEpochCount = 5
@@ -51,11 +53,11 @@ func (w window) computeShare(community int, group uint64) float64 {
 	return float64(counts[community]) / float64(groupCount)
 }
 
-// countUpdates returns a community's updates to groups that belong to it, and to all groups.
-func (w window) countUpdates(community int) (ownCount, totalCount float64) {
+// countUpdates returns a community's updates to groups in which it has minShare, and to all groups.
+func (w window) countUpdates(community int, minShare float64) (ownCount, totalCount float64) {
 	for group, counts := range w.counts {
 		totalCount += float64(counts[community])
-		if w.computeShare(community, group) >= ownedShare {
+		if w.computeShare(community, group) >= minShare {
 			ownCount += float64(counts[community])
 		}
 	}
@@ -111,7 +113,8 @@ func checkCommunities(history *History, result *CheckResult) {
 		current := newWindow(chunk)
 		for community := range communityCount {
 			pair := windowPair{previous, current, community}
-			ownCount, totalCount := current.countUpdates(community)
+			ownCount, totalCount := current.countUpdates(community, ownedShare)
+			keptCount, _ := current.countUpdates(community, keptShare)
 			switch {
 			case pair.hasEvent(history.Events, pair.isOperatorMerge):
 				ownedSince[community] = 0
@@ -120,7 +123,7 @@ func checkCommunities(history *History, result *CheckResult) {
 				if ownCount >= ownedShare*totalCount {
 					ownedSince[community] = current.firstEpoch
 				}
-			case ownCount > lostShare*totalCount:
+			case keptCount > lostShare*totalCount:
 				result.ObservationCount++
 			default:
 				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {
