@@ -135,6 +135,17 @@ def test_indefinite_replies_cause_unchanged_resends(cluster, client, proxy):
     assert count_applied_updates(cluster) == 1
 
 
+def test_persistent_failure_logs_one_warning(proxy, caplog, monkeypatch):
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    with acfl.Cluster(proxy.url) as cluster:
+        for failure_count, expected_warning_count in ((2, 0), (9, 1)):
+            proxy.faults += [lambda _: httpx.Response(400, text="use TLS")] * failure_count
+            cluster.get_status()
+            warnings = [record for record in caplog.records if record.levelname == "WARNING"]
+            assert len(warnings) == expected_warning_count
+    assert "HTTP 400 b'use TLS'" in warnings[0].getMessage()
+
+
 def test_retry_waits_for_retry_after(client, proxy):
     proxy.faults = [create_problem_fault(429, "rate_limited", **{"Retry-After": "1"})]
     start_time = time.monotonic()

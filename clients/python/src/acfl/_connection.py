@@ -21,6 +21,9 @@ _logger = logging.getLogger("acfl")
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 10.0
+# A call reaches this backoff after several failures on every node, so a failover does not warn.
+_WARNING_BACKOFF_SECONDS = 1.0
+_MAX_QUOTED_BODY_BYTES = 100
 _MAX_REDIRECT_COUNT = 8
 # Codes with a 4xx status for which an unchanged request can succeed later.
 _RETRYABLE_CODES = frozenset({"body_timeout", "rate_limited", "truncated_body"})
@@ -71,6 +74,7 @@ class Connection:
         """
         deadline = time.monotonic() + self._retry_timeout
         backoff = _MIN_BACKOFF_SECONDS
+        has_warned = False
         while True:
             endpoint_index = self._endpoint_index
             url = self._endpoints[endpoint_index] + path
@@ -97,7 +101,12 @@ class Connection:
                     f"no definite reply within retry_timeout={self._retry_timeout} s; "
                     f"the last attempt, {method} {url}, ended with {failure}"
                 )
-            _logger.info("%s %s ended with %s; retrying in %.2f s", method, url, failure, delay)
+            level = logging.INFO
+            if backoff >= _WARNING_BACKOFF_SECONDS and not has_warned:
+                level, has_warned = logging.WARNING, True
+            _logger.log(
+                level, "%s %s ended with %s; retrying in %.2f s", method, url, failure, delay
+            )
             time.sleep(delay)
             # The backoff doubles once per pass over the nodes, so failover stays prompt.
             backoff = min(backoff * 2 ** (1 / len(self._endpoints)), _MAX_BACKOFF_SECONDS)
@@ -136,7 +145,7 @@ def _parse_retry_after(reply: httpx.Response) -> int:
 def _describe_retryable_failure(reply: httpx.Response) -> str:
     """Describe an unsuccessful reply, or raise RefusedError if it is a definite refusal."""
     if not reply.headers.get("Content-Type", "").startswith("application/problem+json"):
-        return f"HTTP {reply.status_code}"
+        return f"HTTP {reply.status_code} {reply.content[:_MAX_QUOTED_BODY_BYTES]!r}"
     problem = reply.json()
     refusal = RefusedError(reply.status_code, problem["code"], problem["detail"])
     if reply.is_client_error and refusal.code not in _RETRYABLE_CODES:
