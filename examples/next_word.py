@@ -16,6 +16,8 @@ from acfl.torch import TorchLearner, encode_task
 
 VOCABULARY_SIZE, WIDTH, ROUND_COUNT = 40, 24, 8
 DEVICE_COUNTS = {"north": 70, "south": 40, "island": 20}
+if len(sys.argv) != 2:
+    sys.exit(__doc__)
 torch.manual_seed(0)
 torch.set_num_threads(1)
 # Each dialect is a Markov chain: the shared language with habits of its own.

@@ -11,9 +11,17 @@ directory=$(mktemp -d)
 trap 'rm -r "$directory"' EXIT
 cd "$directory"
 
+# Usage: send_request OUTPUT_FILE CURL_ARGUMENT...
 # 429, 503 and timeouts mean "resend unchanged", which is what --retry does.
 send_request() {
-  curl --silent --show-error --fail-with-body --max-time 30 --retry 10 --dump-header headers "$@"
+  local output_file=$1
+  shift
+  if ! curl --silent --show-error --fail-with-body --max-time 30 --retry 5 --retry-connrefused \
+    --dump-header headers --output "$output_file" "$@"; then
+    # The body of a refusal names its cause.
+    [[ ! -f $output_file ]] || cat "$output_file" >&2
+    return 1
+  fi
 }
 
 get_header() {
@@ -36,11 +44,12 @@ weight='"weight":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}'
 
 echo '1. The operator creates the task from an initial model.'
 encode_safetensors '{"__metadata__":{"acfl":"{\"signature_size\":2}"},'"$weight}" "$zero$zero" >task
-send_request --request PUT --data-binary @task --output /dev/null "$url/v1/task"
+send_request reply --request PUT --data-binary @task "$url/v1/task"
 
 echo '2. The client reads the task and the reference model.'
-task_id=$(send_request "$url/v1/task" | grep -o '"task_id": *"[^"]*"' | cut -d '"' -f 4)
-send_request --output reference "$url/v1/task/reference"
+send_request reply "$url/v1/task"
+task_id=$(grep -o '"task_id": *"[^"]*"' reply | cut -d '"' -f 4)
+send_request reference "$url/v1/task/reference"
 echo "task $task_id"
 
 echo '3. It checks in with its signature, and receives a model and a ticket.'
@@ -49,7 +58,7 @@ echo '3. It checks in with its signature, and receives a model and a ticket.'
 signature=$one$zero
 encode_safetensors '{"__signature__":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}}' \
   "$signature" >check-in
-send_request --header "Acfl-Task: $task_id" --data-binary @check-in --output model \
+send_request model --header "Acfl-Task: $task_id" --data-binary @check-in \
   "$url/v1/clients/alice/checkins"
 ticket=$(get_header Acfl-Ticket)
 sequence=$(($(get_header Acfl-Last-Sequence) + 1))
@@ -59,8 +68,8 @@ echo '4. It uploads trained minus served, here (1, 2), and receives a receipt.'
 encode_safetensors "{$weight"',"__signature__":{"dtype":"F32","shape":[2],"data_offsets":[8,16]}}' \
   "$one$two$signature" >update
 upload_update() {
-  send_request --request PUT --header "Acfl-Ticket: $ticket" --header 'Acfl-Example-Count: 10' \
-    --data-binary @update --output receipt "$url/v1/clients/alice/updates/$sequence"
+  send_request receipt --request PUT --header "Acfl-Ticket: $ticket" --header 'Acfl-Example-Count: 10' \
+    --data-binary @update "$url/v1/clients/alice/updates/$sequence"
   echo "$(<receipt)"
 }
 upload_update
@@ -70,6 +79,6 @@ upload_update
 
 echo "6. The operator sees the update in the group's working model."
 group=$(grep -o '"group": *[0-9]*' receipt | tr -dc 0-9)
-send_request --data '{}' --output /dev/null "$url/v1/flush"
-send_request --location --output model "$url/v1/groups/$group/working-model"
+send_request reply --data '{}' "$url/v1/flush"
+send_request model --location "$url/v1/groups/$group/working-model"
 echo "weight $(print_weight)"

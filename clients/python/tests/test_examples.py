@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from mean_learner import TASK_FILE
+
 
 def test_next_word_example_finds_each_dialect(repository, start_cluster):
     example = repository / "examples" / "next_word.py"
@@ -33,3 +35,18 @@ def test_curl_example_applies_one_update(repository, node_url, cluster):
     assert first > 0
     assert second == pytest.approx(2 * first)
     assert cluster.get_status()["applied_update_count"] == 1
+
+
+def test_curl_example_prints_the_cause_of_a_refusal(repository, node_url, cluster):
+    cluster.create_task(TASK_FILE)
+    command = [repository / "examples" / "protocol.sh", node_url]
+    result = subprocess.run(command, text=True, capture_output=True, check=False)
+    assert result.returncode == 1
+    assert "task_conflict" in result.stderr
+
+
+def test_next_word_example_prints_usage_without_url(repository):
+    command = [sys.executable, repository / "examples" / "next_word.py"]
+    result = subprocess.run(command, text=True, capture_output=True, check=False)
+    assert result.returncode == 1
+    assert "acfl cluster up" in result.stderr
