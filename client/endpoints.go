@@ -120,6 +120,15 @@ func (p *endpointPool) shouldFailOver(e *endpoint) bool {
 	return e.isDown && slices.ContainsFunc(p.endpoints, func(other *endpoint) bool { return !other.isDown })
 }
 
+// expireHealth makes a probe of e due, unless one is running.
+func (p *endpointPool) expireHealth(e *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if e.probeDone == nil {
+		e.nextProbeTime = time.Time{}
+	}
+}
+
 // refreshHealth probes e unless its health is current. Concurrent callers share one probe.
 func (p *endpointPool) refreshHealth(ctx context.Context, e *endpoint) {
 	p.mutex.Lock()

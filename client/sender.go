@@ -158,6 +158,8 @@ func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, fir
 func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error {
 	node := s.pool.acquireEndpoint(nil)
 	for range s.pool.endpoints {
+		// A recent success proves little: a node serves its status before it is ready.
+		s.pool.expireHealth(node)
 		if s.pool.refreshHealth(ctx, node); !s.pool.shouldFailOver(node) {
 			break
 		}

@@ -129,6 +129,26 @@ func TestOperationAvoidsPausedNodesAndIsNeverRepeated(t *testing.T) {
 	})
 }
 
+func TestOperationAvoidsANodeThatServesOnlyItsStatus(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		h.setFault("", -1, func(w http.ResponseWriter, r *http.Request) error {
+			if r.URL.Host != "b.test" && r.URL.Path != "/v1/status" {
+				return replyWithProblem(api.CodeUnavailable, "1")(w, r)
+			}
+			return h.serve(w, r)
+		})
+		for range 20 {
+			must(h.admin.GetStatus(h.Context()))
+		}
+		for range 20 {
+			_ = h.admin.RemoveMember(h.Context(), 1) // The fake cluster has no such route.
+		}
+		if count := len(h.findRequests("b.test/v1/members")); count != 20 {
+			h.Errorf("%d of 20 requests went to the ready node", count)
+		}
+	})
+}
+
 func TestListEventsFollowsPagination(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		pages := map[string]api.EventList{

@@ -245,5 +245,8 @@ func TestMembershipChanges(t *testing.T) {
 	// Only the two new nodes are left, and they are a majority only if node 1 is gone.
 	c.contributeUpdate(1, "after")
 	c.requireAppliedCount(3)
-	c.requireOutput("3 "+c.GetNodes()[2].PeerAddress+" voter false", "member", "list")
+	waitUntil(t, "node 3 is listed as unreachable", func() bool {
+		return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: 3, PeerAddress: c.GetNodes()[2].PeerAddress, Voter: true})
+	})
+	c.requireOutput("3 "+c.GetNodes()[2].PeerAddress+" voter", "member", "list")
 }
