@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	// maxRateMultiple bounds an update's step rate relative to its group's median in the epoch.
 	maxRateMultiple = 4
+	// priorNormCount is the weight, in updates, of the task's median norm in a new group's.
+	priorNormCount = 4
 	// minModelCoefficient keeps every accepted update's weight above zero in float32.
 	minModelCoefficient = 1e-30
 )
@@ -32,10 +35,11 @@ type Plan struct {
 	// Steps[i] belongs to the i-th update.
 	Steps []Step
 
-	config  Config
-	updates []Update
-	now     float64
-	seeds   map[uint64]*seedPlan
+	config           Config
+	updates          []Update
+	now              float64
+	seeds            map[uint64]*seedPlan
+	getTaskDeltaNorm func() float64
 }
 
 // seedPlan is the part of a Plan that concerns one seed.
@@ -53,7 +57,8 @@ type seedPlan struct {
 func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	plan := &Plan{
 		Steps: make([]Step, len(updates)), config: p.config, updates: updates, now: now,
-		seeds: make(map[uint64]*seedPlan, len(p.seeds)),
+		seeds:            make(map[uint64]*seedPlan, len(p.seeds)),
+		getTaskDeltaNorm: sync.OnceValue(func() float64 { return p.estimateDeltaNorm(updates) }),
 	}
 	for _, seed := range p.seeds {
 		plan.seeds[seed.ID] = &seedPlan{next: seed.clone(), retention: 1}
@@ -79,6 +84,20 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		plan.recordReports(seed)
 	}
 	return plan
+}
+
+// estimateDeltaNorm returns the median over the groups' median norms and the norms of updates.
+func (p *Pool) estimateDeltaNorm(updates []Update) float64 {
+	var norms []float64
+	for _, seed := range p.seeds {
+		if seed.state.DeltaNorm != nil {
+			norms = append(norms, seed.state.DeltaNorm.Value)
+		}
+	}
+	for index := range updates {
+		norms = append(norms, clampStatistic(updates[index].DeltaNorm, minDivisor))
+	}
+	return ComputeMedian(norms)
 }
 
 // AdvanceSeed returns the seed after the epoch, and whether its served model advances to its working
@@ -160,6 +179,10 @@ func (p *Plan) planModelStep(seed *seedPlan) {
 	for position, index := range seed.served {
 		state.AbsorbedMass += p.updates[index].GetWeight()
 		norms[position] = clampStatistic(p.updates[index].DeltaNorm, minDivisor)
+	}
+	if state.DeltaNorm == nil {
+		// Otherwise an oversized first delta would be its own median, and escape clipping.
+		state.DeltaNorm = &RunningMedian{Value: p.getTaskDeltaNorm(), Count: priorNormCount}
 	}
 	state.DeltaNorm = state.DeltaNorm.addValues(norms)
 	rates := make([]float64, len(seed.served))

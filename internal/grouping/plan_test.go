@@ -115,6 +115,15 @@ func TestOversizedDeltaCountsForLessThanOrdinaryOne(t *testing.T) {
 	}
 }
 
+func TestFirstDeltaOfGroupIsClippedByOtherGroups(t *testing.T) {
+	pool := newTestPool([]float32{0}, []float32{9})
+	updates := newFreshUpdates(pool, 3)
+	updates[0].Group, updates[0].DeltaNorm = 2, 100
+	if coefficient := pool.PlanEpoch(updates, 0).Steps[0].Model; 100*coefficient > 1 {
+		t.Errorf("a first delta of norm 100 has the coefficient %v; expected a step of norm below 1", coefficient)
+	}
+}
+
 func TestReleaseNeedsDistinctClients(t *testing.T) {
 	pool := newTestPool([]float32{0})
 	for epoch, client := range []byte{1, 2, 2, 3, 1, 4, 4, 5, 6} {
