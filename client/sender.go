@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -127,7 +129,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 		if time.Until(deadline) < delay {
 			return fmt.Errorf("%s %s: retry timeout after attempt %d: %w", r.method, r.path, attemptIndex+1, err)
 		}
-		if !sleep(ctx, delay) {
+		if !syncutil.Sleep(ctx, delay) {
 			return fmt.Errorf("%s %s: %w; last attempt: %w", r.method, r.path, ctx.Err(), err)
 		}
 	}
@@ -143,7 +145,7 @@ func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, fir
 	})
 	defer timeout.Stop()
 	watchdog := time.AfterFunc(firstProbeDelay, func() {
-		for isActive := true; isActive; isActive = sleep(ctx, probeDelay) {
+		for isActive := true; isActive; isActive = syncutil.Sleep(ctx, probeDelay) {
 			if s.pool.refreshHealth(ctx, node); s.pool.shouldFailOver(node) {
 				cancel(errNodeNotReady)
 			}
@@ -207,16 +209,4 @@ func sendJSON[Reply any](ctx context.Context, s *sender, r request) (reply Reply
 	r.readReply = decodeJSONInto(&reply)
 	err = s.send(ctx, r)
 	return reply, err
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

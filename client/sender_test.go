@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 // Durations in these tests are on the fake clock.
@@ -58,7 +59,7 @@ func TestSlowReadyNodeGetsNoSecondUpload(t *testing.T) {
 		c := h.newClient(nil)
 		assignment := h.checkIn(c)
 		h.setFault("/updates/", -1, func(w http.ResponseWriter, r *http.Request) error {
-			if !sleep(r.Context(), 20*time.Second) {
+			if !syncutil.Sleep(r.Context(), 20*time.Second) {
 				return r.Context().Err()
 			}
 			return h.serve(w, r)

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/acfl/acfl/internal/atomicfile"
 )
 
 // State is what a Client keeps across restarts. Losing it costs at most the pending upload and
@@ -71,23 +74,14 @@ func (s FileStore) LoadState() (State, error) {
 
 // SaveState implements Store. The temporary file has a fixed name, so crashes do not accumulate copies of updates.
 func (s FileStore) SaveState(state State) error {
-	directory, temporaryPath := filepath.Dir(s.Path), s.Path+".tmp"
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(s.Path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	temporary, err := os.OpenFile(s.Path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(stateFile{stateFormatVersion, state}), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, s.Path); err != nil {
-		return err
-	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return atomicfile.WriteThrough(temporary, s.Path, func(writer io.Writer) error {
+		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state})
+	})
 }

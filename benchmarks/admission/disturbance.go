@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -46,15 +47,6 @@ type disturbance struct {
 	replyCounts map[int]int // by HTTP status; 0 counts failed connections
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) (completed bool) {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (d *disturbance) countReply(status int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -64,7 +56,7 @@ func (d *disturbance) countReply(status int) {
 func (d *disturbance) runConnection(ctx context.Context, index int) {
 	// The first second lets the benchmark create its task.
 	delay := time.Second + rampDuration*time.Duration(index)/time.Duration(d.connectionCount)
-	for ; sleepContext(ctx, delay); delay = reconnectDelay {
+	for ; syncutil.Sleep(ctx, delay); delay = reconnectDelay {
 		if d.sendUploads(ctx, fmt.Sprint("disturber-", index%d.clientCount)) != nil && ctx.Err() == nil {
 			d.countReply(0)
 		}
@@ -87,7 +79,7 @@ func (d *disturbance) sendUploads(ctx context.Context, clientID string) error {
 	for reader := bufio.NewReader(connection); ; {
 		_, err := fmt.Fprintf(connection, "PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n",
 			clientID, d.address, token, updateBytes)
-		for offset := 0; err == nil && offset < d.sentBytes && (offset == 0 || sleepContext(ctx, time.Second)); offset += d.chunkBytes {
+		for offset := 0; err == nil && offset < d.sentBytes && (offset == 0 || syncutil.Sleep(ctx, time.Second)); offset += d.chunkBytes {
 			_, err = connection.Write(zeros[offset:min(offset+d.chunkBytes, d.sentBytes)])
 		}
 		if err != nil {

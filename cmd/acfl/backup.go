@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/provision"
+	"github.com/acfl/acfl/internal/atomicfile"
 )
 
 type backupResult struct {
@@ -23,7 +23,7 @@ func newBackupCommand() *cobra.Command {
 		Long:  "Write a backup that holds every update acknowledged before the call. FILE is replaced only by a complete backup.",
 	}, func(call operatorCall) (backupResult, error) {
 		path := call.arguments[0]
-		if err := provision.WriteFile(path, func(file io.Writer) error { return call.admin.Backup(call.ctx, file) }); err != nil {
+		if err := atomicfile.Write(path, func(file io.Writer) error { return call.admin.Backup(call.ctx, file) }); err != nil {
 			return backupResult{}, err
 		}
 		info, err := os.Stat(path)

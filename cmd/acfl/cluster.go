@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/acfl/acfl/internal/atomicfile"
 	"github.com/acfl/acfl/internal/auth"
 	"github.com/acfl/acfl/internal/dashboard"
 	"github.com/acfl/acfl/internal/localcluster"
-	"github.com/acfl/acfl/internal/provision"
 )
 
 const (
@@ -58,7 +58,7 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options, asJSO
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	description := clusterDescription{Nodes: cluster.GetNodes(), OperatorDirectory: cluster.GetOperatorDirectory(), CredentialFiles: cluster.CredentialFiles}
 	path := filepath.Join(cluster.Directory, localcluster.DescriptionFile)
-	if err := provision.WriteFile(path, func(file io.Writer) error { return printJSON(file, description) }); err != nil {
+	if err := atomicfile.Write(path, func(file io.Writer) error { return printJSON(file, description) }); err != nil {
 		return err
 	}
 	if asJSON {

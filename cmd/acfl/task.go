@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/provision"
+	"github.com/acfl/acfl/internal/atomicfile"
 	"github.com/acfl/acfl/internal/task"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -134,7 +134,7 @@ frozen tensors, aliases, signature size and client_config, so that "acfl task cr
 		if err != nil {
 			return exportResult{}, err
 		}
-		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, provision.WriteBytes(call.arguments[1], body)
+		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, atomicfile.WriteBytes(call.arguments[1], body)
 	}, func(output io.Writer, result exportResult) {
 		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
 	})

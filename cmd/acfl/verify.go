@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/internal/localcluster"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -110,7 +111,7 @@ func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err erro
 	}
 	fmt.Fprintf(output, "running %g check-ins a second against %d nodes for %v\n", options.Rate, len(options.Endpoints), options.Duration)
 	if target.Local == nil {
-		verify.Sleep(ctx, options.Duration)
+		syncutil.Sleep(ctx, options.Duration)
 	} else {
 		verify.NewInjector(run, processCluster{target.Local}).InjectFaults(kinds)
 	}

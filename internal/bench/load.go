@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *shard) generateLoad(ctx context.Context) {
 	meanGap := float64(time.Second) * float64(config.ShardCount) / config.Rate
 	for due := startTime; ; {
 		due = due.Add(time.Duration(min(rand.ExpFloat64()*meanGap, float64(endTime.Sub(startTime)))))
-		if !due.Before(endTime) || !sleepUntil(ctx, due) {
+		if !due.Before(endTime) || !syncutil.Sleep(ctx, time.Until(due)) {
 			return
 		}
 		index, found := s.reserveClient()
@@ -172,15 +173,4 @@ func (t scopedTransport) scopeConnections(ctx context.Context) (scoped context.C
 		transport.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 	return context.WithValue(ctx, transportKey{}, transport), transport.CloseIdleConnections
-}
-
-// sleepUntil returns false if ctx has ended.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

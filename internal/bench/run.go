@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -123,7 +124,7 @@ func (s *shard) measure(ctx context.Context) error {
 		return fmt.Errorf("the start time passed %v before this shard was ready", now.Sub(s.StartTime).Round(time.Millisecond))
 	}
 	s.recorder.startTime = now.Add(s.StartTime.Sub(now))
-	sleepUntil(ctx, s.recorder.startTime)
+	syncutil.Sleep(ctx, time.Until(s.recorder.startTime))
 
 	observeContext, stopObserving := context.WithCancel(ctx)
 	var observers sync.WaitGroup
@@ -167,13 +168,13 @@ func (s *shard) flushAndGetStatus(ctx context.Context) (api.Status, error) {
 		if status, err = s.admin.GetStatus(ctx); err == nil && status.Version >= flushed.Version {
 			return status, nil
 		}
-		sleepUntil(ctx, time.Now().Add(statusInterval))
+		syncutil.Sleep(ctx, statusInterval)
 	}
 	return api.Status{}, err
 }
 
 func (s *shard) pollVersion(ctx context.Context) {
-	for sleepUntil(ctx, time.Now().Add(statusInterval)) {
+	for syncutil.Sleep(ctx, statusInterval) {
 		if status, err := s.admin.GetStatus(ctx); err == nil {
 			s.recorder.recordVersion(status.Version, time.Now())
 		}
@@ -182,7 +183,7 @@ func (s *shard) pollVersion(ctx context.Context) {
 
 func (s *shard) printProgress(ctx context.Context) {
 	const length = int(progressInterval / time.Second)
-	for end := length; sleepUntil(ctx, s.recorder.startTime.Add(time.Duration(end)*time.Second)); end += length {
+	for end := length; syncutil.Sleep(ctx, time.Until(s.recorder.startTime.Add(time.Duration(end)*time.Second))); end += length {
 		var total Second
 		s.recorder.updateMeasurements(func(m *Measurements) { total = m.sumSeconds(end-length, end) })
 		fmt.Fprintf(s.Progress, "%4d s: %6.0f acknowledged/s, p99 %.1f ms, %d refused, %d dropped\n", end,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/blob"
 	"github.com/acfl/acfl/internal/ledger"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -108,9 +109,7 @@ func (s *Store) scrubPeriodically(ctx context.Context) {
 		if err := s.blobs.Scrub(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Error("blob scrub failed", "error", err)
 		}
-		select {
-		case <-time.After(scrubInterval):
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, scrubInterval) {
 			return
 		}
 	}

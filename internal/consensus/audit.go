@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *session) runAudits() {
 	for {
 		// The delay gives the peers time to apply the sampled index.
 		sample := s.Replica.applied.Load()
-		if !waitForDelay(s.ctx, auditInterval) {
+		if !syncutil.Sleep(s.ctx, auditInterval) {
 			return
 		}
 		if index := sample.Position.GetIndex(); index != confirmedIndex && s.auditHash(index, sample.StateHash) {
@@ -102,7 +103,7 @@ func (s *session) auditHash(index, ownHash uint64) bool {
 // through store.Failed.
 func (s *session) runScrubs() {
 	limiter := rate.NewLimiter(scrubPagesPerSecond, 1)
-	for delay := firstScrubDelay; waitForDelay(s.ctx, delay); delay = scrubInterval {
+	for delay := firstScrubDelay; syncutil.Sleep(s.ctx, delay); delay = scrubInterval {
 		if snapshot, err := s.store.NewSnapshot(); err == nil {
 			_ = snapshot.ScanPages(func([]byte) error { return limiter.Wait(s.ctx) })
 			_ = snapshot.Close()

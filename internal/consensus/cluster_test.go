@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/acfl/acfl/internal/consensus/kv"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 	"github.com/acfl/acfl/internal/transport/memnet"
 )
@@ -316,7 +317,7 @@ func (c *testCluster) startLoad(clientCount int, interval time.Duration) (stop f
 			return c.running[1+random.Uint64N(uint64(len(c.running)+1))]
 		}
 		clients.Go(func() {
-			for waitForDelay(ctx, interval) {
+			for syncutil.Sleep(ctx, interval) {
 				if replica := pickReplica(); replica != nil {
 					_ = c.tryWrite(replica, time.Second)
 				}

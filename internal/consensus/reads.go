@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -61,10 +63,7 @@ func (q *readQueue) joinBatch() *readBatch {
 	defer q.openMutex.Unlock()
 	if q.open == nil {
 		q.open = &readBatch{done: make(chan struct{})}
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(q.wake)
 	}
 	return q.open
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -58,7 +59,7 @@ func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequ
 		} else if err == nil || errors.Is(err, ErrRejected) {
 			return err
 		}
-		if !waitForDelay(ctx, r.getRetryDelay()) {
+		if !syncutil.Sleep(ctx, r.getRetryDelay()) {
 			return fmt.Errorf("%w (last attempt: %w)", ctx.Err(), err)
 		}
 	}
@@ -208,7 +209,7 @@ func (s *session) runPromotion() {
 			s.reportAlarm(promotionAlarm, fmt.Sprintf("not yet a voter: %v", err))
 		}
 		if err != nil {
-			waitForDelay(s.ctx, s.getRetryDelay())
+			syncutil.Sleep(s.ctx, s.getRetryDelay())
 		}
 	}
 	s.reportAlarm(promotionAlarm, "")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/acfl/acfl/internal/consensus/store"
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -148,7 +149,7 @@ func (s *session) runPolls() {
 			}
 			return nil
 		})
-		if err != nil || (replies != nil && !waitForDelay(s.ctx, delay)) {
+		if err != nil || (replies != nil && !syncutil.Sleep(s.ctx, delay)) {
 			return
 		}
 		replies = callPeers[wire.PollReply](s, targets, pollMethod, request)

@@ -23,6 +23,7 @@ import (
 
 	"github.com/acfl/acfl/internal/consensus/store"
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -160,7 +161,7 @@ func (r *Replica) handleSessionEnd(cause error) bool {
 		if err := r.discardStore(cause); err != nil {
 			cause = errors.Join(cause, err)
 		} else if !isDiverged {
-			return waitForDelay(r.ctx, r.getRetryDelay())
+			return syncutil.Sleep(r.ctx, r.getRetryDelay())
 		}
 	}
 	switch {
@@ -172,23 +173,13 @@ func (r *Replica) handleSessionEnd(cause error) bool {
 	case isDiskFull(cause) && !isDiverged:
 		r.options.Logger.Error("the disk is full; refusing requests until space returns", "error", cause)
 		r.publishStop(StateRecovering, cause)
-		return waitForDelay(r.ctx, reopenInterval)
+		return syncutil.Sleep(r.ctx, reopenInterval)
 	default:
 		r.options.Logger.Error("the replica failed", "error", cause)
 		r.publishStop(StateFailed, cause)
 		r.failed <- cause
 	}
 	return false
-}
-
-// waitForDelay returns false if ctx ends first.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // Get returns the value of key in the local applied state, or nil. Call

@@ -15,6 +15,7 @@ import (
 
 	"github.com/acfl/acfl/internal/consensus/store"
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -35,7 +36,7 @@ func (s *session) beginSnapshotTransfer(message *raftpb.Message) {
 		if err := s.sendSnapshot(trailer); err != nil {
 			s.options.Logger.Warn("snapshot transfer failed", "to", nodeID, "error", err)
 			status = raft.SnapshotFailure
-			waitForDelay(s.ctx, s.getRetryDelay())
+			syncutil.Sleep(s.ctx, s.getRetryDelay())
 		} else {
 			s.options.Logger.Info("snapshot sent", "to", nodeID, "index", trailer.Applied.Position.Index, "duration", time.Since(startTime))
 			s.metrics.sentSnapshots.Inc()

@@ -8,6 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/consensus"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 // Load is shed by pressure, a number that rises from 0 to 1 between a soft and a hard limit.
@@ -133,19 +134,10 @@ func (c *Coordinator) watchQuorum(ctx context.Context) {
 	for ctx.Err() == nil {
 		quorum, cancel := context.WithCancel(ctx)
 		c.quorum.Store(&quorum)
-		for waitForPoll(ctx) == nil && c.checkQuorum() == nil {
+		for syncutil.Sleep(ctx, pollInterval) && c.checkQuorum() == nil {
 			continue
 		}
 		cancel()
-	}
-}
-
-func waitForPoll(ctx context.Context) error {
-	select {
-	case <-time.After(pollInterval):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 
@@ -165,8 +157,8 @@ func (c *Coordinator) beginRequest(ctx context.Context) (_ context.Context, end 
 func (c *Coordinator) Drain(ctx context.Context) error {
 	c.isDraining.Store(true)
 	for c.requestsInFlight.Load() > 0 {
-		if err := waitForPoll(ctx); err != nil {
-			return err
+		if !syncutil.Sleep(ctx, pollInterval) {
+			return ctx.Err()
 		}
 	}
 	return nil

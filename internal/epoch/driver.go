@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -91,15 +92,8 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 			d.publishEpoch(ctx, seal.Epoch)
 		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("cannot seal the open epoch", "error", err)
-			sleep(ctx, retryDelay)
+			syncutil.Sleep(ctx, retryDelay)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }
 
@@ -148,7 +142,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		} else {
 			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempt, "error", err)
 		}
-		sleep(ctx, delay)
+		syncutil.Sleep(ctx, delay)
 		timeout, delay = min(2*timeout, maxStepTimeout), min(2*delay, maxRetryDelay)
 	}
 }

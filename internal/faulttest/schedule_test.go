@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -176,7 +177,7 @@ func (c *cluster) changeMembers(change func(context.Context) error, isDone func(
 		if !slices.ContainsFunc(c.founders, isPending) {
 			return nil
 		}
-		if !verify.Sleep(ctx, 100*time.Millisecond) {
+		if !syncutil.Sleep(ctx, 100*time.Millisecond) {
 			return errors.Join(errors.New("the change did not reach every founder"), err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/node"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -37,7 +38,7 @@ func listProcedures() []procedure {
 		{"publish", func(ctx context.Context, c *cluster) { _, _ = c.admin.Flush(ctx, api.FlushRequest{}) }, includeAll},
 		{"merge", func(ctx context.Context, c *cluster) { _ = c.run.Operate(ctx, c.run.ChooseOperation()) }, includeAll},
 		{"snapshot", rejoinWipedNode, func(s step) bool { return s.nodeID == wipedNodeID && s.disk != nil }},
-		{"collection", func(ctx context.Context, _ *cluster) { verify.Sleep(ctx, 10*node.DefaultEpochInterval) }, isCollectionStep},
+		{"collection", func(ctx context.Context, _ *cluster) { syncutil.Sleep(ctx, 10*node.DefaultEpochInterval) }, isCollectionStep},
 	}
 }
 
@@ -49,7 +50,7 @@ func rejoinWipedNode(ctx context.Context, c *cluster) {
 		return
 	}
 	for ctx.Err() == nil && m.process.Load().node.Coordinator.CheckReady() != nil {
-		verify.Sleep(ctx, time.Millisecond)
+		syncutil.Sleep(ctx, time.Millisecond)
 	}
 }
 

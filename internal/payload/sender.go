@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/holder"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -76,14 +77,7 @@ func (s *sender) enqueueDeliveries(deliveries []delivery) {
 		queue.deliveries = append(queue.deliveries, d)
 		queue.queuedBytes += d.round.fragmentBytes
 	}
-	s.requestFlush()
-}
-
-func (s *sender) requestFlush() {
-	select {
-	case s.hasWork <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(s.hasWork)
 }
 
 func (s *sender) run(ctx context.Context) {
@@ -172,6 +166,6 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *holderQueue,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if queue.requestCount--; queue.requestCount == maxRequestsInFlight-1 {
-		s.requestFlush()
+		syncutil.Notify(s.hasWork)
 	}
 }

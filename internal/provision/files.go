@@ -3,58 +3,21 @@ package provision
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/acfl/acfl/internal/atomicfile"
 )
 
-// WriteFile replaces the file at path atomically and durably with the output of write.
-// Only the owner may read it. After an error the previous file is unchanged.
-func WriteFile(path string, write func(io.Writer) error) error {
-	// The rename would replace a device such as /dev/stdout instead of writing to it.
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s exists and is not a regular file", path)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
-
-// WriteBytes is WriteFile for content in memory.
-func WriteBytes(path string, content []byte) error {
-	return WriteFile(path, func(writer io.Writer) error {
-		_, err := writer.Write(content)
-		return err
-	})
-}
-
-// WriteFiles calls WriteBytes for each relative path of files, and creates the missing directories.
-func WriteFiles(directory string, files map[string][]byte) error {
+// writeFiles calls atomicfile.WriteBytes for each relative path of files, and creates the missing directories.
+func writeFiles(directory string, files map[string][]byte) error {
 	for name, content := range files {
 		path := filepath.Join(directory, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
 		}
-		if err := WriteBytes(path, content); err != nil {
+		if err := atomicfile.WriteBytes(path, content); err != nil {
 			return err
 		}
 	}

@@ -116,7 +116,7 @@ func (i *Inventory) save(operatorDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return WriteFiles(operatorDirectory, map[string][]byte{inventoryFile: append(content, '\n')})
+	return writeFiles(operatorDirectory, map[string][]byte{inventoryFile: append(content, '\n')})
 }
 
 // setNode adds node, or replaces the entry with its ID.

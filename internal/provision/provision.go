@@ -44,7 +44,7 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure, 
 	if err != nil {
 		return err
 	}
-	if err := WriteFiles(operatorDirectory, files); err != nil {
+	if err := writeFiles(operatorDirectory, files); err != nil {
 		return err
 	}
 	for index, node := range inventory.Nodes {
@@ -161,7 +161,7 @@ func (i *Inventory) writeNode(directory string, node Node, settings config.Confi
 			return err
 		}
 	}
-	return WriteFiles(GetNodeDirectory(directory, node.ID), files)
+	return writeFiles(GetNodeDirectory(directory, node.ID), files)
 }
 
 func (i *Inventory) writeCertificate(directory string, node Node) error {
@@ -174,5 +174,5 @@ func (i *Inventory) writeCertificate(directory string, node Node) error {
 	if err != nil {
 		return err
 	}
-	return WriteFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
+	return writeFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
 }

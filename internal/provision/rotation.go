@@ -49,9 +49,9 @@ func RotateAuthority(directory string) (*Inventory, error) {
 			return err
 		}
 		bundle = append(authority.Certificate, previous...)
-		return WriteFiles(operatorDirectory, map[string][]byte{authorityFile: bundle, authorityKeyFile: authority.Key})
+		return writeFiles(operatorDirectory, map[string][]byte{authorityFile: bundle, authorityKeyFile: authority.Key})
 	}, func(_ *Inventory, node Node) error {
-		return WriteFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{authorityFile: bundle})
+		return writeFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{authorityFile: bundle})
 	})
 }
 
@@ -74,5 +74,5 @@ func CreateSigningKey(directory string) (SigningKeyFiles, error) {
 	}
 	privateName, publicName := signer.KeyID+".key", signer.KeyID+".pem"
 	files := SigningKeyFiles{KeyID: signer.KeyID, PrivateKeyFile: filepath.Join(directory, privateName), PublicKeyFile: filepath.Join(directory, publicName)}
-	return files, WriteFiles(directory, map[string][]byte{privateName: privateKey, publicName: signer.EncodePublicKey()})
+	return files, writeFiles(directory, map[string][]byte{privateName: privateKey, publicName: signer.EncodePublicKey()})
 }

@@ -33,6 +33,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/bufferpool"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const defaultSegmentBytes = 32 << 20
@@ -288,7 +289,7 @@ func (s *Store) Collect(throughStamp uint64, live map[Key]bool) {
 			s.deleteEntry(key, e)
 		}
 	}
-	signal(s.hasReclaimable)
+	syncutil.Notify(s.hasReclaimable)
 }
 
 // GetDiskState returns the recent usage of the file system, which is zero if
@@ -297,11 +298,4 @@ func (s *Store) GetDiskState() (vfs.DiskUsage, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.diskUsage, s.writeError
-}
-
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

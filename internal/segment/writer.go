@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 // maxQueuedBytes limits the puts that are queued or being written. A larger put
@@ -72,7 +74,7 @@ func (s *Store) submitRequest(ctx context.Context, request *writeRequest) error 
 	}
 	s.queue = append(s.queue, request)
 	s.mutex.Unlock()
-	signal(s.hasRequests)
+	syncutil.Notify(s.hasRequests)
 	return <-request.done
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/task"
 )
 
@@ -83,10 +84,7 @@ func (e *exchange) delayRefusal() {
 		_ = e.controller.SetReadDeadline(end)
 		_, _ = io.Copy(io.Discard, e.request.Body)
 	}
-	select {
-	case <-time.After(time.Until(end)):
-	case <-e.ctx.Done():
-	}
+	syncutil.Sleep(e.ctx, time.Until(end))
 }
 
 // authorizeRequest returns the caller, if it may call r. It also validates {client_id} and stores it in e.

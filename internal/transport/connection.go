@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/bufferpool"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 // maxQueuedBytes limits the unsent frames of one connection. A larger frame is
@@ -66,14 +67,7 @@ func (c *connection) appendToQueue(encoded []byte) {
 	c.queueMutex.Lock()
 	c.queue = append(c.queue, encoded)
 	c.queueMutex.Unlock()
-	signal(c.hasFrames)
-}
-
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(c.hasFrames)
 }
 
 // exchangeFrames passes each received frame to dispatch until the connection fails.

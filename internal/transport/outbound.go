@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 // minCallLoadBytes is the load attributed to a small request, whose reply may be large.
@@ -37,7 +39,7 @@ func (o *outbound) run(bulk bool) {
 		o.peer.markUp(o)
 	}
 	o.exchangeFrames(s, o.dispatchFrame)
-	signal(o.peer.redial)
+	syncutil.Notify(o.peer.redial)
 }
 
 func (o *outbound) dispatchFrame(received frame) error {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -191,6 +193,6 @@ func (p *peer) retryNow() {
 	if p.state == peerDown {
 		p.state = peerConnecting
 		p.silentTicks.Store(0)
-		signal(p.redial)
+		syncutil.Notify(p.redial)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -220,7 +221,7 @@ func retryUntilSuccess[Result any](ctx context.Context, r *Run, countCopies func
 			})
 		}
 		first := r.chooseReadyEndpoint()
-		for !attemptAt(first) && Sleep(ctx, minRetryDelay) {
+		for !attemptAt(first) && syncutil.Sleep(ctx, minRetryDelay) {
 			first = r.chooseReadyEndpoint()
 		}
 		others := slices.DeleteFunc(rand.Perm(len(r.endpoints)), func(index int) bool { return index == first })
@@ -248,20 +249,11 @@ func retryUntilSuccess[Result any](ctx context.Context, r *Run, countCopies func
 
 func countNoCopies(int) int { return 0 }
 
-// Sleep waits for duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // repeatUntilSuccess calls step, never concurrently, until it succeeds or ctx ends. It returns the last error.
 func repeatUntilSuccess(ctx context.Context, step func() error) error {
 	const retryDelay = 200 * time.Millisecond
 	for {
-		if err := step(); err == nil || !Sleep(ctx, retryDelay) {
+		if err := step(); err == nil || !syncutil.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}

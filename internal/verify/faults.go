@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -160,7 +161,7 @@ func ApplyToNodes(nodeIDs []uint64, action func(nodeID uint64) error) error {
 
 // SleepUpTo waits for a random duration below limit, and reports whether ctx is still active.
 func (i *Injector) SleepUpTo(ctx context.Context, limit time.Duration) bool {
-	return Sleep(ctx, time.Duration(i.Random.Int64N(int64(limit))))
+	return syncutil.Sleep(ctx, time.Duration(i.Random.Int64N(int64(limit))))
 }
 
 // HoldFault waits for the random duration of a fault.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -57,7 +58,7 @@ func (r *Run) generateLoad(loadContext context.Context) {
 		if index%markStride == 0 {
 			next.mark = r.allocateMark()
 		}
-		if !Sleep(loadContext, time.Until(next.intendedTime)) {
+		if !syncutil.Sleep(loadContext, time.Until(next.intendedTime)) {
 			break
 		}
 		if len(slots) < cap(slots) {
@@ -103,7 +104,7 @@ func (r *Run) runArrival(a arrival) {
 		r.recordSecond(func(second *secondSamples) { second.abandonedCount++ })
 		return
 	}
-	Sleep(r.runContext, a.trainingDelay)
+	syncutil.Sleep(r.runContext, a.trainingDelay)
 	update := &Update{
 		Client:      a.client.index,
 		Community:   a.client.community,
@@ -126,7 +127,7 @@ func (r *Run) runArrival(a arrival) {
 		return
 	}
 	r.recordAcknowledgment(time.Since(a.intendedTime) - a.trainingDelay)
-	if a.resendDelay > 0 && Sleep(r.runContext, a.resendDelay) {
+	if a.resendDelay > 0 && syncutil.Sleep(r.runContext, a.resendDelay) {
 		// The only error is the end of the run, and the update already has a receipt.
 		_ = r.upload(update, q, false)
 	}

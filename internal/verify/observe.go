@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 func (r *Run) startObservers(ctx context.Context) {
 	repeat := func(interval time.Duration, observe func()) {
 		r.observers.Go(func() {
-			for Sleep(ctx, interval/2+rand.N(interval)) {
+			for syncutil.Sleep(ctx, interval/2+rand.N(interval)) {
 				observe()
 			}
 		})

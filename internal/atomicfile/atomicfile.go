@@ -1,0 +1,53 @@
+// Package atomicfile replaces files atomically and durably.
+package atomicfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// Write replaces the file at path with the output of write.
+// Only the owner may read it. After an error the previous file is unchanged.
+func Write(path string, write func(io.Writer) error) error {
+	// The rename would replace a device such as /dev/stdout instead of writing to it.
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(temporary.Name())
+	return WriteThrough(temporary, path, write)
+}
+
+// WriteBytes is Write for content in memory.
+func WriteBytes(path string, content []byte) error {
+	return Write(path, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+}
+
+// WriteThrough is Write with the caller's temporary file, which is empty and in the directory of path.
+// It closes temporary, and does not remove it after an error.
+func WriteThrough(temporary *os.File, path string, write func(io.Writer) error) error {
+	err := write(temporary)
+	if err == nil {
+		err = temporary.Sync()
+	}
+	if err := errors.Join(err, temporary.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

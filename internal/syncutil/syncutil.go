@@ -1,0 +1,27 @@
+// Package syncutil has the timer and channel operations that several packages share.
+package syncutil
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits until duration has elapsed or ctx ends, and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Notify sends on channel unless its buffer is full. With a capacity of 1,
+// notifications coalesce, and the receiver wakes at least once after the last one.
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
