@@ -124,5 +124,9 @@ func (e *exchange) writeModel(model api.Model, validatorHeader string, unchanged
 		e.WriteHeader(unchangedStatus)
 		return nil
 	}
-	return e.writeBytes(http.StatusOK, binaryContentType, model.Body)
+	write := func() error { return e.writeBytes(http.StatusOK, binaryContentType, model.Body) }
+	if connection, ok := e.ctx.Value(connectionKey{}).(*socket); ok && e.request.ProtoMajor == 1 {
+		return connection.coalesceWrites(write)
+	}
+	return write()
 }

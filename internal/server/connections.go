@@ -18,24 +18,27 @@ type connectionTable struct {
 }
 
 func newConnectionTable(maxCount int) (*connectionTable, error) {
-	open, err := lru.NewWithEvict(maxCount, func(connection net.Conn, _ struct{}) {
-		// Closing the TLS layer would write an alert, which can block the accept loop.
-		if secured, ok := connection.(*tls.Conn); ok {
-			connection = secured.NetConn()
-		}
-		connection.Close()
-	})
+	open, err := lru.NewWithEvict(maxCount, func(connection net.Conn, _ struct{}) { connection.Close() })
 	return &connectionTable{open: open}, err
 }
 
+// unwrapTLS returns the connection that the table holds. Closing the TLS layer would write an alert, which can block.
+func unwrapTLS(connection net.Conn) net.Conn {
+	if secured, ok := connection.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return connection
+}
+
 func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn) context.Context {
+	connection = unwrapTLS(connection)
 	t.open.Add(connection, struct{}{})
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
 func (t *connectionTable) observeState(connection net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
-		t.open.Remove(connection)
+		t.open.Remove(unwrapTLS(connection))
 	}
 }
 

@@ -31,9 +31,10 @@ const (
 // fakeCoordinator panics on any method that it does not define.
 type fakeCoordinator struct {
 	Coordinator
-	upload  func(api.UploadRequest) (api.Receipt, error)
-	backup  func(io.Writer) error
-	restore func(io.Reader) error
+	modelBody []byte
+	upload    func(api.UploadRequest) (api.Receipt, error)
+	backup    func(io.Writer) error
+	restore   func(io.Reader) error
 }
 
 var testModel = api.Model{Group: 7, Version: 12, ETag: `"abc"`, Body: []byte("model")}
@@ -59,8 +60,12 @@ func (f *fakeCoordinator) Upload(_ context.Context, request api.UploadRequest) (
 	return api.Receipt{Index: uint64(len(request.Body)), Epoch: uint64(cap(request.Body))}, nil
 }
 
-func (*fakeCoordinator) GetGroupModel(context.Context, uint64, api.Encoding) (api.Model, error) {
-	return testModel, nil
+func (f *fakeCoordinator) GetGroupModel(context.Context, uint64, api.Encoding) (api.Model, error) {
+	model := testModel
+	if f.modelBody != nil {
+		model.Body = f.modelBody
+	}
+	return model, nil
 }
 
 func (f *fakeCoordinator) WriteBackup(_ context.Context, writer io.Writer) error {

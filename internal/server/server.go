@@ -142,7 +142,7 @@ func New(coordinator Coordinator, options Options) (*Server, error) {
 // Serve accepts connections from listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	if s.options.TLS != nil {
-		listener = tls.NewListener(listener, s.options.TLS)
+		listener = tlsListener{Listener: listener, config: s.options.TLS}
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"bytes"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/acfl/acfl/internal/auth"
+)
+
+type recordingConnection struct {
+	net.Conn
+	writeSizes []int
+}
+
+func (c *recordingConnection) Write(data []byte) (int, error) {
+	c.writeSizes = append(c.writeSizes, len(data))
+	return len(data), nil
+}
+
+func TestSocketCoalescesOnlyOnRequest(t *testing.T) {
+	recorder := &recordingConnection{}
+	s := &socket{Conn: recorder}
+	writeRecords := func() error {
+		for range 5 {
+			if _, err := s.Write(make([]byte, coalescingBytes/4)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	requireNoError(t, s.coalesceWrites(writeRecords))
+	requireNoError(t, writeRecords())
+	if sizes := recorder.writeSizes; len(sizes) != 2+5 || sizes[0] != coalescingBytes || sizes[1] != coalescingBytes/4 {
+		t.Fatalf("the writes had the sizes %v", sizes)
+	}
+}
+
+func TestLargeModelArrivesIntactOverTLS(t *testing.T) {
+	pair, err := auth.GenerateAuthority("test")
+	requireNoError(t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	requireNoError(t, err)
+	coordinator := &fakeCoordinator{modelBody: make([]byte, maxTestBodyBytes+1)}
+	_, err = rand.NewChaCha8([32]byte{}).Read(coordinator.modelBody)
+	requireNoError(t, err)
+	f := startServer(t, coordinator, func(options *Options) {
+		options.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	})
+	for _, useHTTP2 := range []bool{false, true} {
+		// The certificate has no host name; this test is about the bytes.
+		client := &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: useHTTP2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+		for range 2 {
+			r, err := readReply(client.Get("https://" + f.address + "/v1/groups/7/model")) //nolint:bodyclose // readReply closes it.
+			if err != nil || !bytes.Equal(r.body, coordinator.modelBody) {
+				t.Fatalf("HTTP/2 = %t: got %d bytes and error %v", useHTTP2, len(r.body), err)
+			}
+		}
+		client.CloseIdleConnections()
+		waitUntil(t, "the table forgets the connection", func() bool { return f.server.connections.open.Len() == 0 })
+	}
+}
