@@ -66,9 +66,12 @@ resumed, and an expired deadline ends an HTTP/2 body for good.
   with no limit. Valid uploads within the limit (20 a second for each client and node) are ordinary load.
 - A flooder that opens thousands of connections divides the delay's effect accordingly. Handshake floods were not measured.
 
-## Tried and removed: coalescing TLS records
+## Coalescing TLS records
 
 `crypto/tls` makes one system call for each 16 KiB record, 13 for a model. A 64 KiB buffer below TLS makes 4. In alternating 10 s
 profiles of one node at 400 check-ins a second, on a busy machine, writing models took 1.07 / 0.92 / 1.23 s without it and
-1.04 / 1.00 / 0.90 s with it, of about 11.5 s in all. That is within the noise, so it was removed. It is the commit
-"server: coalesce the TLS records of a model download", and was not tried on a network where packets cost more than on loopback.
+1.04 / 1.00 / 0.90 s with it, of about 11.5 s in all. That is within the noise, so it was removed.
+
+It came back after a trial on 12 VMs, where each packet crosses a user-space tunnel. At 6,500 I8 check-ins a second, 94.8% were on time
+with it, and 61.3% and 89.0% without. At 7,000, with longer batching pauses, 52% against 16%. These are single 14 s runs on noisy hosts,
+so only the direction is established.

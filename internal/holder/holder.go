@@ -40,6 +40,9 @@ func ComputeMajority(voters []uint64) (int, error) {
 
 // Selector tracks the responsiveness of nodes for one method. It is safe for concurrent use.
 type Selector struct {
+	// GetBusyNode, if set before the first call, returns a node to ask only after the other healthy ones, or 0.
+	GetBusyNode func() uint64
+
 	transport *transport.Transport
 	nodeID    uint64
 	method    transport.Method
@@ -60,10 +63,10 @@ type penalty struct {
 }
 
 // Ranking orders nodes by preference: this node, the other responsive ones in a
-// rotation that spreads load evenly, then the slow, unhealthy and unreachable ones.
+// rotation that spreads load evenly, then the slow, busy, unhealthy and unreachable ones.
 type Ranking struct {
 	Nodes []uint64
-	// The first HealthyCount nodes are responsive or slow, and the first ReachableCount are reachable.
+	// The first HealthyCount nodes are responsive, slow or busy, and the first ReachableCount are reachable.
 	HealthyCount, ReachableCount int
 }
 
@@ -75,7 +78,11 @@ func NewSelector(t *transport.Transport, nodeID uint64, method transport.Method)
 // RankNodes returns the order in which to ask nodes.
 func (s *Selector) RankNodes(nodes []uint64) Ranking {
 	responsive := make([]uint64, 0, len(nodes))
-	var local, slow, unhealthy, unreachable []uint64
+	var local, slow, busy, unhealthy, unreachable []uint64
+	var busyNode uint64
+	if s.GetBusyNode != nil {
+		busyNode = s.GetBusyNode()
+	}
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -85,6 +92,8 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 			unreachable = append(unreachable, node)
 		case now.Before(s.penalties[node].unhealthyEnd) && s.penalties[node].latency > s.medianLatency*hedgeMultiplier:
 			unhealthy = append(unhealthy, node)
+		case node == busyNode && node != s.nodeID:
+			busy = append(busy, node)
 		case now.Before(s.penalties[node].slowEnd):
 			slow = append(slow, node)
 		case node == s.nodeID:
@@ -97,7 +106,7 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 	s.rotation++
 	start := s.rotation % max(len(responsive), 1)
 	return Ranking{
-		Nodes:          slices.Concat(local, responsive[start:], responsive[:start], slow, unhealthy, unreachable),
+		Nodes:          slices.Concat(local, responsive[start:], responsive[:start], slow, busy, unhealthy, unreachable),
 		HealthyCount:   len(nodes) - len(unreachable) - len(unhealthy),
 		ReachableCount: len(nodes) - len(unreachable),
 	}

@@ -78,3 +78,14 @@ func TestGatherAsksEachNodeOnceAndReportsExhaustion(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyNodeIsTheLastHealthyChoice(t *testing.T) {
+	runWithSelector(t, func(t *testing.T, s *Selector, _ *atomic.Int64) {
+		s.GetBusyNode = func() uint64 { return 2 }
+		s.MarkSlow(3)
+		s.MarkUnhealthy(4, time.Second)
+		if ranking := s.RankNodes(nodes); !slices.Equal(ranking.Nodes, []uint64{1, 3, 2, 4}) || ranking.HealthyCount != 3 {
+			t.Fatalf("ranking is %+v", ranking)
+		}
+	})
+}

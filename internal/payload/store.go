@@ -62,6 +62,9 @@ type Options struct {
 	// nodes; turn it on when latency between sites matters more than bandwidth.
 	// See journal/payload-coding.md.
 	WholeCopies bool
+	// GetLeader, if set, returns the consensus leader or 0. Every request waits for
+	// the leader, so it is the last choice as a holder. See journal/leader-load.md.
+	GetLeader func() uint64
 }
 
 // Store is safe for concurrent use.
@@ -102,6 +105,7 @@ func Open(options Options) (*Store, error) {
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}
+	s.sender.selector.GetBusyNode = options.GetLeader
 	if options.WholeCopies {
 		s.dataShardLimit = 1
 	}
