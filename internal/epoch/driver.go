@@ -30,6 +30,10 @@ const (
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
+	// At full speed, the transfer of the models delays uploads. So in an epoch that nobody waits for, the owners
+	// spread it over pacingPerDuration times the last epoch's duration, up to maxPacing.
+	pacingPerDuration = 3
+	maxPacing         = 4 * time.Second
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
@@ -43,8 +47,10 @@ type driver struct {
 	suspectWorkers, suspectOwners suspects
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
-	// lastDuration is how long the last successful attempt took.
+	// lastDuration is how long the last successful attempt took, without the owners' pauses.
 	lastDuration time.Duration
+	// periodicEpoch is the last epoch that was sealed only because the interval had passed.
+	periodicEpoch uint64
 }
 
 // suspects maps a node to the time of its last failure.
@@ -118,6 +124,9 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	}
 	if err == nil {
 		d.lastSealTime = now
+		if len(view.Control.PendingOperations) == 0 {
+			d.periodicEpoch = seal.Epoch
+		}
 	}
 	return err
 }
@@ -126,13 +135,17 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	startTime, timeout, delay := time.Now(), max(initialStepTimeout, 2*d.lastDuration), retryDelay
 	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
+		var pacing time.Duration
+		if attempt == 1 && number == d.periodicEpoch {
+			pacing = min(pacingPerDuration*d.lastDuration, maxPacing)
+		}
 		attemptTime := time.Now()
-		err := d.attemptEpoch(ctx, number, timeout)
+		pauseDuration, err := d.attemptEpoch(ctx, number, timeout, pacing)
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
-			d.lastDuration = time.Since(attemptTime)
+			d.lastDuration = time.Since(attemptTime) - pauseDuration
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return
 		}
@@ -147,37 +160,40 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	}
 }
 
-func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration) error {
+// attemptEpoch returns the time that pacing added to the attempt.
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacing time.Duration) (pauseDuration time.Duration, err error) {
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacing)
 	defer cancel()
 	sealed, err := d.loadSealedEpoch(ctx, number)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	control := d.Ledger.GetView().Control
 	reachable := slices.DeleteFunc(slices.Clone(control.Voters), func(node uint64) bool {
 		return node != d.NodeID && !d.Transport.IsReachable(node)
 	})
 	if len(reachable) == 0 {
-		return errors.New("no voter is reachable")
+		return 0, errors.New("no voter is reachable")
 	}
 	candidates := d.suspectWorkers.selectNodes(reachable)
 	workers, samples, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters}
-	advanced, err := d.advanceSeeds(ctx, sealed, request, d.suspectOwners.selectNodes(candidates), timeout)
+	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, PacingMilliseconds: uint64(pacing.Milliseconds())}
+	advanceTime := time.Now()
+	advanced, err := d.advanceSeeds(ctx, sealed, request, d.suspectOwners.selectNodes(candidates), timeout+pacing)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	pauseDuration = min(pacing, time.Since(advanceTime)-time.Duration(advanced.BusyMilliseconds)*time.Millisecond)
 	publish, err := d.editCatalog(ctx, sealed, advanced, control)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}}); err != nil {
-		return fmt.Errorf("propose Publish: %w", err)
+		return 0, fmt.Errorf("propose Publish: %w", err)
 	}
 	for _, event := range publish.Events {
 		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
@@ -185,9 +201,9 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	}
 	state, err := d.Catalog.Load(ctx, d.Ledger.GetView())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return d.reviewer.startReview(state, sealed, samples)
+	return pauseDuration, d.reviewer.startReview(state, sealed, samples)
 }
 
 // peerCall is one request of a step.
@@ -255,7 +271,10 @@ func (d *driver) advanceSeeds(ctx context.Context, sealed *sealedEpoch, template
 	}
 	combined := &epochpb.AdvanceSeedsReply{}
 	for _, call := range calls {
-		proto.Merge(combined, call.reply)
+		reply := call.reply.(*epochpb.AdvanceSeedsReply)
+		combined.Seeds = append(combined.Seeds, reply.Seeds...)
+		combined.Tallies = append(combined.Tallies, reply.Tallies...)
+		combined.BusyMilliseconds = max(combined.BusyMilliseconds, reply.BusyMilliseconds)
 	}
 	return combined, nil
 }

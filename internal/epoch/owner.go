@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -39,13 +41,25 @@ func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 	return chunks
 }
 
+// computeChunkDelay returns the earliest start of a chunk, from the start of the request. The chunks of one owner
+// are evenly spaced, and each owner has its own offset, so that the cluster moves few chunks at a time.
+func computeChunkDelay(request *epochpb.AdvanceSeedsRequest, owner uint64, chunkIndex, chunkCount int) time.Duration {
+	voterCount := len(request.Voters)
+	slot := chunkIndex*voterCount + max(0, slices.Index(request.Voters, owner))
+	return time.Duration(request.PacingMilliseconds) * time.Millisecond * time.Duration(slot) / time.Duration(max(1, chunkCount*voterCount))
+}
+
 func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	reply := &epochpb.AdvanceSeedsReply{}
-	for _, seeds := range sealed.splitIntoChunks(request.Seeds) {
+	chunks, startTime := sealed.splitIntoChunks(request.Seeds), time.Now()
+	var busyDuration time.Duration
+	for index, seeds := range chunks {
+		sleep(ctx, computeChunkDelay(request, r.NodeID, index, len(chunks))-time.Since(startTime))
+		chunkTime := time.Now()
 		sums, err := r.gatherPartialSums(ctx, request, seeds)
 		if err != nil {
 			return nil, err
@@ -65,7 +79,9 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 		if err := r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters); err != nil {
 			return nil, err
 		}
+		busyDuration += time.Since(chunkTime)
 	}
+	reply.BusyMilliseconds = uint64(busyDuration.Milliseconds())
 	return reply, nil
 }
 

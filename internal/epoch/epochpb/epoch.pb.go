@@ -180,9 +180,11 @@ type AdvanceSeedsRequest struct {
 	// The worker that holds the partial sums of each ingress.
 	Workers map[uint64]uint64 `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The voters of the generation that Publish will name.
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The time over which the owner spreads its work. With 0 it never pauses.
+	PacingMilliseconds uint64 `protobuf:"varint,5,opt,name=pacing_milliseconds,json=pacingMilliseconds,proto3" json:"pacing_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AdvanceSeedsRequest) Reset() {
@@ -243,12 +245,21 @@ func (x *AdvanceSeedsRequest) GetVoters() []uint64 {
 	return nil
 }
 
+func (x *AdvanceSeedsRequest) GetPacingMilliseconds() uint64 {
+	if x != nil {
+		return x.PacingMilliseconds
+	}
+	return 0
+}
+
 type AdvanceSeedsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seeds         []*ledgerpb.Seed       `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
-	Tallies       []*ledgerpb.Tally      `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seeds   []*ledgerpb.Seed       `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Tallies []*ledgerpb.Tally      `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// The time that the owner worked, without its pauses.
+	BusyMilliseconds uint64 `protobuf:"varint,3,opt,name=busy_milliseconds,json=busyMilliseconds,proto3" json:"busy_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdvanceSeedsReply) Reset() {
@@ -293,6 +304,13 @@ func (x *AdvanceSeedsReply) GetTallies() []*ledgerpb.Tally {
 		return x.Tallies
 	}
 	return nil
+}
+
+func (x *AdvanceSeedsReply) GetBusyMilliseconds() uint64 {
+	if x != nil {
+		return x.BusyMilliseconds
+	}
+	return 0
 }
 
 type GetPartialSumsRequest struct {
@@ -474,18 +492,20 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xdd\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8e\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\x1a:\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12/\n" +
+	"\x13pacing_milliseconds\x18\x05 \x01(\x04R\x12pacingMilliseconds\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x97\x01\n" +
 	"\x11AdvanceSeedsReply\x12'\n" +
 	"\x05seeds\x18\x01 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12,\n" +
-	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\"]\n" +
+	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12+\n" +
+	"\x11busy_milliseconds\x18\x03 \x01(\x04R\x10busyMilliseconds\"]\n" +
 	"\x15GetPartialSumsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aingress\x18\x02 \x01(\x04R\aingress\x12\x14\n" +
