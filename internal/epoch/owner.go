@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/tensor"
 	"github.com/acfl/acfl/internal/transport"
 )
@@ -58,7 +59,7 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 	chunks, startTime := sealed.splitIntoChunks(request.Seeds), time.Now()
 	var busyDuration time.Duration
 	for index, seeds := range chunks {
-		sleep(ctx, computeChunkDelay(request, r.NodeID, index, len(chunks))-time.Since(startTime))
+		syncutil.Sleep(ctx, computeChunkDelay(request, r.NodeID, index, len(chunks))-time.Since(startTime))
 		chunkTime := time.Now()
 		sums, err := r.gatherPartialSums(ctx, request, seeds)
 		if err != nil {
