@@ -69,7 +69,7 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 		intents = nil
 	}
 	for _, intent := range intents {
-		if err := e.applyIntent(ctx, intent, false); errors.As(err, &rejectionError{}) {
+		if err := e.applyIntent(ctx, intent); errors.As(err, &rejectionError{}) {
 			d.Logger.Debug("dropped an intent", "type", intent.Type, "group", intent.Group, "reason", err)
 		} else if err != nil {
 			return nil, err
@@ -85,9 +85,9 @@ func compareSeeds(left, right *ledgerpb.Seed) int {
 	return cmp.Compare(left.Id, right.Id)
 }
 
-func (e *editor) applyIntent(ctx context.Context, intent grouping.Intent, byOperator bool) error {
+func (e *editor) applyIntent(ctx context.Context, intent grouping.Intent) error {
 	for _, id := range []uint64{intent.Group, intent.Successor} {
-		if seed := e.pool.GetSeed(id); !byOperator && seed != nil && seed.Pinned {
+		if seed := e.pool.GetSeed(id); !intent.ByOperator && seed != nil && seed.Pinned {
 			return rejectionError{fmt.Errorf("group %d is pinned", id)}
 		}
 	}
@@ -107,7 +107,7 @@ func (e *editor) applyIntent(ctx context.Context, intent grouping.Intent, byOper
 	}
 	if change.Type != "" {
 		e.publish.Events = append(e.publish.Events, &ledgerpb.Event{
-			Type: string(change.Type), ByOperator: byOperator,
+			Type: string(change.Type), ByOperator: intent.ByOperator,
 			Group: change.Group, Successor: change.Successor, Child: change.Child, Evidence: change.Evidence,
 		})
 	}

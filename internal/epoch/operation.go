@@ -53,9 +53,10 @@ func (e *editor) executeRequest(ctx context.Context, encoded []byte) error {
 		if err != nil {
 			return rejectionError{err}
 		}
-		return e.applyIntent(ctx, intent, true)
+		intent.ByOperator = true
+		return e.applyIntent(ctx, intent)
 	default:
-		return e.applyIntent(ctx, grouping.Intent{Type: request.Type, Group: request.Group, Successor: request.Successor}, true)
+		return e.applyIntent(ctx, grouping.Intent{Type: request.Type, Group: request.Group, Successor: request.Successor, ByOperator: true})
 	}
 }
 

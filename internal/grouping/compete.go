@@ -34,10 +34,12 @@ func (p *Pool) Compete(signature []float32) Outcome {
 	nearestSeed := ranking.findNearest(func(int) bool { return true })
 	nearestGroup := ranking.findNearest(func(index int) bool { return !p.seeds[index].Spare })
 	squaredDistance := p.measureSquaredDistance(signature, nearestGroup)
-	group := p.crossBoundaries(ranking, nearestGroup, squaredDistance)
-	winner := group
-	if p.seeds[nearestSeed].Spare {
-		winner = nearestSeed
+	group, winner := nearestGroup, nearestGroup
+	if !p.seeds[nearestGroup].state.Composite {
+		group = p.crossBoundaries(ranking, nearestGroup, squaredDistance)
+		if winner = group; p.seeds[nearestSeed].Spare {
+			winner = nearestSeed
+		}
 	}
 	if winner != nearestGroup {
 		squaredDistance = p.measureSquaredDistance(signature, winner)

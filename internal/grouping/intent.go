@@ -32,6 +32,8 @@ type Intent struct {
 	// nearest group.
 	Group, Successor uint64
 	Evidence         json.RawMessage
+	// ByOperator is set for an operator's request. No test has then shown the groups of a merge to be alike.
+	ByOperator bool
 
 	// The reviewer sets the remaining fields, for a split or a refit.
 
@@ -89,7 +91,7 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		next.Pinned = intent.Type == api.EventPin
 		return p.replaceSeeds(0, next), change, nil
 	case api.EventMerge, api.EventRetire:
-		return p.foldGroup(group, intent.Successor, change)
+		return p.foldGroup(group, intent, change)
 	case api.EventSplit:
 		change.Child = nextSeedID
 		pool, err := p.splitGroup(group, intent, nextSeedID, now)
@@ -147,7 +149,8 @@ func (p *Pool) renewSpares(fadedID, nextSeedID uint64, now float64) *Pool {
 
 // foldGroup removes group. Its model is folded into the successor's by support. A merge also
 // combines the centroids; a retirement leaves the successor's where its own clients are.
-func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool, Change, error) {
+func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Change, error) {
+	successorID := intent.Successor
 	if successorID == 0 && change.Type == api.EventRetire {
 		nearest := p.FindNearestGroup(group.GetCentroid(), func(s *Seed) bool { return s != group })
 		if nearest == nil {
@@ -176,6 +179,11 @@ func (p *Pool) foldGroup(group *Seed, successorID uint64, change Change) (*Pool,
 	to.Revision++
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)
+		isDistant := float64(tensor.SquaredDistance(group.GetCentroid(), successor.GetCentroid())) > to.SquaredRadius.GetValue()
+		if to.Composite = to.Composite || from.Composite || intent.ByOperator && isDistant; to.Composite {
+			// CentroidMass is capped, and measures precision, not size.
+			share = float64(change.FoldWeight)
+		}
 		next.Centroid = slices.Clone(successor.Centroid)
 		tensor.Scale(float32(1-share), next.GetCentroid())
 		tensor.Axpy(float32(share), group.GetCentroid(), next.GetCentroid())
@@ -217,6 +225,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++
+	parent.state.Composite = false
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),
 		p.setEstimate(child, intent.ChildEstimate), setFits(child, intent.Fits))
 	if err != nil {

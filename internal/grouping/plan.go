@@ -137,14 +137,18 @@ func (p *Plan) planPull(seed *seedPlan) {
 		distances[position] = clampStatistic(p.updates[index].SquaredDistance, minDivisor)
 	}
 	state.SquaredRadius = state.SquaredRadius.addValues(distances)
+	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }
+	if state.Composite {
+		computeWeight = (*Update).GetWeight
+	}
 	mass := state.CentroidMass
 	for _, index := range seed.won {
-		mass += computePullWeight(&p.updates[index], state.SquaredRadius.Value)
+		mass += computeWeight(&p.updates[index])
 	}
 	seed.retention = state.CentroidMass / mass
 	noise := seed.retention * seed.retention * state.CentroidNoise
 	for position, index := range seed.won {
-		share := computePullWeight(&p.updates[index], state.SquaredRadius.Value) / mass
+		share := computeWeight(&p.updates[index]) / mass
 		p.Steps[index].Pull = float32(share)
 		noise += share * share * max(distances[position]-state.CentroidNoise, 0)
 	}

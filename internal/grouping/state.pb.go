@@ -57,8 +57,11 @@ type SeedState struct {
 	// The number of the group's sampled clients when it was last told apart from another; 0 if never.
 	ConfirmedClients uint32      `protobuf:"varint,20,opt,name=confirmed_clients,json=confirmedClients,proto3" json:"confirmed_clients,omitempty"`
 	Boundaries       []*Boundary `protobuf:"bytes,21,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set from an operator's merge of distant groups until the next split. The centroid is then the plain
+	// mean of distant clusters, and neither a spare nor a boundary takes a cluster away from it.
+	Composite     bool `protobuf:"varint,23,opt,name=composite,proto3" json:"composite,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SeedState) Reset() {
@@ -245,6 +248,13 @@ func (x *SeedState) GetBoundaries() []*Boundary {
 	return nil
 }
 
+func (x *SeedState) GetComposite() bool {
+	if x != nil {
+		return x.Composite
+	}
+	return false
+}
+
 // Boundary decides between a group and its neighbor. For a signature x at squared distance r2 from
 // the nearer centroid, the log-odds of the group are (discriminant . x - offset) / r2 + log_prior.
 // The discriminants follow the centroid in the seed's vector state, in order.
@@ -418,7 +428,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\racfl.grouping\"\xaf\a\n" +
+	"\vstate.proto\x12\racfl.grouping\"\xcd\a\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -449,7 +459,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11confirmed_clients\x18\x14 \x01(\rR\x10confirmedClients\x127\n" +
 	"\n" +
 	"boundaries\x18\x15 \x03(\v2\x17.acfl.grouping.BoundaryR\n" +
-	"boundaries\"[\n" +
+	"boundaries\x12\x1c\n" +
+	"\tcomposite\x18\x17 \x01(\bR\tcomposite\"[\n" +
 	"\bBoundary\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +

@@ -188,14 +188,16 @@ func (h *History) addWorkingModels(list api.GroupList, models map[uint64][]float
 	return values
 }
 
-// ChooseOperation returns a merge of the groups of communities 1 and 2, or a split if they share one.
-// It merges no group that serves another community, so that the others must keep theirs.
+// ChooseOperation picks the two close dialects 1 and 2, or the unrelated communities 3 and 4. It returns a merge
+// of their groups, or a split if they share one. It merges no group that serves another community.
 func (r *Run) ChooseOperation() api.Operation {
-	var groups [communityCount]uint64
+	groups := make([]uint64, communityCount)
 	for community := range groups {
 		groups[community] = r.latestGroups[community].Load()
 	}
-	successor, group, others := groups[1], groups[2], append(groups[3:], groups[0], 0)
+	first := 1 + 2*rand.N(2)
+	successor, group := groups[first], groups[first+1]
+	others := append(slices.Delete(groups, first, first+2), 0)
 	switch {
 	case group == successor || slices.Contains(others, group):
 		return api.Operation{Type: api.EventSplit, Group: group}
