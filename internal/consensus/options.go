@@ -63,6 +63,8 @@ type Member struct {
 	// Voter is false until an added node has caught up. It stays true while a
 	// node recovers from the loss of its disk.
 	Voter bool
+	// Recovering is true while a new disk of the node is catching up.
+	Recovering bool
 }
 
 // Options configures a Replica.

@@ -170,13 +170,11 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 		return 0, err
 	}
 	control := d.Ledger.GetView().Control
-	reachable := slices.DeleteFunc(slices.Clone(control.Voters), func(node uint64) bool {
-		return node != d.NodeID && !d.Transport.IsReachable(node)
-	})
-	if len(reachable) == 0 {
-		return 0, errors.New("no voter is reachable")
+	available := d.listAvailableVoters()
+	if len(available) == 0 {
+		return 0, errors.New("no voter is available")
 	}
-	candidates := d.suspectWorkers.selectNodes(reachable)
+	candidates := d.suspectWorkers.selectNodes(available)
 	workers, samples, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
 		return 0, err
@@ -204,6 +202,16 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 		return 0, err
 	}
 	return pauseDuration, d.reviewer.startReview(state, sealed, samples)
+}
+
+// listAvailableVoters omits the voters that are unreachable, and those that cannot know the sealed epoch yet.
+func (d *driver) listAvailableVoters() (voters []uint64) {
+	for _, member := range d.Ledger.Replica.GetStatus().Members {
+		if member.Voter && (member.NodeID == d.NodeID || !member.Recovering && d.Transport.IsReachable(member.NodeID)) {
+			voters = append(voters, member.NodeID)
+		}
+	}
+	return voters
 }
 
 // peerCall is one request of a step.
