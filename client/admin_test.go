@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/task"
 )
 
@@ -17,12 +18,12 @@ func TestEncodeTaskKeepsShapesScalesAndFrozenTensors(t *testing.T) {
 		Parameters: Parameters{"w": {1, 2, 3, 4}}, Shapes: map[string][]int{"w": {2, 2}}, SignatureScales: Parameters{"w": {1, 1, 1, 2}},
 		Frozen: map[string]Tensor{"table": {"F32", []int{1}, make([]byte, 4)}}, Options: api.TaskOptions{SignatureSize: 8},
 	}
-	parsed := must(task.Parse(must(EncodeTask(spec))))
+	parsed := require.Value(task.Parse(require.Value(EncodeTask(spec))))
 	if parsed.SignatureSize != 8 || parsed.Tensors[0].Trainable || len(parsed.Tensors[1].Shape) != 2 {
 		t.Errorf("signature size = %d, tensors = %+v", parsed.SignatureSize, parsed.Tensors)
 	}
 	spec.SignatureScales = nil
-	if must(task.Parse(must(EncodeTask(spec)))).ID == parsed.ID {
+	if require.Value(task.Parse(require.Value(EncodeTask(spec)))).ID == parsed.ID {
 		t.Error("the signature scales are not part of the task")
 	}
 	spec.Shapes["w"] = []int{3}
@@ -33,8 +34,8 @@ func TestEncodeTaskKeepsShapesScalesAndFrozenTensors(t *testing.T) {
 
 func TestExportedModelDecodes(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
-		model := must(h.admin.ExportModel(h.Context(), 1))
-		parameters := must(DecodeParameters(must(h.admin.GetTask(h.Context())), model.Body))
+		model := require.Value(h.admin.ExportModel(h.Context(), 1))
+		parameters := require.Value(DecodeParameters(require.Value(h.admin.GetTask(h.Context())), model.Body))
 		assertNear(h.T, parameters["embedding.weight"], readFloatVectors("task.safetensors")["embedding.weight"], 0)
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/bench/fakecluster"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -40,7 +41,7 @@ func TestTrainedModelArrivesInEveryEncoding(t *testing.T) {
 				tensor.Axpy(1, delta, trained[name])
 			}
 			update.Delta, update.Trained = nil, trained
-			must(c.Upload(h.Context(), assignment, update))
+			require.Value(c.Upload(h.Context(), assignment, update))
 			served := h.checkIn(c)
 			for name, expected := range trained {
 				assertNear(h.T, served.Parameters[name], expected, tolerance)
@@ -87,7 +88,7 @@ func TestCrashBeforeReceiptContributesOnce(t *testing.T) {
 			if restarted := h.checkIn(h.newClient(store)); restarted.LastSequence != 1 {
 				h.Errorf("LastSequence = %d after the restart", restarted.LastSequence)
 			}
-			if receipt := must(h.newClient(store).Resume(h.Context())); receipt != nil {
+			if receipt := require.Value(h.newClient(store).Resume(h.Context())); receipt != nil {
 				h.Errorf("the outbox still held %+v", receipt)
 			}
 			h.assertAppliedCount(1)
@@ -98,14 +99,14 @@ func TestCrashBeforeReceiptContributesOnce(t *testing.T) {
 func TestReinstalledClientContinuesItsSequence(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		old := h.newClient(nil)
-		must(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
+		require.Value(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
 		reinstalled := h.newClient(nil)
 		assignment := h.checkIn(reinstalled)
 		// The old installation's last upload arrives after the new one's check-in, and takes sequence 2.
-		must(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
+		require.Value(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
 		update := h.newUpdate()
 		update.Signature[0]++
-		if receipt := must(reinstalled.Upload(h.Context(), assignment, update)); receipt.Sequence != 3 || receipt.Duplicate {
+		if receipt := require.Value(reinstalled.Upload(h.Context(), assignment, update)); receipt.Sequence != 3 || receipt.Duplicate {
 			h.Errorf("receipt = %+v, expected a new sequence 3", receipt)
 		}
 		h.assertAppliedCount(3)
@@ -139,7 +140,7 @@ func TestOnlyDefiniteRefusalEmptiesOutbox(t *testing.T) {
 				h.Errorf("%s: the upload was renumbered", name)
 			}
 			h.clearFault()
-			if receipt := must(c.Resume(h.Context())); (receipt != nil) != test.isPending {
+			if receipt := require.Value(c.Resume(h.Context())); (receipt != nil) != test.isPending {
 				h.Errorf("%s: Resume returned %+v", name, receipt)
 			}
 		})
@@ -173,7 +174,7 @@ func TestVersionFloorSurvivesRestartAndRedirect(t *testing.T) {
 			http.Redirect(w, r, "/v1/groups/1/model", http.StatusPermanentRedirect)
 			return nil
 		})
-		if model := must(h.newClient(store).GetGroupModel(h.Context(), 7)); model.Group != 1 || model.Version != 9 {
+		if model := require.Value(h.newClient(store).GetGroupModel(h.Context(), 7)); model.Group != 1 || model.Version != 9 {
 			h.Errorf("model of group %d at version %d, expected the successor's", model.Group, model.Version)
 		}
 		h.setFault("checkins", 1, func(w http.ResponseWriter, r *http.Request) error {
@@ -204,8 +205,8 @@ func TestClientConfigFollowsSettingsVersion(t *testing.T) {
 
 func TestClientSendsItsOwnToken(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
-		c := must(h.cluster.NewClient("a", ClientOptions{Token: func(context.Context) (string, error) { return "secret", nil }}))
-		assignment := must(c.CheckIn(h.Context(), nil))
+		c := require.Value(h.cluster.NewClient("a", ClientOptions{Token: func(context.Context) (string, error) { return "secret", nil }}))
+		assignment := require.Value(c.CheckIn(h.Context(), nil))
 		if header := h.findRequests("checkins")[0].Header.Get("Authorization"); header != "Bearer secret" {
 			h.Errorf("Authorization = %q", header)
 		}
@@ -239,7 +240,7 @@ func TestRunRoundKeepsBestModelAndReportsLosses(t *testing.T) {
 			local := h.cluster.GetReference().Parameters.Clone()
 			servedLoss := local[scalar][0]
 			local[scalar][0] += offsets[1]
-			round := must(h.newClient(nil).RunRound(h.Context(), Trainer{
+			round := require.Value(h.newClient(nil).RunRound(h.Context(), Trainer{
 				ComputeGradient: func(Parameters) (Parameters, error) { return h.newUpdate().Delta, nil },
 				Train:           func(p Parameters, _ json.RawMessage) (int, error) { p[scalar][0] += offsets[0]; return 5, nil },
 				Evaluate:        func(p Parameters) (float32, error) { return p[scalar][0], nil },
@@ -249,8 +250,8 @@ func TestRunRoundKeepsBestModelAndReportsLosses(t *testing.T) {
 				h.Errorf("best model is %s with loss %v, expected %s", round.BestSource, round.Best[scalar], expected)
 			}
 			h.fake.AccessState(func(state *fakecluster.State) {
-				metadata := must(tensor.Parse(state.Uploads["user/1 é"].Body)).Metadata
-				if metadata[api.MetadataServedLoss] != string(must(json.Marshal(servedLoss))) || metadata[api.MetadataLocalLoss] != string(must(json.Marshal(local[scalar][0]))) {
+				metadata := require.Value(tensor.Parse(state.Uploads["user/1 é"].Body)).Metadata
+				if metadata[api.MetadataServedLoss] != string(require.Value(json.Marshal(servedLoss))) || metadata[api.MetadataLocalLoss] != string(require.Value(json.Marshal(local[scalar][0]))) {
 					h.Errorf("metadata = %v", metadata)
 				}
 			})

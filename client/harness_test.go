@@ -13,23 +13,17 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/bench/fakecluster"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func readVector(name string) []byte {
-	return must(os.ReadFile("../api/testdata/" + name))
+	return require.Value(os.ReadFile("../api/testdata/" + name))
 }
 
 func readFloatVectors(name string) Parameters {
 	parameters := Parameters{}
-	for _, t := range must(tensor.Parse(readVector(name))).Tensors {
+	for _, t := range require.Value(tensor.Parse(readVector(name))).Tensors {
 		parameters[t.Name], _ = t.ConvertToFloats()
 	}
 	return parameters
@@ -58,10 +52,10 @@ func runWithHarness(t *testing.T, options Options, test func(h *harness)) {
 		h := &harness{T: t, fake: fakecluster.New(), options: options}
 		h.options.Endpoints = []string{"http://a.test", "http://b.test", "http://c.test/"}
 		h.options.HTTPClient = &http.Client{Transport: h}
-		h.admin = must(NewAdmin(h.options, "admin-token"))
+		h.admin = require.Value(NewAdmin(h.options, "admin-token"))
 		defer h.admin.Close()
-		must(h.admin.CreateTask(t.Context(), readVector("task.safetensors")))
-		h.cluster = must(Connect(t.Context(), h.options))
+		require.Value(h.admin.CreateTask(t.Context(), readVector("task.safetensors")))
+		h.cluster = require.Value(Connect(t.Context(), h.options))
 		defer h.cluster.Close()
 		test(h)
 	})
@@ -145,16 +139,16 @@ func replyWithProblem(code api.Code, retryAfter string) fault {
 }
 
 func (h *harness) newClient(store Store) *Client {
-	return must(h.cluster.NewClient("user/1 é", ClientOptions{Store: store}))
+	return require.Value(h.cluster.NewClient("user/1 é", ClientOptions{Store: store}))
 }
 
 func (h *harness) newUpdate() Update {
 	gradient := readFloatVectors("gradient.safetensors")
-	return Update{Delta: gradient, Signature: must(h.cluster.ComputeSignature(gradient)), ExampleCount: 10}
+	return Update{Delta: gradient, Signature: require.Value(h.cluster.ComputeSignature(gradient)), ExampleCount: 10}
 }
 
 func (h *harness) checkIn(c *Client) *Assignment {
-	return must(c.CheckIn(h.Context(), h.newUpdate().Signature))
+	return require.Value(c.CheckIn(h.Context(), h.newUpdate().Signature))
 }
 
 func (h *harness) assertAppliedCount(expected uint64) {

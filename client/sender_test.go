@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/syncutil"
 )
 
@@ -31,7 +32,7 @@ func TestUploadFailsOverFromBadNode(t *testing.T) {
 			host := h.findRequests("checkins")[0].URL.Host
 			h.setFault(host, -1, test.fault)
 			start := time.Now()
-			must(c.Upload(h.Context(), assignment, h.newUpdate()))
+			require.Value(c.Upload(h.Context(), assignment, h.newUpdate()))
 			if delay := time.Since(start); delay > test.maxDelay || len(h.findRequests(host+"/v1")) != 1 {
 				h.Errorf("%s node: failover took %v and %d attempts there", name, delay, len(h.findRequests(host+"/v1")))
 			}
@@ -64,7 +65,7 @@ func TestSlowReadyNodeGetsNoSecondUpload(t *testing.T) {
 			}
 			return h.serve(w, r)
 		})
-		must(c.Upload(h.Context(), assignment, h.newUpdate()))
+		require.Value(c.Upload(h.Context(), assignment, h.newUpdate()))
 		if count := len(h.findRequests("/updates/")); count != 1 {
 			h.Errorf("the upload was sent %d times", count)
 		}
@@ -139,7 +140,7 @@ func TestOperationAvoidsANodeThatServesOnlyItsStatus(t *testing.T) {
 			return h.serve(w, r)
 		})
 		for range 20 {
-			must(h.admin.GetStatus(h.Context()))
+			require.Value(h.admin.GetStatus(h.Context()))
 		}
 		for range 20 {
 			_ = h.admin.RemoveMember(h.Context(), 1) // The fake cluster has no such route.
@@ -158,7 +159,7 @@ func TestListEventsFollowsPagination(t *testing.T) {
 		h.setFault("events", -1, func(w http.ResponseWriter, r *http.Request) error {
 			return json.NewEncoder(w).Encode(pages[r.URL.Query().Get("after")])
 		})
-		if events := must(h.admin.ListEvents(h.Context(), 4)); len(events) != 3 || events[2].Sequence != 7 {
+		if events := require.Value(h.admin.ListEvents(h.Context(), 4)); len(events) != 3 || events[2].Sequence != 7 {
 			h.Errorf("events = %+v", events)
 		}
 	})

@@ -15,19 +15,13 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -52,10 +46,10 @@ func TestAlertRules(t *testing.T) {
 func TestSystemdUnit(t *testing.T) {
 	// The validator requires the executable to exist.
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	unit := strings.ReplaceAll(readFile(t, "systemd/acfl.service"), "/usr/local/bin/acfl", executable)
 	path := filepath.Join(t.TempDir(), "acfl.service")
-	requireNoError(t, os.WriteFile(path, []byte(unit), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(unit), 0o600))
 	// An unknown setting is only a warning, with exit status 0.
 	if output := requireSuccess(t, "systemd-analyze", "verify", path); strings.Contains(output, "acfl.service") {
 		t.Error(output)
@@ -89,39 +83,39 @@ func scrapeActiveNode(t *testing.T) string {
 		Token:     func(context.Context) (string, error) { return nodes.Credentials.IssueClientToken("device") },
 	}
 	admin, err := client.NewAdmin(options, nodes.Credentials.AdminToken)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer admin.Close()
 	parameters, signature := client.Parameters{"weight": {1}}, []float32{1}
 	task, err := client.EncodeTask(client.TaskSpec{Parameters: parameters, Options: api.TaskOptions{SignatureSize: 1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = admin.CreateTask(ctx, task)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	cluster, err := client.Connect(ctx, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer cluster.Close()
 	device, err := cluster.NewClient("device", client.ClientOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	assignment, err := device.CheckIn(ctx, signature)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	loss := float32(1)
 	_, err = device.Upload(ctx, assignment, client.Update{
 		Delta: parameters, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = admin.Flush(ctx, api.FlushRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// A read waits until the node has loaded the published groups.
 	_, err = admin.ListGroups(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, options.Endpoints[0]+"/metrics", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+nodes.Credentials.AdminToken)
 	reply, err := client.NewTransport(options.RootCAs).RoundTrip(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reply.Body.Close()
 	metrics, err := io.ReadAll(reply.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(metrics)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -43,20 +44,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("got error %v, expected it to contain %q", err, expected)
-	}
-}
-
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
@@ -69,13 +56,13 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 func readTestFile(t *testing.T, path ...string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(path...))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 func writeTestFile(t *testing.T, path string, content []byte) string {
 	t.Helper()
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
@@ -96,8 +83,8 @@ func executeCommand(t *testing.T, arguments ...any) (string, error) {
 func executeJSON[Result any](t *testing.T, arguments ...any) (result Result) {
 	t.Helper()
 	output, err := executeCommand(t, append(arguments, "--json")...)
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal([]byte(output), &result))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	return result
 }
 
@@ -111,7 +98,7 @@ type testCluster struct {
 
 func startTestCluster(t *testing.T, nodeCount int, configure func(*config.Config)) *testCluster {
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return wrapCluster(t, clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Secure: true, Executable: executable, Configure: func(c *config.Config) {
 		c.EpochInterval.Duration = 200 * time.Millisecond
 		c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = testInitialSeeds, testMinClientCount
@@ -136,7 +123,7 @@ func (c *testCluster) tryCommand(arguments ...any) (string, error) {
 func (c *testCluster) requireOutput(expected string, arguments ...any) {
 	c.t.Helper()
 	output, err := c.tryCommand(arguments...)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
 		c.t.Fatalf("acfl %v printed\n%s\nexpected it to contain %q", arguments, output, expected)
 	}
@@ -145,7 +132,7 @@ func (c *testCluster) requireOutput(expected string, arguments ...any) {
 func (c *testCluster) requireFailure(expected string, arguments ...any) {
 	c.t.Helper()
 	_, err := c.tryCommand(arguments...)
-	requireErrorText(c.t, err, expected)
+	require.ErrorContains(c.t, err, expected)
 }
 
 func queryCluster[Result any](c *testCluster, arguments ...any) Result {
@@ -200,22 +187,22 @@ func (c *testCluster) sendRequest(nodeIndex int, token, target string, body []by
 	method, path, _ := strings.Cut(target, " ")
 	waitUntil(c.t, target+" has a definite reply", func() bool {
 		request, err := http.NewRequest(method, c.Endpoints()[nodeIndex]+path, bytes.NewReader(body))
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 		for pair := range slices.Chunk(header, 2) {
 			request.Header.Set(pair[0], pair[1])
 		}
 		response, err := c.http.Do(request)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		defer response.Body.Close()
 		reply = httpReply{Response: response}
 		reply.body, err = io.ReadAll(response.Body)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		return response.StatusCode != http.StatusServiceUnavailable
 	})
 	if reply.StatusCode >= http.StatusBadRequest {
 		var problem api.Problem
-		requireNoError(c.t, json.Unmarshal(reply.body, &problem))
+		require.NoError(c.t, json.Unmarshal(reply.body, &problem))
 		reply.code = problem.Code
 	}
 	return reply
@@ -238,7 +225,7 @@ type testClient struct {
 
 func (c *testCluster) newClient(id string) testClient {
 	token, err := c.Credentials.IssueClientToken(id)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return testClient{cluster: c, id: id, token: token, exampleCount: "10"}
 }
 
@@ -256,7 +243,7 @@ func (c *testClient) sendUpdate(sequence int, body []byte) httpReply {
 func (c *testCluster) requireReceipt(reply httpReply) (receipt api.Receipt) {
 	c.t.Helper()
 	c.requireCode(reply, "")
-	requireNoError(c.t, json.Unmarshal(reply.body, &receipt))
+	require.NoError(c.t, json.Unmarshal(reply.body, &receipt))
 	return receipt
 }
 
@@ -287,8 +274,8 @@ func (c *testCluster) exportModel(group uint64, flags ...any) (exportResult, []f
 	c.t.Helper()
 	result := queryCluster[exportResult](c, append([]any{"model", "export", group, filepath.Join(c.t.TempDir(), "model")}, flags...)...)
 	file, err := tensor.Parse(readTestFile(c.t, result.File))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	weight, err := file.GetFloats("weight", []int{len(newWeight(0).values)})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return result, weight.Decode()
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/provision"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestUsageErrorsNameTheirCause(t *testing.T) {
@@ -43,7 +44,7 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 			arguments = append(arguments, word)
 		}
 		_, err := executeCommand(t, arguments...)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -55,26 +56,26 @@ func TestInitWritesPrivateFilesAndOverwritesNothing(t *testing.T) {
 		"https://a.invalid": "port", "a b": "not a DNS name", "0.0.0.0": "not a DNS name",
 	} {
 		_, err := executeCommand(t, "init", "--output-dir", directory, "--hosts", hosts)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 	result := executeJSON[initResult](t, "init", "--output-dir", directory, "--hosts", "a.invalid,[2001:db8::1]:9000", "--public-names", "*.lb.invalid")
 	settings, err := config.Load(filepath.Join(result.Nodes[1].Directory, provision.ConfigFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if result.Nodes[0].URL != "https://a.invalid:8443" || settings.Peer.ListenAddress != ":9001" || !settings.Auth.IsEnabled() {
 		t.Errorf("got %+v with %+v", result, settings)
 	}
 	pair, err := tls.LoadX509KeyPair(settings.TLS.CertificateFile, settings.TLS.KeyFile)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(pair.Leaf.VerifyHostname("2001:db8::1"), pair.Leaf.VerifyHostname("x.lb.invalid")))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(pair.Leaf.VerifyHostname("2001:db8::1"), pair.Leaf.VerifyHostname("x.lb.invalid")))
 
 	_, err = executeCommand(t, "init", "--output-dir", directory, "--hosts", "b.invalid")
-	requireErrorText(t, err, "already exists")
+	require.ErrorContains(t, err, "already exists")
 	_, err = executeCommand(t, "init", "node", 2, "b.invalid", "--output-dir", directory)
-	requireErrorText(t, err, "already exists")
+	require.ErrorContains(t, err, "already exists")
 	added := executeJSON[initResult](t, "init", "node", 3, "c.invalid", "--output-dir", directory).Nodes[0]
 	adminToken := bytes.TrimSpace(readTestFile(t, result.OperatorDirectory, "admin-token"))
-	requireNoError(t, filepath.Walk(added.Directory, func(path string, info fs.FileInfo, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, filepath.Walk(added.Directory, func(path string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
 		if info.Mode().Perm()&0o077 != 0 || info.Name() == "data" || (!info.IsDir() && bytes.Contains(readTestFile(t, path), adminToken)) {
 			t.Errorf("%s (%s) is readable by others, is formatted data or holds the admin token", path, info.Mode())
 		}
@@ -85,10 +86,10 @@ func TestInitWritesPrivateFilesAndOverwritesNothing(t *testing.T) {
 // startProcess runs acfl until the test ends.
 func startProcess(t *testing.T, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Stderr = t.Output()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	// The error repeats what the test has already checked, or reports the kill at its end.
 	t.Cleanup(func() { _ = command.Wait() })
 	return command
@@ -109,11 +110,11 @@ func TestClusterUpKeepsItsDataAndStopsItsNodes(t *testing.T) {
 		taskIDs = append(taskIDs, executeJSON[api.Task](t, append(arguments, "--endpoints", description.Nodes[1].URL)...).TaskID)
 
 		_, err := executeCommand(t, "cluster", "up", "--nodes", 2, "--base-port", 0, "--data-dir", directory)
-		requireErrorText(t, err, "address already in use")
+		require.ErrorContains(t, err, "address already in use")
 		readTestFile(t, directory, localcluster.DescriptionFile)
 
-		requireNoError(t, up.Process.Signal(os.Interrupt))
-		requireNoError(t, up.Wait())
+		require.NoError(t, up.Process.Signal(os.Interrupt))
+		require.NoError(t, up.Wait())
 		for _, node := range description.Nodes {
 			if err := syscall.Kill(node.PID, 0); !errors.Is(err, syscall.ESRCH) {
 				t.Errorf("node %d outlived cluster up: %v", node.ID, err)
@@ -124,7 +125,7 @@ func TestClusterUpKeepsItsDataAndStopsItsNodes(t *testing.T) {
 		t.Errorf("the task changed across the restart: %v", taskIDs)
 	}
 	_, err := executeCommand(t, "cluster", "up", "--nodes", 3, "--base-port", 0, "--data-dir", directory)
-	requireErrorText(t, err, "holds a cluster with 2 nodes")
+	require.ErrorContains(t, err, "holds a cluster with 2 nodes")
 }
 
 func TestRollingRestartLosesNothing(t *testing.T) {
@@ -133,36 +134,36 @@ func TestRollingRestartLosesNothing(t *testing.T) {
 	c.createTask()
 	for index, node := range c.GetNodes() {
 		participant, _ := c.contributeUpdate(index, fmt.Sprint("client", index))
-		requireNoError(t, c.Terminate(node.ID))
-		requireNoError(t, c.Restart(node.ID))
-		requireNoError(t, c.WaitUntilReady(t.Context(), node.ID))
+		require.NoError(t, c.Terminate(node.ID))
+		require.NoError(t, c.Restart(node.ID))
+		require.NoError(t, c.WaitUntilReady(t.Context(), node.ID))
 		c.requireReceipt(participant.sendUpdate(2, encodeValidUpdate()))
 	}
 	c.requireAppliedCount(6)
 	c.requireOutput("3 serving", "cluster", "status")
 
 	node := c.GetNodes()[0]
-	requireNoError(t, c.Terminate(node.ID))
+	require.NoError(t, c.Terminate(node.ID))
 	writeTestFile(t, node.ConfigFile, append([]byte("epoch_intervall = '1s'\n"), readTestFile(t, node.ConfigFile)...))
-	requireNoError(t, c.Restart(node.ID))
-	requireErrorText(t, c.WaitUntilReady(t.Context(), node.ID), "unknown setting epoch_intervall")
-	requireErrorText(t, c.Terminate(node.ID), "exit status 1")
+	require.NoError(t, c.Restart(node.ID))
+	require.ErrorContains(t, c.WaitUntilReady(t.Context(), node.ID), "unknown setting epoch_intervall")
+	require.ErrorContains(t, c.Terminate(node.ID), "exit status 1")
 }
 
 func TestNodeWithoutQuorumStaysReachableAndRefuses(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 2, nil)
 	c.createTask()
-	requireNoError(t, c.Kill(2))
+	require.NoError(t, c.Kill(2))
 	waitUntil(t, "node 1 is not ready", func() bool {
 		response, err := c.http.Get(c.Endpoints()[0] + "/readyz")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != ""
 	})
 	c.requireCode(c.sendRequest(0, "", "GET /healthz", nil), "")
 	c.requireOutput("1 of 2 reachable", "status")
-	requireNoError(t, c.Terminate(1))
+	require.NoError(t, c.Terminate(1))
 }
 
 // reloadNode sends SIGHUP and waits for one more log line with the expected message.
@@ -170,7 +171,7 @@ func (c *testCluster) reloadNode(expected string) {
 	node := c.GetNodes()[0]
 	countLines := func() int { return bytes.Count(readTestFile(c.t, node.LogFile), []byte(expected)) }
 	before := countLines()
-	requireNoError(c.t, c.Signal(node.ID, syscall.SIGHUP))
+	require.NoError(c.t, c.Signal(node.ID, syscall.SIGHUP))
 	waitUntil(c.t, "the log says "+expected, func() bool { return countLines() > before })
 	c.http.CloseIdleConnections()
 }
@@ -180,7 +181,7 @@ func TestCredentialsRotateOnSIGHUP(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	c.createTask()
 	settings, err := config.Load(c.GetNodes()[0].ConfigFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	oldToken := queryCluster[tokenResult](c, "token", "client", "alice").Token
 	first := c.sendRequest(0, oldToken, "GET /v1/task", nil)
 	c.requireCode(first, "")
@@ -188,11 +189,11 @@ func TestCredentialsRotateOnSIGHUP(t *testing.T) {
 	key := executeJSON[provision.SigningKeyFiles](t, "token", "signing-key", t.TempDir())
 	newToken := executeJSON[tokenResult](t, "token", "client", "alice", "--signing-key-file", key.PrivateKeyFile).Token
 	admin := executeJSON[tokenResult](t, "token", "operator", "admin")
-	requireNoError(t, os.Remove(filepath.Join(settings.Auth.ClientKeysDirectory, c.Credentials.Signer.KeyID+".pem")))
+	require.NoError(t, os.Remove(filepath.Join(settings.Auth.ClientKeysDirectory, c.Credentials.Signer.KeyID+".pem")))
 	c.reloadNode("reload failed")
 	c.requireCode(c.sendRequest(0, oldToken, "GET /v1/task", nil), "")
 
-	requireNoError(t, os.Rename(key.PublicKeyFile, filepath.Join(settings.Auth.ClientKeysDirectory, filepath.Base(key.PublicKeyFile))))
+	require.NoError(t, os.Rename(key.PublicKeyFile, filepath.Join(settings.Auth.ClientKeysDirectory, filepath.Base(key.PublicKeyFile))))
 	writeTestFile(t, settings.Auth.OperatorTokensFile, []byte(admin.Entry))
 	executeJSON[initResult](t, "init", "renew", "--output-dir", c.Directory)
 	c.reloadNode("credentials reloaded")
@@ -211,12 +212,12 @@ func TestAuthorityAndTicketKeyRotateAcrossARestart(t *testing.T) {
 	c.createTask()
 	alice, _ := c.contributeUpdate(0, "alice")
 	settings, err := config.Load(c.GetNodes()[0].ConfigFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newKey := executeJSON[map[string]string](t, "token", "ticket-key")["key"]
 	writeTestFile(t, settings.Tickets.KeysFile, append([]byte(newKey+"\n"), readTestFile(t, settings.Tickets.KeysFile)...))
 	executeJSON[initResult](t, "init", "authority", "--output-dir", c.Directory)
-	requireNoError(t, c.Restart(1))
-	requireNoError(t, c.WaitUntilReady(t.Context(), 1))
+	require.NoError(t, c.Restart(1))
+	require.NoError(t, c.WaitUntilReady(t.Context(), 1))
 	c.http.CloseIdleConnections()
 	c.requireReceipt(alice.sendUpdate(2, encodeValidUpdate()))
 
@@ -224,5 +225,5 @@ func TestAuthorityAndTicketKeyRotateAcrossARestart(t *testing.T) {
 	c.reloadNode("credentials reloaded")
 	c.requireAppliedCount(2)
 	_, err = tls.Dial("tcp", settings.HTTP.ListenAddress, &tls.Config{RootCAs: c.Credentials.RootCAs})
-	requireErrorText(t, err, "unknown authority")
+	require.ErrorContains(t, err, "unknown authority")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/provision"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestTaskAndSettingsCommands(t *testing.T) {
@@ -65,9 +66,9 @@ func TestConnectionErrorsNameTheirFlag(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, nil)
 	_, err := executeCommand(t, "status", "--endpoints", c.Endpoints()[0])
-	requireErrorText(t, err, "--ca-file")
+	require.ErrorContains(t, err, "--ca-file")
 	_, err = executeCommand(t, "status", "--operator-dir", c.Directory)
-	requireErrorText(t, err, `--operator-dir must be the "operator" subdirectory`)
+	require.ErrorContains(t, err, `--operator-dir must be the "operator" subdirectory`)
 	c.requireFailure("--token-file", "status", "--token-file", writeTestFile(t, filepath.Join(t.TempDir(), "token"), []byte("invalid")))
 }
 
@@ -221,27 +222,27 @@ func TestMembershipChanges(t *testing.T) {
 		})
 	}
 	added, err := c.AddNode(4)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.requireOutput("Node 4 is added", "member", "add", 4, added.PeerAddress)
 	waitForVoter(4, added.PeerAddress)
 	c.contributeUpdate(3, "added")
 
-	requireNoError(t, c.Kill(2))
-	requireNoError(t, os.RemoveAll(filepath.Dir(c.GetNodes()[1].ConfigFile)))
+	require.NoError(t, c.Kill(2))
+	require.NoError(t, os.RemoveAll(filepath.Dir(c.GetNodes()[1].ConfigFile)))
 	c.requireFailure("1 of 4 endpoints are not confirmed as serving: "+c.Endpoints()[1], "cluster", "status")
 	replacement, err := c.AddNode(2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.requireOutput("Node 2 is replaced", "member", "replace", 2, replacement.PeerAddress)
 	waitForVoter(2, replacement.PeerAddress)
 
 	c.requireOutput("Node 1 is removed", "member", "remove", 1)
-	requireNoError(t, c.Terminate(1))
+	require.NoError(t, c.Terminate(1))
 	waitUntil(t, "the inventory's remaining nodes serve", func() bool {
 		_, err := c.tryCommand("cluster", "status")
 		return err == nil
 	})
-	requireErrorText(t, provision.RemoveNode(c.GetOperatorDirectory(), "other", 2), `expected "other"`)
-	requireNoError(t, c.Terminate(3))
+	require.ErrorContains(t, provision.RemoveNode(c.GetOperatorDirectory(), "other", 2), `expected "other"`)
+	require.NoError(t, c.Terminate(3))
 	// Only the two new nodes are left, and they are a majority only if node 1 is gone.
 	c.contributeUpdate(1, "after")
 	c.requireAppliedCount(3)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -176,10 +177,10 @@ func TestClientsAreIsolatedAndSecretsAreNotLogged(t *testing.T) {
 // requirePeerPortRefusesClients connects with all that a client has: the authority, and no certificate.
 func requirePeerPortRefusesClients(t *testing.T, c *testCluster, address string) {
 	connection, err := tls.Dial("tcp", address, &tls.Config{RootCAs: c.Credentials.RootCAs})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
-	requireNoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	// In TLS 1.3 the server's verdict on the client arrives with the first read.
 	_, err = connection.Read(make([]byte, 1))
-	requireErrorText(t, err, "certificate required")
+	require.ErrorContains(t, err, "certificate required")
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate"
 )
 
@@ -18,8 +19,8 @@ func runSmallSimulation(t *testing.T, flags ...any) (report simulate.Report, out
 		"simulate", "--communities", 2, "--clients", 120, "--vocabulary", 64, "--checkins", 600, "--hours", 12,
 		"--max-stale-hours", 1, "--epoch-seconds", 1200, "--grouping", "initial_seeds=8", "--report", reportFile,
 	}, flags...)...)
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(readTestFile(t, reportFile), &report))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(readTestFile(t, reportFile), &report))
 	report.CheckInsPerSecond = 0
 	return report, output
 }
@@ -63,6 +64,6 @@ func TestSimulateRefusesInvalidFlagsBeforeItRuns(t *testing.T) {
 		"[in-process nodes]":          {"--in-process", "--nodes", 5},
 	} {
 		_, err := executeCommand(t, append([]any{"simulate"}, flags...)...)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }

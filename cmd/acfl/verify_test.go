@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -19,9 +20,9 @@ func TestVerifyChecksNodeProcessesUnderFaults(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	content, err := os.ReadFile(reportFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var report verify.Report
-	requireNoError(t, json.Unmarshal(content, &report))
+	require.NoError(t, json.Unmarshal(content, &report))
 	if !report.Passed || len(report.Faults) == 0 || len(report.FinalStatuses) != 3 || len(report.Seconds) == 0 {
 		t.Errorf("expected a passed report with faults, 3 statuses and a series, got:\n%s", content)
 	}
@@ -38,6 +39,6 @@ func TestVerifyRefusesInvalidFlags(t *testing.T) {
 	} {
 		name, value, _ := strings.Cut(flags, " ")
 		_, err := executeCommand(t, "verify", name, value)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }

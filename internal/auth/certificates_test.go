@@ -12,16 +12,17 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/require"
 )
 
 // createAuthorityFiles returns a new authority, and a function that writes a node's key pair, always to the same files.
 func createAuthorityFiles(t *testing.T) (*Authority, func(KeyPair) config.TLS) {
-	directory, root := t.TempDir(), requireValue(GenerateAuthority("test"))
+	directory, root := t.TempDir(), require.Value(GenerateAuthority("test"))
 	write := func(name string, content []byte) string {
 		return writeEditedFile(t, filepath.Join(directory, name), string(content))
 	}
 	caFile := write("ca", root.Certificate)
-	authority := requireValue(LoadAuthority(caFile, write("ca-key", root.Key)))
+	authority := require.Value(LoadAuthority(caFile, write("ca-key", root.Key)))
 	return authority, func(pair KeyPair) config.TLS {
 		return config.TLS{CAFile: caFile, CertificateFile: write("node", pair.Certificate), KeyFile: write("node-key", pair.Key)}
 	}
@@ -31,22 +32,22 @@ func createAuthorityFiles(t *testing.T) (*Authority, func(KeyPair) config.TLS) {
 func createAuthority(t *testing.T) func(nodeID uint64) config.TLS {
 	authority, writePair := createAuthorityFiles(t)
 	return func(nodeID uint64) config.TLS {
-		return writePair(requireValue(authority.IssueNodeCertificate(nodeID, []string{"127.0.0.1", "localhost"})))
+		return writePair(require.Value(authority.IssueNodeCertificate(nodeID, []string{"127.0.0.1", "localhost"})))
 	}
 }
 
 // runHandshake returns the client's state once it has read the server's session ticket.
 func runHandshake(clientConfig, serverConfig *tls.Config) (tls.ConnectionState, error) {
-	listener := requireValue(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
+	listener := require.Value(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
 	defer listener.Close()
 	served := make(chan error)
 	go func() {
-		connection := requireValue(listener.Accept())
+		connection := require.Value(listener.Accept())
 		_, err := connection.Write([]byte{0})
 		connection.Close()
 		served <- err
 	}()
-	client := tls.Client(requireValue(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	client := tls.Client(require.Value(net.Dial("tcp", listener.Addr().String())), clientConfig)
 	defer client.Close()
 	_, err := io.ReadFull(client, make([]byte, 1))
 	return client.ConnectionState(), errors.Join(err, <-served)
@@ -54,9 +55,9 @@ func runHandshake(clientConfig, serverConfig *tls.Config) (tls.ConnectionState, 
 
 func TestPeersNeedACertificateOfTheCluster(t *testing.T) {
 	issue := createAuthority(t)
-	server := requireValue(LoadCertificates(issue(1), 1))
-	member := requireValue(LoadCertificates(issue(2), 2)).NewPeerConfig()
-	stranger := requireValue(LoadCertificates(createAuthority(t)(2), 2)).NewPeerConfig()
+	server := require.Value(LoadCertificates(issue(1), 1))
+	member := require.Value(LoadCertificates(issue(2), 2)).NewPeerConfig()
+	stranger := require.Value(LoadCertificates(createAuthority(t)(2), 2)).NewPeerConfig()
 	for client, isAccepted := range map[*tls.Config]bool{member: true, stranger: false, {}: false} {
 		client.ServerName, client.RootCAs = "node-1.acfl", server.authorities
 		if _, err := runHandshake(client, server.NewPeerConfig()); (err == nil) != isAccepted {
@@ -67,10 +68,10 @@ func TestPeersNeedACertificateOfTheCluster(t *testing.T) {
 
 func TestReloadServesOnlyAValidCertificate(t *testing.T) {
 	issue := createAuthority(t)
-	certificates := requireValue(LoadCertificates(issue(1), 1))
+	certificates := require.Value(LoadCertificates(issue(1), 1))
 	server := certificates.NewHTTPConfig([][]byte{{1}})
 	getSerial := func() string {
-		return requireValue(runHandshake(&tls.Config{ServerName: "localhost", RootCAs: certificates.authorities}, server)).PeerCertificates[0].SerialNumber.String()
+		return require.Value(runHandshake(&tls.Config{ServerName: "localhost", RootCAs: certificates.authorities}, server)).PeerCertificates[0].SerialNumber.String()
 	}
 	first := getSerial()
 	issue(2)
@@ -87,7 +88,7 @@ func TestReloadServesOnlyAValidCertificate(t *testing.T) {
 func TestPeerCertificateNeedsBothKeyUsages(t *testing.T) {
 	authority, writePair := createAuthorityFiles(t)
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		pair := requireValue(generateKeyPair(&x509.Certificate{DNSNames: []string{"node-1.acfl"}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}, time.Hour, authority))
+		pair := require.Value(generateKeyPair(&x509.Certificate{DNSNames: []string{"node-1.acfl"}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}, time.Hour, authority))
 		if _, err := LoadCertificates(writePair(pair), 1); err == nil || !strings.Contains(err.Error(), "key usage") {
 			t.Errorf("a certificate with only the usage %v gave the error %v", usage, err)
 		}
@@ -96,7 +97,7 @@ func TestPeerCertificateNeedsBothKeyUsages(t *testing.T) {
 
 func TestSessionsResumeOnNodesThatShareASecret(t *testing.T) {
 	issue := createAuthority(t)
-	first, second := requireValue(LoadCertificates(issue(1), 1)), requireValue(LoadCertificates(issue(2), 2))
+	first, second := require.Value(LoadCertificates(issue(1), 1)), require.Value(LoadCertificates(issue(2), 2))
 	for _, test := range []struct {
 		name     string
 		version  uint16
@@ -109,8 +110,8 @@ func TestSessionsResumeOnNodesThatShareASecret(t *testing.T) {
 		{"TLS 1.2", tls.VersionTLS12, [][]byte{{1}}, false},
 	} {
 		client := &tls.Config{ServerName: "127.0.0.1", RootCAs: first.authorities, MaxVersion: test.version, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
-		requireValue(runHandshake(client, first.NewHTTPConfig([][]byte{{1}})))
-		if state := requireValue(runHandshake(client, second.NewHTTPConfig(test.secrets))); state.DidResume != test.expected {
+		require.Value(runHandshake(client, first.NewHTTPConfig([][]byte{{1}})))
+		if state := require.Value(runHandshake(client, second.NewHTTPConfig(test.secrets))); state.DidResume != test.expected {
 			t.Errorf("%s: resumed = %t", test.name, state.DidResume)
 		}
 	}

@@ -16,15 +16,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/require"
 )
-
-// requireValue returns value, and panics on an error in a test's set-up.
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // writeEditedFile writes content as a Windows editor saves it.
 func writeEditedFile(t *testing.T, path, content string) string {
@@ -43,7 +36,7 @@ func createSettings(t *testing.T) (settings config.Auth, signer *Signer, adminTo
 	directory := t.TempDir()
 	adminToken, line := GenerateOperatorToken(RoleAdmin)
 	settings = config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: writeEditedFile(t, filepath.Join(directory, "tokens"), "# comment\n\n"+line+"\n")}
-	signer = requireValue(GenerateSigner())
+	signer = require.Value(GenerateSigner())
 	installKey(t, settings, signer)
 	return settings, signer, adminToken
 }
@@ -62,14 +55,14 @@ var aliceIdentity = Identity{Role: RoleClient, ClientID: "alice"}
 
 func TestEachKeyTypeVerifies(t *testing.T) {
 	settings, _, adminToken := createSettings(t)
-	for _, key := range []crypto.Signer{requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), requireValue(rsa.GenerateKey(rand.Reader, 2048)), requireValue(GenerateSigner()).key} {
-		signer := requireValue(LoadSigner(writeEditedFile(t, filepath.Join(t.TempDir(), "key"), string(requireValue(encodePrivateKey(key))))))
+	for _, key := range []crypto.Signer{require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(GenerateSigner()).key} {
+		signer := require.Value(LoadSigner(writeEditedFile(t, filepath.Join(t.TempDir(), "key"), string(require.Value(encodePrivateKey(key))))))
 		installKey(t, settings, signer)
-		verifier := requireValue(NewVerifier(settings))
-		requireIdentity(t, verifier, requireValue(signer.IssueToken("alice", time.Hour)), aliceIdentity)
+		verifier := require.Value(NewVerifier(settings))
+		requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 		requireIdentity(t, verifier, adminToken, Identity{Role: RoleAdmin})
 	}
-	if _, err := newSigner(requireValue(rsa.GenerateKey(rand.Reader, 1024))); err == nil {
+	if _, err := newSigner(require.Value(rsa.GenerateKey(rand.Reader, 1024))); err == nil {
 		t.Error("a 1024-bit RSA key was accepted")
 	}
 }
@@ -77,7 +70,7 @@ func TestEachKeyTypeVerifies(t *testing.T) {
 func TestInvalidTokensAreRefused(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	settings.Audience = "acfl"
-	verifier := requireValue(NewVerifier(settings))
+	verifier := require.Value(NewVerifier(settings))
 	signToken := func(method jwt.SigningMethod, key any, change func(header map[string]any, claims jwt.MapClaims)) string {
 		claims := jwt.MapClaims{"sub": "alice", "aud": "acfl", "exp": time.Now().Add(time.Hour).Unix()}
 		token := jwt.NewWithClaims(method, claims)
@@ -85,12 +78,12 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 		if change != nil {
 			change(token.Header, claims)
 		}
-		return requireValue(token.SignedString(key))
+		return require.Value(token.SignedString(key))
 	}
 	requireIdentity(t, verifier, signToken(signer.method, signer.key, nil), aliceIdentity)
 	tokens := map[string]string{
 		"empty":              "",
-		"another key":        signToken(signer.method, requireValue(GenerateSigner()).key, nil),
+		"another key":        signToken(signer.method, require.Value(GenerateSigner()).key, nil),
 		"alg none":           signToken(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
 		"public key as HMAC": signToken(jwt.SigningMethodHS256, signer.EncodePublicKey(), nil),
 	}
@@ -112,7 +105,7 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 func TestCachedTokenExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		settings, signer, _ := createSettings(t)
-		verifier, token := requireValue(NewVerifier(settings)), requireValue(signer.IssueToken("alice", time.Hour))
+		verifier, token := require.Value(NewVerifier(settings)), require.Value(signer.IssueToken("alice", time.Hour))
 		requireIdentity(t, verifier, token, aliceIdentity)
 		time.Sleep(time.Hour + clockLeeway + time.Second)
 		requireIdentity(t, verifier, token, Identity{})
@@ -121,8 +114,8 @@ func TestCachedTokenExpires(t *testing.T) {
 
 func TestReloadRotatesKeysAndSurvivesInvalidFiles(t *testing.T) {
 	settings, oldSigner, adminToken := createSettings(t)
-	verifier, newSigner := requireValue(NewVerifier(settings)), requireValue(GenerateSigner())
-	oldToken, newToken := requireValue(oldSigner.IssueToken("alice", time.Hour)), requireValue(newSigner.IssueToken("alice", time.Hour))
+	verifier, newSigner := require.Value(NewVerifier(settings)), require.Value(GenerateSigner())
+	oldToken, newToken := require.Value(oldSigner.IssueToken("alice", time.Hour)), require.Value(newSigner.IssueToken("alice", time.Hour))
 	requireIdentity(t, verifier, oldToken, aliceIdentity)
 	requireIdentity(t, verifier, newToken, Identity{})
 

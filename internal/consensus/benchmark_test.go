@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/acfl/acfl/internal/consensus/kv"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/transport"
 )
 
@@ -82,26 +83,26 @@ func newBenchmarkCluster(b *testing.B, nodeCount, founderCount uint64) *benchmar
 	var members []Member
 	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(b, err)
+		require.NoError(b, err)
 		defer listener.Close()
 		c.peers[nodeID], c.directories[nodeID] = listener.Addr().String(), b.TempDir()
 		members = append(members, Member{NodeID: nodeID, PeerAddress: c.peers[nodeID]})
 	}
 	for nodeID := uint64(1); nodeID <= founderCount; nodeID++ {
-		requireNoError(b, Format(nil, c.directories[nodeID], testClusterID, nodeID, members[:founderCount]))
+		require.NoError(b, Format(nil, c.directories[nodeID], testClusterID, nodeID, members[:founderCount]))
 	}
 	return c
 }
 
 func (c *benchmarkCluster) startNode(nodeID uint64) (replica *Replica, stop func()) {
 	endpoint, err := transport.New(transport.Options{ClusterID: testClusterID, NodeID: nodeID, ListenAddress: c.peers[nodeID]})
-	requireNoError(c.b, err)
+	require.NoError(c.b, err)
 	replica, err = Open(Options{
 		Directory: c.directories[nodeID], ClusterID: testClusterID, NodeID: nodeID, Peers: c.peers,
 		Transport: endpoint, StateMachine: &recordMachine{},
 	})
-	requireNoError(c.b, err)
-	requireNoError(c.b, endpoint.Start())
+	require.NoError(c.b, err)
+	require.NoError(c.b, endpoint.Start())
 	replica.Start()
 	stop = sync.OnceFunc(func() {
 		_ = replica.Close()
@@ -114,13 +115,13 @@ func (c *benchmarkCluster) startNode(nodeID uint64) (replica *Replica, stop func
 func createRecords(b *testing.B, replica *Replica, keyCount uint64) {
 	for first := uint64(0); first < keyCount; first += fillBatchKeys {
 		_, err := replica.Propose(b.Context(), formatRecordCommand(first, min(fillBatchKeys, keyCount-first)))
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }
 
 func getResourceUsage(b *testing.B) (cpuTime time.Duration, peakMegabytes float64) {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), float64(usage.Maxrss) / 1000
 }
 
@@ -178,10 +179,10 @@ func BenchmarkLargeState(b *testing.B) {
 
 	startTime := time.Now()
 	first, _ = c.startNode(1)
-	requireNoError(b, first.WaitForRead(b.Context()))
+	require.NoError(b, first.WaitForRead(b.Context()))
 	b.ReportMetric(time.Since(startTime).Seconds(), "restart-s")
 
-	requireNoError(b, first.AddMember(b.Context(), 2, c.peers[2]))
+	require.NoError(b, first.AddMember(b.Context(), 2, c.peers[2]))
 	startTime = time.Now()
 	second, _ := c.startNode(2)
 	ctx, cancel := context.WithCancel(b.Context())
@@ -197,7 +198,7 @@ func BenchmarkLargeState(b *testing.B) {
 
 func requireEqualStates(b *testing.B, replicas []*Replica) {
 	for _, replica := range replicas {
-		requireNoError(b, replica.WaitForRead(b.Context()))
+		require.NoError(b, replica.WaitForRead(b.Context()))
 		if actual, expected := replica.GetStatus().StateHash, replicas[0].GetStatus().StateHash; actual != expected {
 			b.Fatalf("state hash is %s, expected %s", actual, expected)
 		}
@@ -230,7 +231,7 @@ func BenchmarkTwelveNodes(b *testing.B) {
 	leaderIndex := int(replicas[0].GetStatus().LeaderID - 1)
 	startTime := time.Now()
 	for offset := range 5 {
-		requireNoError(b, replicas[(leaderIndex+offset)%nodeCount].Close())
+		require.NoError(b, replicas[(leaderIndex+offset)%nodeCount].Close())
 	}
 	createRecords(b, replicas[(leaderIndex+5)%nodeCount], 1)
 	b.ReportMetric(time.Since(startTime).Seconds(), "failover-s")

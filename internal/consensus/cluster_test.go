@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/acfl/acfl/internal/consensus/kv"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/transport"
 	"github.com/acfl/acfl/internal/transport/memnet"
@@ -99,26 +100,12 @@ func runClusterTest(t *testing.T, nodeCount int, seed uint64, configure func(*Op
 			members = append(members, Member{NodeID: nodeID, PeerAddress: c.addMachine(nodeID, fmt.Sprint("node", nodeID))})
 		}
 		for nodeID, node := range c.nodes {
-			requireNoError(t, Format(node.disk, testDirectory, testClusterID, nodeID, members))
+			require.NoError(t, Format(node.disk, testDirectory, testClusterID, nodeID, members))
 			c.startNodes(nodeID)
 		}
 		c.waitForConvergence()
 		test(t, c)
 	})
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t *testing.T, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
 }
 
 // addMachine gives nodeID a new machine with an empty disk, and returns address.
@@ -146,7 +133,7 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 	node.transport, err = transport.New(transport.Options{
 		ClusterID: testClusterID, NodeID: nodeID, ListenAddress: node.address, Network: c.network.Host(node.address), Logger: logger,
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	node.machine = &testMachine{}
 	options := Options{
 		Directory: testDirectory, ClusterID: testClusterID, NodeID: nodeID, Peers: map[uint64]string{},
@@ -165,8 +152,8 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 		c.configure(&options)
 	}
 	node.Replica, err = Open(options)
-	requireNoError(c.t, err)
-	requireNoError(c.t, node.transport.Start())
+	require.NoError(c.t, err)
+	require.NoError(c.t, node.transport.Start())
 	node.Start()
 }
 
@@ -182,11 +169,11 @@ func (c *testCluster) crashNodes(nodeIDs ...uint64) {
 		c.mutex.Lock()
 		delete(c.running, nodeID)
 		c.mutex.Unlock()
-		requireNoError(c.t, c.nodes[nodeID].transport.Close())
+		require.NoError(c.t, c.nodes[nodeID].transport.Close())
 	}
 	for _, nodeID := range nodeIDs {
 		disk := c.copyDisk(nodeID)
-		requireNoError(c.t, c.nodes[nodeID].Close())
+		require.NoError(c.t, c.nodes[nodeID].Close())
 		c.nodes[nodeID].disk = disk
 	}
 }
@@ -257,7 +244,7 @@ func (c *testCluster) waitForConvergence() {
 		})
 	})
 	for _, nodeID := range c.listRunning() {
-		requireNoError(c.t, c.nodes[nodeID].WaitForRead(c.newContext(waitTimeout)))
+		require.NoError(c.t, c.nodes[nodeID].WaitForRead(c.newContext(waitTimeout)))
 		for _, key := range c.listAcknowledged() {
 			if value, err := c.nodes[nodeID].Get([]byte(key)); err != nil || !bytes.Equal(value, formatValue(key)) {
 				c.t.Fatalf("node %d has %q (error %v) for acknowledged key %s", nodeID, value, err, key)
@@ -300,7 +287,7 @@ func (c *testCluster) tryWrite(replica *Replica, timeout time.Duration) error {
 func (c *testCluster) writeKeys(nodeID uint64, keyCount int) {
 	c.t.Helper()
 	for range keyCount {
-		requireNoError(c.t, c.tryWrite(c.nodes[nodeID].Replica, waitTimeout))
+		require.NoError(c.t, c.tryWrite(c.nodes[nodeID].Replica, waitTimeout))
 	}
 }
 

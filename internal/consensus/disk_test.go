@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func (n *testNode) setDiskFault(fault func(errorfs.Op) error) { n.diskFault.Store(&fault) }
@@ -64,8 +66,8 @@ func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 			}
 			return nil
 		})
-		requireErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 5*time.Second), context.DeadlineExceeded)
-		requireErrorIs(t, <-c.nodes[followers[0]].Failed(), syscall.EIO)
+		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 5*time.Second), context.DeadlineExceeded)
+		require.ErrorIs(t, <-c.nodes[followers[0]].Failed(), syscall.EIO)
 	})
 }
 
@@ -108,11 +110,11 @@ func TestDiskFailureAtEveryStepOfRejoin(t *testing.T) {
 func flipBit(t *testing.T, disk *vfs.MemFS, pattern string, fraction float64) {
 	directory := disk.PathJoin(testDirectory, storeDirectoryName)
 	names, err := disk.List(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
 		if strings.Contains(name, pattern) {
 			data, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(directory, name))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(data) > 0 {
 				data[int(fraction*float64(len(data)))] ^= 0x10
 			}
@@ -152,12 +154,12 @@ func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 		leader, followers := c.findRoles()
 		resume := make(chan struct{})
 		s := c.nodes[leader].view.Load().session
-		requireNoError(t, s.runOnLoop(s.ctx, func() error {
+		require.NoError(t, s.runOnLoop(s.ctx, func() error {
 			s.queueLogTask(func() error { return s.waitForSignal(s.ctx, resume) })
 			return nil
 		}))
 		// The followers commit without the leader's disk.
-		requireNoError(t, c.tryWrite(c.nodes[followers[0]].Replica, 100*time.Millisecond))
+		require.NoError(t, c.tryWrite(c.nodes[followers[0]].Replica, 100*time.Millisecond))
 		c.waitUntil("another node leads", func() bool {
 			current := c.nodes[followers[0]].GetStatus().LeaderID
 			return current != leader && current != 0

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestGrowAndShrinkUnderLoad(t *testing.T) {
@@ -17,16 +19,16 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 			address := c.addMachine(nodeID, string(rune('a'+nodeID)))
 			c.startNodes(nodeID)
 			c.waitForAlarm(nodeID, "not a member")
-			requireNoError(t, c.nodes[nodeID-1].AddMember(c.newContext(waitTimeout), nodeID, address))
+			require.NoError(t, c.nodes[nodeID-1].AddMember(c.newContext(waitTimeout), nodeID, address))
 			c.waitForState(nodeID, StateServing)
 		}
 		// First the leader removes itself, then a follower removes another.
 		leader, _ := c.findRoles()
-		requireNoError(t, c.nodes[leader].RemoveMember(c.newContext(waitTimeout), leader))
+		require.NoError(t, c.nodes[leader].RemoveMember(c.newContext(waitTimeout), leader))
 		c.waitForState(leader, StateRemoved)
 		c.crashNodes(leader)
 		leader, followers := c.findRoles()
-		requireNoError(t, c.nodes[followers[0]].RemoveMember(c.newContext(waitTimeout), followers[1]))
+		require.NoError(t, c.nodes[followers[0]].RemoveMember(c.newContext(waitTimeout), followers[1]))
 		c.waitForState(followers[1], StateRemoved)
 		c.crashNodes(followers[1])
 		stopLoad()
@@ -38,11 +40,11 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 func TestNodeRemovedWhileDownStopsAndCanBeAddedAgain(t *testing.T) {
 	runClusterTest(t, 3, 41, nil, func(t *testing.T, c *testCluster) {
 		c.crashNodes(3)
-		requireNoError(t, c.nodes[1].RemoveMember(c.newContext(waitTimeout), 3))
+		require.NoError(t, c.nodes[1].RemoveMember(c.newContext(waitTimeout), 3))
 		c.startNodes(3)
 		c.waitForState(3, StateRemoved)
 		c.crashNodes(3)
-		requireNoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 3, c.nodes[3].address))
+		require.NoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 3, c.nodes[3].address))
 		c.startNodes(3)
 		c.requireRejoined(3)
 		c.requireVoters(1, 2, 3)
@@ -52,14 +54,14 @@ func TestNodeRemovedWhileDownStopsAndCanBeAddedAgain(t *testing.T) {
 func TestNodeCatchesUpFromLeaderThatItNeverKnew(t *testing.T) {
 	runClusterTest(t, 3, 42, nil, func(t *testing.T, c *testCluster) {
 		c.network.Isolate(c.nodes[3].address)
-		requireNoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 4, c.addMachine(4, "node4")))
+		require.NoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 4, c.addMachine(4, "node4")))
 		c.startNodes(4)
 		c.waitForState(4, StateServing)
 		c.waitUntil("node 4 leads", func() bool {
 			leader := c.nodes[4].GetStatus().LeaderID
 			if leader != 4 && leader != 0 {
 				s := c.nodes[leader].view.Load().session
-				requireNoError(t, s.runOnLoop(s.ctx, func() error {
+				require.NoError(t, s.runOnLoop(s.ctx, func() error {
 					s.raft.TransferLeader(c.nodes[4].getRaftID())
 					return nil
 				}))
@@ -80,7 +82,7 @@ func TestReplaceMember(t *testing.T) {
 		replaced := c.nodes[leader]
 		defer replaced.Close()
 		defer replaced.transport.Close()
-		requireNoError(t, c.nodes[followers[0]].ReplaceMember(c.newContext(waitTimeout), leader, c.addMachine(leader, "spare")))
+		require.NoError(t, c.nodes[followers[0]].ReplaceMember(c.newContext(waitTimeout), leader, c.addMachine(leader, "spare")))
 		c.startNodes(leader)
 		c.waitForConvergence()
 		raftID := c.nodes[leader].getRaftID()
@@ -100,7 +102,7 @@ func TestSecondProcessDoesNotDisplaceMember(t *testing.T) {
 		defer duplicate.Close()
 		defer duplicate.transport.Close()
 		c.waitUntil("the duplicate reports the conflict", func() bool { return len(duplicate.GetStatus().Alarms) > 0 })
-		requireErrorContains(t, errors.New(duplicate.GetStatus().Alarms[0]), "another process")
+		require.ErrorContains(t, errors.New(duplicate.GetStatus().Alarms[0]), "another process")
 		if count := c.nodes[followers[0]].countDiscards(); count != 0 {
 			t.Fatalf("the member discarded its disk %v times", count)
 		}
@@ -121,10 +123,10 @@ func TestInvalidMembershipChangesAreRejected(t *testing.T) {
 			"not be a majority of [1": node.RemoveMember(ctx, 2),
 			"without node 2":          node.ReplaceMember(ctx, 2, "elsewhere"),
 		} {
-			requireErrorIs(t, err, ErrRejected)
-			requireErrorContains(t, err, expected)
+			require.ErrorIs(t, err, ErrRejected)
+			require.ErrorContains(t, err, expected)
 		}
-		requireNoError(t, node.AddMember(ctx, 2, "node2"))
+		require.NoError(t, node.AddMember(ctx, 2, "node2"))
 		c.requireVoters(1, 2, 3)
 	})
 }
@@ -141,11 +143,11 @@ func TestVoterSetChangesOnlyAfterPrepareToReconfigure(t *testing.T) {
 	}
 	runClusterTest(t, 3, 46, configure, func(t *testing.T, c *testCluster) {
 		_, followers := c.findRoles()
-		requireErrorIs(t, c.nodes[1].RemoveMember(c.newContext(time.Second), followers[0]), context.DeadlineExceeded)
+		require.ErrorIs(t, c.nodes[1].RemoveMember(c.newContext(time.Second), followers[0]), context.DeadlineExceeded)
 		// Replacing a disk does not change the set.
 		c.wipeNodes(followers[0])
 		c.waitForConvergence()
-		requireNoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 4, c.addMachine(4, "node4")))
+		require.NoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 4, c.addMachine(4, "node4")))
 		c.startNodes(4)
 		c.waitForAlarm(4, "an epoch is unpublished")
 		c.requireVoters(1, 2, 3)

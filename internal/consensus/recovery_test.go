@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestWholeClusterRestartDiscardsNothing(t *testing.T) {
@@ -24,7 +25,7 @@ func TestWholeClusterRestartDiscardsNothing(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			c.crashNodes(all...)
 			c.startNodes(all...)
-			requireNoError(t, c.tryWrite(c.nodes[1].Replica, DefaultRecoveryGrace/2))
+			require.NoError(t, c.tryWrite(c.nodes[1].Replica, DefaultRecoveryGrace/2))
 		}
 		stopLoad()
 		c.waitForConvergence()
@@ -62,7 +63,7 @@ func TestServingNodeSurvivesPowerLossAndNextWipe(t *testing.T) {
 		for nodeID := range uint64(3) {
 			c.wipeNodes(nodeID + 1)
 			_, err := c.nodes[nodeID+1].waitForView(c.newContext(waitTimeout), func(v *view) bool { return v.state == StateServing })
-			requireNoError(t, err)
+			require.NoError(t, err)
 			c.crashNodes(1, 2, 3)
 			c.startNodes(1, 2, 3)
 		}
@@ -78,7 +79,7 @@ func TestWipedMajorityNeverBootstraps(t *testing.T) {
 		c.nodes[1].disk, c.nodes[2].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		c.startNodes(1, 2, 3)
 		for _, nodeID := range c.listRunning() {
-			requireErrorIs(t, c.tryWrite(c.nodes[nodeID].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
+			require.ErrorIs(t, c.tryWrite(c.nodes[nodeID].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
 		}
 		// The disk was only unmounted.
 		c.crashNodes(2)
@@ -102,7 +103,7 @@ func TestLearnerVotesOnlyAfterPrepareToVote(t *testing.T) {
 		c.wipeNodes(3)
 		c.writeKeys(3, 1)
 		c.crashNodes(2)
-		requireErrorIs(t, c.tryWrite(c.nodes[1].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[1].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
 		c.startNodes(2)
 		c.waitForAlarm(3, "blobs are missing")
 		// A learner that is wiped again replaces its own earlier Raft ID.
@@ -151,7 +152,7 @@ func TestAnswerContradictsOnlyMissingAcknowledgments(t *testing.T) {
 	runClusterTest(t, 3, 34, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		c.crashNodes(followers...)
-		requireErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
 		s := c.nodes[leader].view.Load().session
 		uncommitted := s.store.GetLastPosition()
 		term, index := uncommitted.Term, uncommitted.Index
@@ -229,7 +230,7 @@ func TestRolledBackNodeSupportsNoStaleCandidate(t *testing.T) {
 		c.waitForState(rolledBack, StateServing)
 		c.waitForState(stale, StateServing)
 		c.network.Isolate(c.nodes[holder].address)
-		requireErrorIs(t, c.tryWrite(c.nodes[stale].Replica, DefaultRecoveryGrace/2), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[stale].Replica, DefaultRecoveryGrace/2), context.DeadlineExceeded)
 		c.network.Heal()
 		c.waitForConvergence()
 	})
@@ -239,7 +240,7 @@ func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
 	runClusterTest(t, 3, 33, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		image := c.copyDisk(followers[0])
-		requireNoError(t, c.nodes[leader].TransferLeadership(c.newContext(time.Second)))
+		require.NoError(t, c.nodes[leader].TransferLeadership(c.newContext(time.Second)))
 		c.waitForConvergence()
 		term := c.nodes[leader].GetStatus().Term
 		c.crashNodes(1, 2, 3)
@@ -247,7 +248,7 @@ func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
 		c.startNodes(1, 2, 3)
 		c.waitForState(followers[0], StateServing)
 		s := c.nodes[followers[0]].view.Load().session
-		requireNoError(t, s.runOnLoop(s.ctx, func() error {
+		require.NoError(t, s.runOnLoop(s.ctx, func() error {
 			if status := s.raft.BasicStatus(); status.GetTerm() != term || status.GetVote() != s.raftID {
 				return fmt.Errorf("hard state is %v, expected no free vote in term %d", status.HardState, term)
 			}
@@ -261,7 +262,7 @@ func TestFloorFallsWhenItsHolderDies(t *testing.T) {
 	runClusterTest(t, 3, 28, nil, func(t *testing.T, c *testCluster) {
 		holder, followers := c.findRoles()
 		c.crashNodes(followers...)
-		requireErrorIs(t, c.tryWrite(c.nodes[holder].Replica, 100*time.Millisecond), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[holder].Replica, 100*time.Millisecond), context.DeadlineExceeded)
 		c.crashNodes(holder)
 		c.startNodes(1, 2, 3)
 		for _, nodeID := range followers {
@@ -307,7 +308,7 @@ func TestHeartbeatContradictsTrustedDisk(t *testing.T) {
 func (c *testCluster) injectMessage(from, to, incarnationNumber uint64, message *raftpb.Message) {
 	message.From, message.To = new(c.nodes[from].getRaftID()), new(c.nodes[to].getRaftID())
 	data, err := encodeEnvelope(&wire.Envelope{IncarnationNumber: incarnationNumber}, []*raftpb.Message{message})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.nodes[to].receiveEnvelope(from, data)
 }
 
@@ -319,7 +320,7 @@ func TestFenceDropsAcknowledgmentOfEarlierIncarnation(t *testing.T) {
 		c.waitForConvergence()
 		c.network.Isolate(c.nodes[leader].address)
 		before := c.nodes[leader].GetStatus()
-		requireErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 50*time.Millisecond), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 50*time.Millisecond), context.DeadlineExceeded)
 		for _, incarnationNumber := range []uint64{1, 2} {
 			c.injectMessage(followers[0], leader, incarnationNumber, &raftpb.Message{
 				Type: raftpb.MsgAppResp.Enum(), Term: &before.Term, Index: new(before.AppliedIndex + 1),
@@ -349,6 +350,6 @@ func TestLateReadReplyDoesNotSatisfyNextIncarnation(t *testing.T) {
 			Type: raftpb.MsgReadIndexResp.Enum(), Term: new(node.GetStatus().Term), Index: new(node.GetStatus().AppliedIndex),
 			Entries: []*raftpb.Entry{{Data: formatReadContext(earlierNonce, 1000)}},
 		})
-		requireErrorIs(t, <-result, context.DeadlineExceeded)
+		require.ErrorIs(t, <-result, context.DeadlineExceeded)
 	})
 }

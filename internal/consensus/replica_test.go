@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestProposeFromEveryNode(t *testing.T) {
@@ -57,10 +59,10 @@ func TestWritesResumeAfterLeaderLoss(t *testing.T) {
 			runClusterTest(t, 12, 2, nil, func(t *testing.T, c *testCluster) {
 				leader, followers := c.findRoles()
 				leadership, err := c.nodes[leader].WaitForLeadership(c.newContext(time.Second))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				injectFault(c, leader, followers)
 				startTime := time.Now()
-				requireNoError(t, c.tryWrite(c.nodes[followers[0]].Replica, 2*time.Second))
+				require.NoError(t, c.tryWrite(c.nodes[followers[0]].Replica, 2*time.Second))
 				t.Logf("writes resumed after %v", time.Since(startTime))
 				c.waitUntil("the old leadership ends", func() bool { return leadership.Err() != nil })
 				c.network.Heal()
@@ -75,8 +77,8 @@ func TestMinorityNeitherReadsNorWrites(t *testing.T) {
 		leader, followers := c.findRoles()
 		c.network.Partition(c.listAddresses(leader, followers[0]), c.listAddresses(followers[1:]...))
 		for _, node := range []*testNode{c.nodes[leader], c.nodes[followers[0]], c.nodes[followers[1]]} {
-			requireErrorIs(t, node.WaitForRead(c.newContext(2*time.Second)), context.DeadlineExceeded)
-			requireErrorIs(t, c.tryWrite(node.Replica, 2*time.Second), context.DeadlineExceeded)
+			require.ErrorIs(t, node.WaitForRead(c.newContext(2*time.Second)), context.DeadlineExceeded)
+			require.ErrorIs(t, c.tryWrite(node.Replica, 2*time.Second), context.DeadlineExceeded)
 			if status := node.GetStatus(); status.LeaderID != 0 || status.LeaderlessSince.IsZero() {
 				t.Fatalf("status is %+v, expected no leader", status)
 			}
@@ -91,7 +93,7 @@ func TestTransferLeadership(t *testing.T) {
 	runClusterTest(t, 3, 4, nil, func(t *testing.T, c *testCluster) {
 		leader, _ := c.findRoles()
 		stopLoad := c.startLoad(4, time.Millisecond)
-		requireNoError(t, c.nodes[leader].TransferLeadership(c.newContext(DefaultElectionTimeout/2)))
+		require.NoError(t, c.nodes[leader].TransferLeadership(c.newContext(DefaultElectionTimeout/2)))
 		if next := c.nodes[leader].GetStatus().LeaderID; next == leader || next == 0 {
 			t.Fatalf("the leader is %d after a transfer from %d", next, leader)
 		}
@@ -129,7 +131,7 @@ func TestLaggingNodeReceivesSnapshot(t *testing.T) {
 		// Several pages, and a command larger than a page.
 		for index := range 3 {
 			_, err := c.nodes[leader].Propose(c.newContext(time.Second), append(fmt.Append(nil, "large", index, "="), make([]byte, 3<<20)...))
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		c.writeKeys(leader, 200)
 		stopLoad := c.startLoad(2, 10*time.Millisecond)
@@ -199,8 +201,8 @@ func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
 		_, followers := c.findRoles()
 		const timeout = 4*delay + 11*flushIntervalPerPeer + time.Microsecond
 		for range 100 {
-			requireNoError(t, c.tryWrite(c.nodes[followers[0]].Replica, timeout))
-			requireNoError(t, c.nodes[followers[1]].WaitForRead(c.newContext(timeout)))
+			require.NoError(t, c.tryWrite(c.nodes[followers[0]].Replica, timeout))
+			require.NoError(t, c.nodes[followers[1]].WaitForRead(c.newContext(timeout)))
 		}
 	})
 }
@@ -212,7 +214,7 @@ func TestDivergedReplicaStops(t *testing.T) {
 		c.nodes[leader].machine.isFaulty.Store(true)
 		c.writeKeys(followers[0], 1)
 		c.waitForState(leader, StateFailed)
-		requireErrorIs(t, <-c.nodes[leader].Failed(), errDiverged)
+		require.ErrorIs(t, <-c.nodes[leader].Failed(), errDiverged)
 		c.writeKeys(followers[0], 1)
 		c.crashNodes(leader)
 		c.startNodes(leader)
@@ -223,19 +225,12 @@ func TestDivergedReplicaStops(t *testing.T) {
 func TestStateMachineErrorIsFatal(t *testing.T) {
 	runClusterTest(t, 1, 9, nil, func(t *testing.T, c *testCluster) {
 		_, err := c.nodes[1].Propose(c.newContext(time.Second), make([]byte, MaxCommandBytes+1))
-		requireErrorIs(t, err, ErrRejected)
+		require.ErrorIs(t, err, ErrRejected)
 		if _, err := c.nodes[1].Propose(c.newContext(time.Second), []byte("invalid")); err == nil {
 			t.Fatal("a command that the state machine refused was acknowledged")
 		}
-		requireErrorContains(t, <-c.nodes[1].Failed(), "lacks '='")
+		require.ErrorContains(t, <-c.nodes[1].Failed(), "lacks '='")
 	})
-}
-
-func requireErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected it to contain %q", err, expected)
-	}
 }
 
 func TestFormatRefusesBadInput(t *testing.T) {
@@ -247,23 +242,23 @@ func TestFormatRefusesBadInput(t *testing.T) {
 		"is empty":        {{NodeID: 1}},
 		"expected 1 to":   {first, {NodeID: MaxNodeID + 1, PeerAddress: "b"}},
 	} {
-		requireErrorContains(t, Format(disk, testDirectory, testClusterID, 1, members), expected)
+		require.ErrorContains(t, Format(disk, testDirectory, testClusterID, 1, members), expected)
 	}
-	requireNoError(t, Format(disk, testDirectory, testClusterID, 1, []Member{first}))
-	requireErrorContains(t, Format(disk, testDirectory, testClusterID, 1, []Member{first}), "already holds")
+	require.NoError(t, Format(disk, testDirectory, testClusterID, 1, []Member{first}))
+	require.ErrorContains(t, Format(disk, testDirectory, testClusterID, 1, []Member{first}), "already holds")
 }
 
 func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
 	runClusterTest(t, 1, 10, nil, func(t *testing.T, c *testCluster) {
 		options := c.nodes[1].options
 		_, err := Open(options)
-		requireErrorContains(t, err, "disk error")
+		require.ErrorContains(t, err, "disk error")
 		options.FS, options.NodeID = c.copyDisk(1), 2
 		_, err = Open(options)
-		requireErrorContains(t, err, "belongs to node 1")
+		require.ErrorContains(t, err, "belongs to node 1")
 		options.NodeID, options.ClusterID = 1, "other"
 		_, err = Open(options)
-		requireErrorContains(t, err, `of cluster "test"`)
+		require.ErrorContains(t, err, `of cluster "test"`)
 		c.writeKeys(1, 1)
 	})
 }
@@ -276,7 +271,7 @@ func TestSoleVoterReadsAcknowledgedKeysAfterRestart(t *testing.T) {
 			c.writeKeys(1, 1)
 			c.crashNodes(1)
 			c.startNodes(1)
-			requireNoError(t, node.WaitForRead(c.newContext(waitTimeout)))
+			require.NoError(t, node.WaitForRead(c.newContext(waitTimeout)))
 			for _, key := range c.listAcknowledged() {
 				if value, err := node.Get([]byte(key)); value == nil {
 					t.Fatalf("acknowledged key %s is absent after WaitForRead (error %v)", key, err)

@@ -19,6 +19,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/node"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/transport/memnet"
 	"github.com/acfl/acfl/internal/verify"
 )
@@ -77,7 +78,7 @@ type cluster struct {
 // startCluster starts nodeCount nodes and the load of options, which needs only a seed, a rate and durations.
 func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster {
 	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), "nodes.log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c := &cluster{seed: options.Seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(options.Seed), machines: map[uint64]*machine{}}
 	c.network.SetDelay(100*time.Microsecond, 2*time.Millisecond)
 	httpTransport := &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -99,24 +100,17 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
 	}
 	for _, founder := range c.founders {
-		requireNoError(t, node.Format(founder.buildOptions()))
-		requireNoError(t, founder.startProcess())
+		require.NoError(t, node.Format(founder.buildOptions()))
+		require.NoError(t, founder.startProcess())
 	}
 	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: httpTransport}, recoveryTimeout
 	options.ParameterCount, options.SignatureSize = 2048, 256
 	c.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: options.HTTPClient}, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.run, err = verify.Start(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.injector = verify.NewInjector(c.run, c)
 	return c
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // checkHistory ends the load, and fails the test if a checker finds a violation.
@@ -124,7 +118,7 @@ func (c *cluster) checkHistory(t *testing.T) *verify.Report {
 	t.Helper()
 	report := c.run.Finish()
 	var summary strings.Builder
-	requireNoError(t, report.WriteSummary(&summary))
+	require.NoError(t, report.WriteSummary(&summary))
 	if t.Log(summary.String()); !report.Passed {
 		t.Errorf("seed %d failed after the faults %+v", c.seed, report.Faults)
 	}

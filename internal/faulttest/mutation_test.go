@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/verify"
 )
 
@@ -74,19 +75,19 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	directory, replacements := t.TempDir(), map[string]string{}
 	for index, e := range edits {
 		path, err := filepath.Abs(filepath.Join("..", e.file))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		source, err := os.ReadFile(cmp.Or(replacements[path], path))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count := strings.Count(string(source), e.original); count != 1 {
 			t.Fatalf("%s has %d occurrences of %q, expected 1", e.file, count, e.original)
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
-		requireNoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	overlayFile := filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(overlayFile, overlay, 0o600))
+	require.NoError(t, os.WriteFile(overlayFile, overlay, 0o600))
 	return overlayFile
 }
 

@@ -10,17 +10,12 @@ import (
 
 	"github.com/acfl/acfl/internal/consensus/kv"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/require"
 )
-
-// failer is the part of testing.TB that rapid.T shares.
-type failer interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
 
 // harness is a ledger with groups 1 to 3 and spare seed 4.
 type harness struct {
-	failer
+	require.TestingT
 	*Ledger
 	store        *kv.Memory
 	attemptCount int
@@ -28,7 +23,7 @@ type harness struct {
 	log [][]byte
 }
 
-func newHarness(t failer) *harness {
+func newHarness(t require.TestingT) *harness {
 	h := newEmptyHarness(t)
 	seeds := []*ledgerpb.Seed{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4, Spare: true}}
 	create := &ledgerpb.CreateTask{Generation: 1, Task: &ledgerpb.Task{Id: "task"}, Catalog: &ledgerpb.Catalog{Seeds: seeds, NextSeedId: 5}}
@@ -36,23 +31,16 @@ func newHarness(t failer) *harness {
 	return h
 }
 
-func newEmptyHarness(t failer) *harness {
-	h := &harness{failer: t, Ledger: New(), store: kv.NewMemory()}
-	h.checkError(h.ApplyVoters(h.store, []uint64{1, 2, 3}))
+func newEmptyHarness(t require.TestingT) *harness {
+	h := &harness{TestingT: t, Ledger: New(), store: kv.NewMemory()}
+	require.NoError(h, h.ApplyVoters(h.store, []uint64{1, 2, 3}))
 	return h
-}
-
-func (h *harness) checkError(err error) {
-	h.Helper()
-	if err != nil {
-		h.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func (h *harness) applyEncoded(encoded []byte) Result {
 	h.Helper()
 	result, err := h.Apply(h.store, encoded)
-	h.checkError(err)
+	require.NoError(h, err)
 	h.log = append(h.log, encoded)
 	return result.(Result)
 }
@@ -60,13 +48,13 @@ func (h *harness) applyEncoded(encoded []byte) Result {
 func (h *harness) applyCommand(command *ledgerpb.Command) Result {
 	h.Helper()
 	encoded, err := EncodeCommand(command)
-	h.checkError(err)
+	require.NoError(h, err)
 	return h.applyEncoded(encoded)
 }
 
 func (h *harness) expectApplied(command *ledgerpb.Command) {
 	h.Helper()
-	h.checkError(h.applyCommand(command).Rejection)
+	require.NoError(h, h.applyCommand(command).Rejection)
 }
 
 func (h *harness) expectRejected(command *ledgerpb.Command) {
@@ -82,7 +70,7 @@ func (h *harness) expectRejected(command *ledgerpb.Command) {
 
 func (h *harness) dumpStore() map[string]string {
 	records := map[string]string{}
-	h.checkError(h.store.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+	require.NoError(h, h.store.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
 		records[string(key)] = string(value)
 		return true
 	}))

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestAcceptDeduplicatesAcrossAttemptsAndEpochs(t *testing.T) {
@@ -37,7 +38,7 @@ func TestAcceptIsFencedByStampAndGeneration(t *testing.T) {
 	h.expectDecision(expired, Fenced)
 
 	oldGeneration := h.buildAccept("c", 1, "body", 1)
-	h.checkError(h.ApplyVoters(h.store, []uint64{1, 2, 3, 4}))
+	require.NoError(h, h.ApplyVoters(h.store, []uint64{1, 2, 3, 4}))
 	h.expectDecision(oldGeneration, Fenced)
 	h.expectDecision(h.buildAccept("c", 1, "body", 4), Fenced)
 }
@@ -191,7 +192,7 @@ func TestRandomHistory(t *testing.T) {
 					t.Fatalf("a repeated command changed the store")
 				}
 			},
-			"reload": func(*rapid.T) { h.checkError(h.Load(h.store)) },
+			"reload": func(*rapid.T) { require.NoError(h, h.Load(h.store)) },
 		})
 		uninterrupted := newEmptyHarness(t)
 		for _, command := range h.log {

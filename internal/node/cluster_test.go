@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/coordinator"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 	"github.com/acfl/acfl/internal/transport/memnet"
 )
@@ -64,7 +65,7 @@ func startCluster(t *testing.T) *testCluster {
 			TicketKeys: [][]byte{[]byte("key")}, EpochInterval: 1000 * time.Hour, TicketLifetime: time.Minute, Grouping: config,
 			FS: vfs.NewMem(), Network: c.network.Host(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
-		c.checkError(Format(c.options[id]))
+		require.NoError(c, Format(c.options[id]))
 		c.startNode(id)
 	}
 	time.Sleep(startupDuration)
@@ -76,16 +77,9 @@ func (c *testCluster) createTask(tensorName string) {
 		Parameters: client.Parameters{tensorName: make([]float32, testParameterCount)},
 		Options:    api.TaskOptions{SignatureSize: testSignatureSize},
 	})
-	c.checkError(err)
+	require.NoError(c, err)
 	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, body)
-	c.checkError(err)
-}
-
-func (c *testCluster) checkError(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
+	require.NoError(c, err)
 }
 
 func (c *testCluster) expectCode(err error, expected api.Code) {
@@ -97,12 +91,12 @@ func (c *testCluster) expectCode(err error, expected api.Code) {
 
 func (c *testCluster) startNode(id uint64) {
 	node, err := Start(c.options[id])
-	c.checkError(err)
+	require.NoError(c, err)
 	c.nodes[id] = node
 }
 
 func (c *testCluster) stopNode(id uint64) {
-	c.checkError(c.nodes[id].Close())
+	require.NoError(c, c.nodes[id].Close())
 	delete(c.nodes, id)
 }
 
@@ -132,14 +126,14 @@ func (c *testCluster) prepareUpload(nodeID uint64, community, marker int) api.Up
 	reply, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{
 		ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(community, -1),
 	})
-	c.checkError(err)
+	require.NoError(c, err)
 	return api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(community, marker)}
 }
 
 func (c *testCluster) sendUpload(nodeID uint64, request api.UploadRequest) api.Receipt {
 	c.Helper()
 	receipt, err := c.getCoordinator(nodeID).Upload(c.ctx, request)
-	c.checkError(err)
+	require.NoError(c, err)
 	return receipt
 }
 
@@ -151,21 +145,21 @@ func (c *testCluster) contributeUpdate(nodeID uint64, community, marker int) api
 func (c *testCluster) flushEpoch(nodeID uint64) {
 	c.Helper()
 	_, err := c.getCoordinator(nodeID).Flush(c.ctx, api.FlushRequest{})
-	c.checkError(err)
+	require.NoError(c, err)
 }
 
 func (c *testCluster) applyOperation(operation api.Operation) api.Event {
 	c.Helper()
 	event, err := c.getCoordinator(1).Operate(c.ctx, operation)
-	c.checkError(err)
+	require.NoError(c, err)
 	return event
 }
 
 func (c *testCluster) decodeModel(model api.Model, err error) []float32 {
 	c.Helper()
-	c.checkError(err)
+	require.NoError(c, err)
 	parameters, err := client.DecodeParameters(c.task, model.Body)
-	c.checkError(err)
+	require.NoError(c, err)
 	return parameters["w"]
 }
 

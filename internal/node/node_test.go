@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestResendThroughAnotherNodeIsAppliedOnce(t *testing.T) {
@@ -80,7 +81,7 @@ func TestRollbackUndoesAMerge(t *testing.T) {
 
 		rollback := c.applyOperation(api.Operation{Type: api.EventRollback, Group: kept, Version: merge.Version})
 		later, err := c.getCoordinator(3).ListEvents(c.ctx, rollback.Sequence)
-		c.checkError(err)
+		require.NoError(c, err)
 		restored := later.Events[0].Child
 		if restored == merged || !slices.Equal(c.readServedModel(restored), mergedModel) || !slices.Equal(c.readServedModel(kept), keptModel) {
 			c.Errorf("groups %d and %d do not serve the models from before the merge", kept, restored)
@@ -96,7 +97,7 @@ func TestLostPayloadStallsPublicationUntilDiscarded(t *testing.T) {
 		receipt := c.contributeUpdate(1, 0, 0)
 		for id, options := range c.options {
 			c.stopNode(id)
-			c.checkError(options.FS.RemoveAll(options.getPath(payloadDirectory)))
+			require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))
 			c.startNode(id)
 			time.Sleep(startupDuration)
 		}
@@ -106,7 +107,7 @@ func TestLostPayloadStallsPublicationUntilDiscarded(t *testing.T) {
 		_, err := c.getCoordinator(1).AdmitUpload(c.ctx, "new client", 1)
 		c.expectCode(err, api.CodeOverloaded)
 		_, err = c.getCoordinator(1).AdmitUpload(c.ctx, "client0", receipt.Sequence)
-		c.checkError(err)
+		require.NoError(c, err)
 		if alarms := c.getCoordinator(2).GetStatus().Alarms; len(alarms) == 0 {
 			c.Error("the stalled epoch raised no alarm")
 		}
@@ -123,7 +124,7 @@ func TestRestoreKeepsUpdatesAndStartsANewGeneration(t *testing.T) {
 		beforeBackup, afterBackup := c.prepareUpload(1, 0, 0), c.prepareUpload(1, 0, 1)
 		receipt := c.sendUpload(1, beforeBackup)
 		var file bytes.Buffer
-		c.checkError(c.getCoordinator(2).WriteBackup(c.ctx, &file))
+		require.NoError(c, c.getCoordinator(2).WriteBackup(c.ctx, &file))
 		expectedModel := c.readWorkingModel(receipt.Group)
 		laterReceipt := c.sendUpload(1, afterBackup)
 		_, err := c.getCoordinator(1).Restore(c.ctx, bytes.NewReader(file.Bytes()))
@@ -134,7 +135,7 @@ func TestRestoreKeepsUpdatesAndStartsANewGeneration(t *testing.T) {
 		_, err = restored.getCoordinator(1).Restore(c.ctx, bytes.NewReader(file.Bytes()[:file.Len()-1]))
 		c.expectCode(err, api.CodeMalformedBody)
 		event, err := restored.getCoordinator(1).Restore(c.ctx, &file)
-		c.checkError(err)
+		require.NoError(c, err)
 		if event.Type != api.EventRestore || event.Version <= laterReceipt.Epoch {
 			c.Errorf("restore event is %+v, expected a version above %d", event, laterReceipt.Epoch)
 		}
@@ -181,9 +182,9 @@ func TestTasksWithEqualParametersHaveDifferentETags(t *testing.T) {
 		other := startCluster(c.T)
 		other.createTask("other")
 		model, err := c.getCoordinator(1).GetGroupModel(c.ctx, 1, api.EncodingF32)
-		c.checkError(err)
+		require.NoError(c, err)
 		otherModel, err := other.getCoordinator(1).GetGroupModel(c.ctx, 1, api.EncodingF32)
-		c.checkError(err)
+		require.NoError(c, err)
 		if model.ETag == otherModel.ETag {
 			c.Errorf("two different bodies have the ETag %s", model.ETag)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 )
 
 // A rollback drops the unreleased updates, so their clients must not count toward the next release.
@@ -69,7 +70,7 @@ func TestFollowerFlushesWhileEpochsAreSlow(t *testing.T) {
 		})
 		time.Sleep(2 * startupDuration)
 		_, err := follower.Flush(c.ctx, api.FlushRequest{})
-		c.checkError(err)
+		require.NoError(c, err)
 	})
 }
 
@@ -81,7 +82,7 @@ func TestLaggingNodeLoadsTheCatalogOfTheGivenView(t *testing.T) {
 		// A replica that reopens its store after a read also has a state older than the view.
 		view := c.nodes[2].ledger.GetView()
 		state, err := c.nodes[1].catalog.Load(c.ctx, view)
-		c.checkError(err)
+		require.NoError(c, err)
 		if state.GetVersion() < view.Catalog.Version {
 			c.Errorf("Load returned version %d, expected at least %d", state.GetVersion(), view.Catalog.Version)
 		}
@@ -113,7 +114,7 @@ func TestRetirementReleasesNoUpdateOfOneClient(t *testing.T) {
 			c.flushEpoch(1)
 		}
 		list, err := c.getCoordinator(1).ListGroups(c.ctx)
-		c.checkError(err)
+		require.NoError(c, err)
 		if len(list.Groups) != 1 || len(list.Groups[0].Checkpoints) != 0 {
 			c.Fatalf("groups are %+v, expected one with no checkpoint of an unused seed", list.Groups)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/storetest"
 	"github.com/acfl/acfl/internal/transport"
 )
@@ -44,12 +45,6 @@ type loopbackCluster struct {
 	registries prometheus.Gatherers
 }
 
-func checkError(b *testing.B, err error) {
-	if b.Helper(); err != nil {
-		b.Fatal(err)
-	}
-}
-
 func startLoopbackCluster(b *testing.B, upCount int, options Options) *loopbackCluster {
 	c := &loopbackCluster{}
 	addresses := map[uint64]string{}
@@ -59,17 +54,17 @@ func startLoopbackCluster(b *testing.B, upCount int, options Options) *loopbackC
 			continue
 		}
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		checkError(b, err)
+		require.NoError(b, err)
 		addresses[id] = listener.Addr().String()
 		registry := prometheus.NewRegistry()
 		options.NodeID, options.Directory, options.Registerer = id, b.TempDir(), registry
 		options.Transport, err = transport.New(transport.Options{
 			ClusterID: "benchmark", NodeID: id, Network: boundNetwork{listener: listener}, TLS: configs[id], Registerer: registry,
 		})
-		checkError(b, err)
+		require.NoError(b, err)
 		store, err := Open(options)
-		checkError(b, err)
-		checkError(b, options.Transport.Start())
+		require.NoError(b, err)
+		require.NoError(b, options.Transport.Start())
 		c.stores, c.transports, c.registries = append(c.stores, store), append(c.transports, options.Transport), append(c.registries, registry)
 	}
 	for index, peer := range c.transports {
@@ -85,10 +80,10 @@ func (c *loopbackCluster) readCounters(b *testing.B) map[string]float64 {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	statistics, err := os.ReadFile("/proc/self/io")
-	checkError(b, err)
+	require.NoError(b, err)
 	var readCalls, writeCalls float64
 	_, err = fmt.Sscanf(string(statistics[strings.Index(string(statistics), "syscr"):]), "syscr: %f\nsyscw: %f", &readCalls, &writeCalls)
-	checkError(b, err)
+	require.NoError(b, err)
 	counters := map[string]float64{
 		"cpu-µs":       float64(storetest.ReadCPUTime(b).Microseconds()),
 		"io-syscalls":  readCalls + writeCalls,
@@ -97,7 +92,7 @@ func (c *loopbackCluster) readCounters(b *testing.B) map[string]float64 {
 	}
 	for _, registry := range c.registries {
 		families, err := registry.Gather()
-		checkError(b, err)
+		require.NoError(b, err)
 		for _, family := range families {
 			switch metric := family.Metric[0]; family.GetName() {
 			case "acfl_transport_sent_bytes_total":

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 )
 
 const updateBytes = 200_000
@@ -29,7 +30,7 @@ func (f *fixture) waitForBufferedBytes(expected int64) {
 func TestBodiesArriveIntactInExactSizeBuffers(t *testing.T) {
 	content := make([]byte, updateBytes)
 	_, err := rand.NewChaCha8([32]byte{}).Read(content)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	coordinator := &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
 		return api.Receipt{Duplicate: bytes.Equal(request.Body, content), Epoch: uint64(cap(request.Body))}, nil
 	}}
@@ -60,7 +61,7 @@ func TestBodyLimit(t *testing.T) {
 func TestTruncatedBody(t *testing.T) {
 	f := startServer(t, &fakeCoordinator{}, nil)
 	connection := f.openConnection().startUpload("alice", updateBytes, updateBytes-1, "")
-	requireNoError(t, connection.CloseWrite())
+	require.NoError(t, connection.CloseWrite())
 	f.requireCode(connection.readReply(), api.CodeTruncatedBody)
 	f.waitForBufferedBytes(0)
 }
@@ -117,7 +118,7 @@ func TestStalledHeadersHoldLittleMemory(t *testing.T) {
 	f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody()))
 	for _, connection := range stalled {
 		_, err := connection.Write(make([]byte, updateBytes-1))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.requireReceipt(connection.readReply())
 	}
 	f.waitForBufferedBytes(0)
@@ -134,7 +135,7 @@ func TestOldestIncompleteBodyIsEvicted(t *testing.T) {
 	f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody()))
 	f.requireCode(oldest.readReply(), api.CodeOverloaded)
 	_, err := newer.Write([]byte{0})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.requireReceipt(newer.readReply())
 	f.waitForBufferedBytes(0)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/require"
 )
 
 type specification struct {
@@ -33,8 +34,8 @@ type specifiedOperation struct {
 
 func readSpecification(t *testing.T) (document specification) {
 	content, err := os.ReadFile("../../api/openapi.yaml")
-	requireNoError(t, err)
-	requireNoError(t, yaml.Unmarshal(content, &document))
+	require.NoError(t, err)
+	require.NoError(t, yaml.Unmarshal(content, &document))
 	return document
 }
 
@@ -45,7 +46,7 @@ func (s specification) listOperations(t *testing.T) map[string]specifiedOperatio
 		for method, node := range item {
 			if method != "parameters" {
 				var operation specifiedOperation
-				requireNoError(t, node.Decode(&operation))
+				require.NoError(t, node.Decode(&operation))
 				operations[strings.ToUpper(method)+" "+path] = operation
 			}
 		}
@@ -117,11 +118,11 @@ func TestDocumentsListEveryErrorCode(t *testing.T) {
 		t.Errorf("openapi.yaml has the codes %v, expected %v", specified, expected)
 	}
 	manual, err := os.ReadFile("../../docs/api.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	documented := map[api.Code]int{}
 	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z_]+)` \\| ([0-9]{3}) \\|").FindAllStringSubmatch(string(manual), -1) {
 		documented[api.Code(row[1])], err = strconv.Atoi(row[2])
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if !maps.Equal(documented, api.StatusByCode) {
 		t.Errorf("docs/api.md has %v, expected %v", documented, api.StatusByCode)

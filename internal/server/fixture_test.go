@@ -20,6 +20,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/auth"
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/require"
 )
 
 const (
@@ -89,14 +90,14 @@ func startServer(t *testing.T, coordinator Coordinator, configure func(*Options)
 		configure(&options)
 	}
 	server, err := New(coordinator, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
-		requireNoError(t, server.Shutdown(t.Context()))
-		requireNoError(t, <-served)
+		require.NoError(t, server.Shutdown(t.Context()))
+		require.NoError(t, <-served)
 	})
 	client := &http.Client{
 		Timeout:       testTimeout,
@@ -117,13 +118,6 @@ func runOverEachProtocol(t *testing.T, coordinator Coordinator, configure func(*
 			f.client.Transport = &http.Transport{Protocols: &protocols}
 			test(f)
 		})
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -167,7 +161,7 @@ func (f *fixture) trySend(target string, body io.Reader, header ...string) (repl
 func (f *fixture) sendRequest(target string, body io.Reader, header ...string) reply {
 	f.Helper()
 	r, err := f.trySend(target, body, header...)
-	requireNoError(f.T, err)
+	require.NoError(f.T, err)
 	return r
 }
 
@@ -191,7 +185,7 @@ func (f *fixture) requireReceipt(r reply) (receipt api.Receipt) {
 	if r.status != http.StatusOK {
 		f.Fatalf("got status %d with body %s, expected a receipt", r.status, r.body)
 	}
-	requireNoError(f.T, json.Unmarshal(r.body, &receipt))
+	require.NoError(f.T, json.Unmarshal(r.body, &receipt))
 	return receipt
 }
 
@@ -204,9 +198,9 @@ type rawConnection struct {
 
 func (f *fixture) openConnection() *rawConnection {
 	connection, err := net.Dial("tcp", f.address)
-	requireNoError(f.T, err)
+	require.NoError(f.T, err)
 	f.Cleanup(func() { connection.Close() })
-	requireNoError(f.T, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(f.T, connection.SetDeadline(time.Now().Add(testTimeout)))
 	return &rawConnection{TCPConn: connection.(*net.TCPConn), t: f.T, reader: bufio.NewReader(connection)}
 }
 
@@ -215,14 +209,14 @@ func (c *rawConnection) startUpload(clientID string, declaredBytes, sentBytes in
 	c.t.Helper()
 	_, err := fmt.Fprintf(c, "PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n%s\r\n%s",
 		clientID, declaredBytes, extraHeader, make([]byte, sentBytes))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return c
 }
 
 func (c *rawConnection) readReply() reply {
 	c.t.Helper()
 	r, err := readReply(http.ReadResponse(c.reader, nil)) //nolint:bodyclose // readReply closes it.
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return r
 }
 
@@ -237,15 +231,15 @@ func (c *rawConnection) requireClosed() {
 func createTokens(t *testing.T) (*auth.Verifier, map[auth.Role]string) {
 	directory := t.TempDir()
 	signer, err := auth.GenerateSigner()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientToken, err := signer.IssueToken("alice", time.Hour)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	adminToken, adminLine := auth.GenerateOperatorToken(auth.RoleAdmin)
 	viewerToken, viewerLine := auth.GenerateOperatorToken(auth.RoleViewer)
 	settings := config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: filepath.Join(directory, "tokens")}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, signer.KeyID+".pem"), signer.EncodePublicKey(), 0o600))
-	requireNoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, signer.KeyID+".pem"), signer.EncodePublicKey(), 0o600))
+	require.NoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine), 0o600))
 	verifier, err := auth.NewVerifier(settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return verifier, map[auth.Role]string{auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken}
 }

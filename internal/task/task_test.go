@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -21,22 +22,15 @@ const vectorDirectory = "../../api/testdata"
 
 var rewrite = flag.Bool("rewrite", false, "regenerate the test vectors in api/testdata")
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func readVector(name string) []byte {
-	return must(os.ReadFile(filepath.Join(vectorDirectory, name)))
+	return require.Value(os.ReadFile(filepath.Join(vectorDirectory, name)))
 }
 
 // edit changes a parsed body.
 type edit func(*tensor.File)
 
 func applyEdits(body []byte, edits ...edit) []byte {
-	file := must(tensor.Parse(body))
+	file := require.Value(tensor.Parse(body))
 	for _, apply := range edits {
 		apply(file)
 	}
@@ -79,17 +73,17 @@ func assertProblem(t *testing.T, err error, code api.Code, detail string) {
 }
 
 func TestOutputMatchesVectors(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	outputs := map[string][]byte{
 		"reference.safetensors": task.EncodeReference(),
-		"task.json": append(must(json.MarshalIndent(api.Task{
+		"task.json": append(require.Value(json.MarshalIndent(api.Task{
 			TaskID: task.ID, Tensors: task.Tensors, ParameterCount: task.ParameterCount,
 			SignatureSize: task.SignatureSize, ClientConfig: task.ClientConfig,
 			Limits: api.Limits{MaxUpdateBytes: task.MaxUpdateBytes, MaxAbsoluteValue: MaxAbsoluteValue},
 		}, "", "  ")), '\n'),
 	}
 	for _, encoding := range []api.Encoding{api.EncodingF16, api.EncodingBF16, api.EncodingI8} {
-		outputs["model-"+string(encoding)+".safetensors"] = must(task.EncodeModel(task.InitialParameters, encoding))
+		outputs["model-"+string(encoding)+".safetensors"] = require.Value(task.EncodeModel(task.InitialParameters, encoding))
 	}
 	for name, output := range outputs {
 		if *rewrite {
@@ -105,10 +99,10 @@ func TestOutputMatchesVectors(t *testing.T) {
 
 func TestIDDependsOnContentOnly(t *testing.T) {
 	body := readVector("task.safetensors")
-	id := must(Parse(body)).ID
+	id := require.Value(Parse(body)).ID
 	reordered := setMetadata("acfl", `{"client_config": { "learning_rate" : 0.1 }, "signature_size": 32,
 		"aliases": {"output.weight": "embedding.weight"}, "frozen": ["mask", "positions"]}`)
-	if actual := must(Parse(applyEdits(body, reordered))).ID; actual != id {
+	if actual := require.Value(Parse(applyEdits(body, reordered))).ID; actual != id {
 		t.Errorf("equivalent task has ID %s, expected %s", actual, id)
 	}
 	for name, change := range map[string]edit{
@@ -117,7 +111,7 @@ func TestIDDependsOnContentOnly(t *testing.T) {
 		"scale":     setFloats("__signature_scale__.output.bias", 1, 12),
 		"options":   setMetadata("acfl", `{"signature_size": 32}`),
 	} {
-		if must(Parse(applyEdits(body, change))).ID == id {
+		if require.Value(Parse(applyEdits(body, change))).ID == id {
 			t.Errorf("a change of %s kept the ID", name)
 		}
 	}
@@ -126,9 +120,9 @@ func TestIDDependsOnContentOnly(t *testing.T) {
 func TestI8ModelKeepsSmallElementsOfVectors(t *testing.T) {
 	var builder tensor.Builder
 	builder.AddFloats("variance", []int{2}, []float32{512, 0x1p-10}, tensor.F32)
-	task := must(Parse(builder.Encode()))
-	model := must(tensor.Parse(must(task.EncodeModel(task.InitialParameters, api.EncodingI8))))
-	if served := must(model.GetFloats("variance", []int{2})).Decode(); !slices.Equal(served, task.InitialParameters) {
+	task := require.Value(Parse(builder.Encode()))
+	model := require.Value(tensor.Parse(require.Value(task.EncodeModel(task.InitialParameters, api.EncodingI8))))
+	if served := require.Value(model.GetFloats("variance", []int{2})).Decode(); !slices.Equal(served, task.InitialParameters) {
 		t.Errorf("served = %v, expected %v", served, task.InitialParameters)
 	}
 }
@@ -136,14 +130,14 @@ func TestI8ModelKeepsSmallElementsOfVectors(t *testing.T) {
 func TestParseConvertsF64(t *testing.T) {
 	var builder tensor.Builder
 	builder.AddTensor(tensor.Tensor{Name: "w", DType: tensor.F64, Data: binary.LittleEndian.AppendUint64(nil, math.Float64bits(1.5))})
-	task := must(Parse(builder.Encode()))
+	task := require.Value(Parse(builder.Encode()))
 	if !slices.Equal(task.InitialParameters, []float32{1.5}) || task.SignatureSize != DefaultSignatureSize || string(task.ClientConfig) != "{}" {
 		t.Errorf("task = %v, %d, %s", task.InitialParameters, task.SignatureSize, task.ClientConfig)
 	}
 }
 
 func TestSketchFillsBucketsEvenly(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	buckets, weights := task.computeSketch()
 	counts, negativeCount := make([]int, task.SignatureSize), 0
 	for i, bucket := range buckets {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -22,10 +23,10 @@ func encodeUpdate(task *Task, dtype tensor.DType) []byte {
 }
 
 func TestParseUpdateDecodesEveryEncoding(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	expectedNorm := math.Sqrt(float64(tensor.Dot(task.InitialParameters, task.InitialParameters)))
 	for _, dtype := range wireDTypes {
-		update := must(task.ParseUpdate(encodeUpdate(task, dtype)))
+		update := require.Value(task.ParseUpdate(encodeUpdate(task, dtype)))
 		residual := slices.Clone(task.InitialParameters)
 		update.AddTo(residual, -1)
 		if magnitude := tensor.Measure(residual).MaxMagnitude; !(magnitude < 0.02) {
@@ -41,10 +42,10 @@ func TestParseUpdateDecodesEveryEncoding(t *testing.T) {
 }
 
 func TestParseUpdateIgnoresTensorOrder(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	// The builder stores F16 after F32, which moves the first tensor to the end of the body.
-	half, _ := must(tensor.Parse(encodeUpdate(task, tensor.F16))).FindTensor("embedding.weight")
-	update := must(task.ParseUpdate(applyEdits(encodeUpdate(task, tensor.F32), setTensor(half.Name, half.DType, half.Shape, half.Data))))
+	half, _ := require.Value(tensor.Parse(encodeUpdate(task, tensor.F16))).FindTensor("embedding.weight")
+	update := require.Value(task.ParseUpdate(applyEdits(encodeUpdate(task, tensor.F32), setTensor(half.Name, half.DType, half.Shape, half.Data))))
 	residual := slices.Clone(task.InitialParameters)
 	update.AddTo(residual, -1)
 	if magnitude := tensor.Measure(residual).MaxMagnitude; !(magnitude < 0.002) {
@@ -53,7 +54,7 @@ func TestParseUpdateIgnoresTensorOrder(t *testing.T) {
 }
 
 func TestParseUpdateHasOneCodeForEachDefect(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	valid, quantized := encodeUpdate(task, tensor.F32), encodeUpdate(task, tensor.I8)
 	const name, scaleName = "embedding.weight", "__scale__.embedding.weight"
 	for _, test := range []struct {
@@ -91,9 +92,9 @@ func TestParseUpdateHasOneCodeForEachDefect(t *testing.T) {
 }
 
 func TestParseSignature(t *testing.T) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	body := readVector("signature.safetensors")
-	if signature := must(task.ParseSignature(applyEdits(body, setFloats(api.SignatureTensor, 3, 32)))); signature[31] != 3 {
+	if signature := require.Value(task.ParseSignature(applyEdits(body, setFloats(api.SignatureTensor, 3, 32)))); signature[31] != 3 {
 		t.Errorf("signature = %v", signature)
 	}
 	_, err := task.ParseSignature(applyEdits(body, setFloats(api.SignatureTensor, 0, 31)))
@@ -103,7 +104,7 @@ func TestParseSignature(t *testing.T) {
 }
 
 func FuzzParseUpdate(f *testing.F) {
-	task := must(Parse(readVector("task.safetensors")))
+	task := require.Value(Parse(readVector("task.safetensors")))
 	for _, dtype := range wireDTypes {
 		f.Add(encodeUpdate(task, dtype))
 	}
@@ -130,12 +131,12 @@ func BenchmarkParseUpdate(b *testing.B) {
 	for name, shape := range map[string][]int{"embedding": {512, 48}, "output": {512, 48}, "bias": {512}} {
 		builder.AddFloats(name, shape, slices.Repeat([]float32{0.01}, tensor.CountElements(shape)), tensor.F32)
 	}
-	task := must(Parse(builder.Encode()))
+	task := require.Value(Parse(builder.Encode()))
 	for _, dtype := range wireDTypes {
 		body := encodeUpdate(task, dtype)
 		b.Run(string(dtype), func(b *testing.B) {
 			for b.Loop() {
-				must(task.ParseUpdate(body))
+				require.Value(task.ParseUpdate(body))
 			}
 		})
 	}

@@ -19,37 +19,26 @@ import (
 
 	"github.com/acfl/acfl/internal/consensus/kv"
 	"github.com/acfl/acfl/internal/consensus/wire"
+	"github.com/acfl/acfl/internal/require"
 )
 
 const testDirectory = "store"
-
-type failer interface {
-	Helper()
-	Fatal(values ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func tryOpenStore(fs vfs.FS) (*Store, *Contents, error) {
 	return Open(fs, testDirectory, slog.New(slog.DiscardHandler))
 }
 
-func openStore(t failer, fs vfs.FS) (*Store, *Contents) {
+func openStore(t require.TestingT, fs vfs.FS) (*Store, *Contents) {
 	t.Helper()
 	s, contents, err := tryOpenStore(fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return s, contents
 }
 
 // createStore returns a store that is bootstrapped at index 1.
-func createStore(t failer, fs vfs.FS) (*Store, *Contents) {
+func createStore(t require.TestingT, fs vfs.FS) (*Store, *Contents) {
 	s, _ := openStore(t, fs)
-	requireNoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
+	require.NoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
 	s.Close()
 	return openStore(t, fs)
 }
@@ -62,8 +51,8 @@ func appendEntries(s *Store, term, firstIndex, lastIndex uint64, dataBytes int) 
 	return s.Append([]*raftpb.Message{message})
 }
 
-func listPairs(t failer, reader kv.Reader, start, end []byte) (pairs []string) {
-	requireNoError(t, reader.Scan(start, end, func(key, value []byte) bool {
+func listPairs(t require.TestingT, reader kv.Reader, start, end []byte) (pairs []string) {
+	require.NoError(t, reader.Scan(start, end, func(key, value []byte) bool {
 		pairs = append(pairs, fmt.Sprintf("%x=%d", key, len(value)))
 		return true
 	}))
@@ -116,10 +105,10 @@ func TestStateMatchesMemory(t *testing.T) {
 			},
 			"commit": func(t *rapid.T) {
 				applied, err := batch.Commit(&wire.Position{Index: batch.baseIndex + 1})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				batch = s.NewBatch(applied)
 				snapshot, err := s.NewSnapshot()
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqualReads(t, snapshot)
 				requireEqualValues(t, s.Get)
 			},
@@ -137,16 +126,16 @@ func TestOverwrittenAndCompactedLogSurvivesCrash(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s, contents := createStore(t, disk)
 	defer s.Close()
-	requireNoError(t, appendEntries(s, 2, 2, 9, 1))
+	require.NoError(t, appendEntries(s, 2, 2, 9, 1))
 	_, err := s.NewBatch(contents.Applied).Commit(&wire.Position{Term: 2, Index: 4})
-	requireNoError(t, err)
-	requireNoError(t, s.DeleteEntries(&wire.Position{Term: 2, Index: 3}))
-	requireNoError(t, appendEntries(s, 3, 5, 6, 1))
+	require.NoError(t, err)
+	require.NoError(t, s.DeleteEntries(&wire.Position{Term: 2, Index: 3}))
+	require.NoError(t, appendEntries(s, 3, 5, 6, 1))
 
 	restarted, _ := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	defer restarted.Close()
 	entries, err := restarted.Log.Entries(4, 7, math.MaxUint64)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual := fmt.Sprint(restarted.GetLastPosition().Index, restarted.GetHardState().GetTerm(), restarted.GetHardState().GetCommit(),
 		entries[0].GetTerm(), entries[1].GetTerm())
 	if expected := "6 3 4 2 3"; actual != expected {
@@ -160,12 +149,12 @@ func TestTornTailIsNotDamageButEarlierBadChecksumIs(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		s, _ := createStore(t, disk)
 		for index := range uint64(entryCount) {
-			requireNoError(t, appendEntries(s, 2, index+2, index+2, entryBytes))
+			require.NoError(t, appendEntries(s, 2, index+2, index+2, entryBytes))
 		}
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 		s.Close()
 		names, err := crashed.List(testDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, name := range names {
 			if data, _ := crashed.UnsafeGetFileDataBuffer(crashed.PathJoin(testDirectory, name)); strings.HasSuffix(name, ".log") && len(data) > offsetFromEnd {
 				data[len(data)-offsetFromEnd] ^= 1
@@ -195,7 +184,7 @@ func TestMissingWritesAreDamage(t *testing.T) {
 	} {
 		disk := vfs.NewMem()
 		s, _ := createStore(t, disk)
-		requireNoError(t, errors.Join(appendEntries(s, 2, 2, 5, 1), loseWrites(s)))
+		require.NoError(t, errors.Join(appendEntries(s, 2, 2, 5, 1), loseWrites(s)))
 		s.Close()
 		if _, _, err := tryOpenStore(disk); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), expected) {
 			t.Fatalf("error is %v, expected damage: %s", err, expected)
@@ -206,7 +195,7 @@ func TestMissingWritesAreDamage(t *testing.T) {
 func TestNewerFormatIsRefusedButIsNotDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _ := createStore(t, disk)
-	requireNoError(t, s.saveRecord([]byte(identityKey), &wire.Identity{FormatVersion: formatVersion + 1}))
+	require.NoError(t, s.saveRecord([]byte(identityKey), &wire.Identity{FormatVersion: formatVersion + 1}))
 	s.Close()
 	if _, _, err := tryOpenStore(disk); err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatalf("error is %v, expected a version error", err)
@@ -258,29 +247,29 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 		batch.Set(make([]byte, index), make([]byte, maxPageBytes/2))
 	}
 	applied, err := batch.Commit(&wire.Position{Term: 3, Index: 5})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sent, err := source.NewSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	disk := vfs.NewCrashableMem()
 	target, contents := createStore(t, disk)
 	defer target.Close()
-	requireNoError(t, errors.Join(appendEntries(target, 2, 2, 9, 1), target.SaveFence(7, &wire.Incarnation{Number: 3})))
+	require.NoError(t, errors.Join(appendEntries(target, 2, 2, 9, 1), target.SaveFence(7, &wire.Incarnation{Number: 3})))
 	batch = target.NewBatch(contents.Applied)
 	batch.Set([]byte("obsolete"), []byte("cached"))
 	_, err = batch.Commit(&wire.Position{Term: 2, Index: 2})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	earlier, err := target.NewSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	staging, err := target.NewStaging()
-	requireNoError(t, err)
-	requireNoError(t, sent.ScanPages(staging.AddPage))
+	require.NoError(t, err)
+	require.NoError(t, sent.ScanPages(staging.AddPage))
 	for _, page := range [][]byte{{0, 0}, {9, 1}} {
 		if staging.AddPage(page) == nil {
 			t.Fatalf("the out-of-order or truncated page %v was accepted", page)
 		}
 	}
-	requireNoError(t, target.Install(staging, &raftpb.Message{Term: new(uint64(3)), Commit: new(uint64(5))}, applied, contents.Membership))
+	require.NoError(t, target.Install(staging, &raftpb.Message{Term: new(uint64(3)), Commit: new(uint64(5))}, applied, contents.Membership))
 	staging.Discard()
 	if value, err := target.Get([]byte("obsolete")); value != nil || err != nil {
 		t.Fatalf("a replaced key has value %q and error %v", value, err)
@@ -292,7 +281,7 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 	restarted, contents := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	defer restarted.Close()
 	received, err := restarted.NewSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual := fmt.Sprint(listPairs(t, received, nil, nil), contents.Applied.StateHash, restarted.GetLastPosition().Index, contents.Fences[7].GetNumber())
 	if expected := fmt.Sprint(listPairs(t, sent, nil, nil), applied.StateHash, 5, 3); actual != expected {
 		t.Fatalf("pairs, hash, last index and fence are %s, expected %s", actual, expected)

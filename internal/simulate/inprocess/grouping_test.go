@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/review"
 )
 
@@ -106,7 +107,7 @@ func TestSilentCommunityStaysAndDepartedOneRetires(t *testing.T) {
 
 func TestOutageRetiresNoGroup(t *testing.T) {
 	p, large, dialect, other := newSettledPopulation(t)
-	requireNoError(t, p.backend.Flush(t.Context(), 30*24*secondsPerHour))
+	require.NoError(t, p.backend.Flush(t.Context(), 30*24*secondsPerHour))
 	p.reportRounds(large, 1)
 	p.requireOwnGroups(large, dialect, other)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -87,9 +88,9 @@ func (p *population) report(clients []int, epochSize int, epochSeconds float64) 
 			CheckIn: p.newCheckIn(clients[index]), UploadSeconds: p.backend.now, Order: p.uploadCount,
 			Delta: []float32{1}, ExampleCount: p.clients[clients[index]].exampleCount,
 		}
-		requireNoError(p.t, p.backend.Upload(p.t.Context(), upload))
+		require.NoError(p.t, p.backend.Upload(p.t.Context(), upload))
 		if (position+1)%epochSize == 0 || position == len(clients)-1 {
-			requireNoError(p.t, p.backend.Flush(p.t.Context(), epochSeconds))
+			require.NoError(p.t, p.backend.Flush(p.t.Context(), epochSeconds))
 			if p.onEpoch != nil {
 				p.onEpoch()
 			}
@@ -139,11 +140,4 @@ func (p *population) countEvents(eventType api.EventType) (count int) {
 		}
 	}
 	return count
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
