@@ -22,7 +22,7 @@ type Certificates struct {
 
 // LoadCertificates reads the files that settings names, and checks that the peers will accept them as nodeID.
 func LoadCertificates(settings config.TLS, nodeID uint64) (*Certificates, error) {
-	authorities, err := LoadCertificatePool(settings.CAFile)
+	authorities, err := loadCertificatePool(settings.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("tls.ca_file: %w", err)
 	}

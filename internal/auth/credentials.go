@@ -29,7 +29,7 @@ type Credentials struct {
 // Load reads the named files.
 func (f CredentialFiles) Load() (credentials Credentials, err error) {
 	if f.CAFile != "" {
-		if credentials.RootCAs, err = LoadCertificatePool(f.CAFile); err != nil {
+		if credentials.RootCAs, err = loadCertificatePool(f.CAFile); err != nil {
 			return Credentials{}, err
 		}
 	}

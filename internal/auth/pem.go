@@ -55,8 +55,8 @@ func loadPrivateKey(path string) (crypto.Signer, error) {
 	return signer, nil
 }
 
-// LoadCertificatePool reads a PEM bundle of certificate authorities.
-func LoadCertificatePool(path string) (*x509.CertPool, error) {
+// loadCertificatePool reads a PEM bundle of certificate authorities.
+func loadCertificatePool(path string) (*x509.CertPool, error) {
 	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, err

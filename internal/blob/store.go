@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 256 << 20
+	// maxCacheBytes limits the blobs kept in memory.
+	maxCacheBytes = 256 << 20
 	// maxGarbageFraction bounds disk use at twice the live bytes, plus recent writes.
 	maxGarbageFraction   = 0.5
 	maxConcurrentRepairs = 16
@@ -62,8 +63,6 @@ type Options struct {
 	NodeID     uint64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// CacheBytes limits the blobs kept in memory. Zero means 256 MiB.
-	CacheBytes int64
 }
 
 // Store is safe for concurrent use.
@@ -95,7 +94,7 @@ func Open(options Options) (*Store, error) {
 		nodeID:          options.NodeID,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		records:         records,
-		cache:           bytecache.New[Digest](cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		cache:           bytecache.New[Digest](maxCacheBytes),
 		selector:        holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
 	}

@@ -72,8 +72,8 @@ func ListDigests(view *ledger.View) []blob.Digest {
 	return digests
 }
 
-// MaxSettingsBytes bounds the encoded settings, which are part of every catalog.
-const MaxSettingsBytes = 64 << 10
+// maxSettingsBytes bounds the encoded settings, which are part of every catalog.
+const maxSettingsBytes = 64 << 10
 
 // Settings is the decoded form of api.Settings.
 type Settings struct {
@@ -85,8 +85,8 @@ type Settings struct {
 // Encode returns the stored form of the settings.
 func (s Settings) Encode() ([]byte, error) {
 	encoded, err := json.Marshal(s)
-	if err == nil && len(encoded) > MaxSettingsBytes {
-		err = fmt.Errorf("settings take %d bytes; the limit is %d", len(encoded), MaxSettingsBytes)
+	if err == nil && len(encoded) > maxSettingsBytes {
+		err = fmt.Errorf("settings take %d bytes; the limit is %d", len(encoded), maxSettingsBytes)
 	}
 	return encoded, err
 }
@@ -94,8 +94,8 @@ func (s Settings) Encode() ([]byte, error) {
 // Patch returns the settings with the fields of a partial JSON object replaced. It refuses unknown and invalid ones.
 func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 	// The event of the change keeps partial verbatim, and encoding/json does not check the text of a RawMessage.
-	if len(partial) > MaxSettingsBytes || !utf8.Valid(partial) {
-		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", MaxSettingsBytes)
+	if len(partial) > maxSettingsBytes || !utf8.Valid(partial) {
+		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", maxSettingsBytes)
 	}
 	// Decoding into a RawMessage overwrites its bytes, which the receiver shares.
 	s.ClientConfig = bytes.Clone(s.ClientConfig)

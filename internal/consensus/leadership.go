@@ -40,7 +40,7 @@ func (r *Replica) TransferLeadership(ctx context.Context) error {
 		}
 		// Raft abandons a transfer after one election timeout. Waiting for the
 		// new leader keeps this node's vote available for its election.
-		attempt, cancel := context.WithTimeout(ctx, r.options.ElectionTimeout)
+		attempt, cancel := context.WithTimeout(ctx, electionTimeout)
 		_, err = r.waitForView(attempt, func(v *view) bool { return v.leaderNodeID != 0 && v.leaderNodeID != r.options.NodeID })
 		cancel()
 		if errors.Is(err, errClosed) {
@@ -83,7 +83,7 @@ func (s *session) tickRaft() {
 // apply, which delays its own work. The test is relative, so that disks that
 // are all slow cause no transfers.
 func (s *session) checkLeaderDisk() {
-	isSlow := s.appender.isBusy && time.Since(s.appender.busySince) > s.getRetryDelay()
+	isSlow := s.appender.isBusy && time.Since(s.appender.busySince) > heartbeatInterval
 	if !isSlow || !s.isLeader() || s.raft.BasicStatus().GetCommit() <= s.store.GetLastPosition().Index {
 		s.slowDiskScore = max(s.slowDiskScore-1, 0)
 	} else if s.slowDiskScore++; s.slowDiskScore >= maxSlowDiskScore {

@@ -86,7 +86,7 @@ func TestReplaceMember(t *testing.T) {
 		c.startNodes(leader)
 		c.waitForConvergence()
 		raftID := c.nodes[leader].getRaftID()
-		time.Sleep(2 * DefaultRecoveryGrace)
+		time.Sleep(2 * recoveryGrace)
 		if replaced.GetStatus().State == StateServing || c.nodes[leader].getRaftID() != raftID {
 			t.Fatalf("the replaced machine has status %+v, or displaced its successor", replaced.GetStatus())
 		}

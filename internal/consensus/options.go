@@ -16,12 +16,14 @@ import (
 )
 
 const (
-	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
-	DefaultElectionTimeout = 600 * time.Millisecond
-	// DefaultRecoveryGrace is the default of Options.RecoveryGrace.
-	DefaultRecoveryGrace = 5 * time.Second
-	// DefaultLogRetentionBytes is the default of Options.LogRetentionBytes.
-	DefaultLogRetentionBytes = 64 << 20
+	// electionTimeout is the minimum silence of a leader before an election.
+	// Heartbeats and retries are timed as fractions of it.
+	electionTimeout   = 600 * time.Millisecond
+	heartbeatInterval = electionTimeout * heartbeatTicks / electionTicks
+	// recoveryGrace is how long a starting replica waits for every peer before
+	// it trusts its disk on the answers of a majority.
+	recoveryGrace            = 5 * time.Second
+	defaultLogRetentionBytes = 64 << 20
 
 	// MaxCommandBytes is the limit on one command.
 	MaxCommandBytes = 16 << 20
@@ -90,30 +92,17 @@ type Options struct {
 	// of the set of voter node IDs, which proceeds only after it returns nil.
 	PrepareToReconfigure func(context.Context) error
 
-	// ElectionTimeout is the minimum silence of a leader before an election.
-	// Heartbeats and retries are timed as fractions of it.
-	ElectionTimeout time.Duration
-	// RecoveryGrace is how long a starting replica waits for every peer before
-	// it trusts its disk on the answers of a majority.
-	RecoveryGrace time.Duration
-	// LogRetentionBytes is how much applied log is kept for lagging peers.
+	// LogRetentionBytes is how much applied log is kept for lagging peers. Zero means 64 MiB.
 	LogRetentionBytes uint64
 }
 
 func (o *Options) fillDefaults() error {
-	switch {
-	case o.Directory == "" || o.ClusterID == "" || o.Transport == nil || o.StateMachine == nil:
+	if o.Directory == "" || o.ClusterID == "" || o.Transport == nil || o.StateMachine == nil {
 		return errors.New("consensus options Directory, ClusterID, Transport and StateMachine are required")
-	case o.ElectionTimeout != 0 && o.ElectionTimeout < electionTicks*time.Millisecond:
-		return fmt.Errorf("ElectionTimeout is %v, expected at least %d ms", o.ElectionTimeout, electionTicks)
-	case o.RecoveryGrace < 0:
-		return fmt.Errorf("RecoveryGrace is %v, expected a positive duration", o.RecoveryGrace)
 	}
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, DefaultElectionTimeout)
-	o.RecoveryGrace = cmp.Or(o.RecoveryGrace, DefaultRecoveryGrace)
-	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, DefaultLogRetentionBytes)
+	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, defaultLogRetentionBytes)
 	return validateNodeID(o.NodeID)
 }
 

@@ -59,15 +59,10 @@ func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequ
 		} else if err == nil || errors.Is(err, ErrRejected) {
 			return err
 		}
-		if !syncutil.Sleep(ctx, r.getRetryDelay()) {
+		if !syncutil.Sleep(ctx, heartbeatInterval) {
 			return fmt.Errorf("%w (last attempt: %w)", ctx.Err(), err)
 		}
 	}
-}
-
-// getRetryDelay returns the heartbeat interval.
-func (r *Replica) getRetryDelay() time.Duration {
-	return r.options.ElectionTimeout * heartbeatTicks / electionTicks
 }
 
 // sendChange makes one attempt at the presumed leader.
@@ -191,7 +186,7 @@ func (s *session) proposeChange(ctx context.Context, current, next *wire.Members
 	if err != nil {
 		return err
 	}
-	attempt, cancel := context.WithTimeout(ctx, s.options.ElectionTimeout)
+	attempt, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	_, _ = s.waitForView(attempt, func(v *view) bool { return v.membership != current })
 	return ctx.Err()
@@ -205,11 +200,11 @@ func (s *session) runPromotion() {
 		if s.ctx.Err() != nil {
 			return
 		}
-		if err != nil && (errors.Is(err, ErrRejected) || time.Since(startTime) > s.options.RecoveryGrace) {
+		if err != nil && (errors.Is(err, ErrRejected) || time.Since(startTime) > recoveryGrace) {
 			s.reportAlarm(promotionAlarm, fmt.Sprintf("not yet a voter: %v", err))
 		}
 		if err != nil {
-			syncutil.Sleep(s.ctx, s.getRetryDelay())
+			syncutil.Sleep(s.ctx, heartbeatInterval)
 		}
 	}
 	s.reportAlarm(promotionAlarm, "")
@@ -226,7 +221,7 @@ func (s *session) tryPromotion() error {
 		}
 	}
 	// The timeout repeats the join, in case the node was removed and added again.
-	attempt, cancel := context.WithTimeout(s.ctx, s.options.RecoveryGrace)
+	attempt, cancel := context.WithTimeout(s.ctx, recoveryGrace)
 	defer cancel()
 	if err := s.WaitForRead(attempt); err != nil {
 		return errors.New("catching up with the leader")

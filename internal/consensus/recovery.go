@@ -138,14 +138,14 @@ func (s *session) runPolls() {
 	var replies map[uint64]*wire.PollReply
 	for {
 		var targets []uint64
-		delay := s.options.ElectionTimeout
+		delay := electionTimeout
 		err := s.runOnLoop(s.ctx, func() error {
 			if err := s.processAnswers(replies); err != nil {
 				s.stop(err)
 				return err
 			}
 			if targets = s.listPollTargets(); !s.recovery.isAdmitted || s.membership.Index == 0 {
-				delay = s.getRetryDelay()
+				delay = heartbeatInterval
 			}
 			return nil
 		})
@@ -163,7 +163,7 @@ func callPeers[Reply any, Pointer interface {
 }](s *session, nodeIDs []uint64, method transport.Method, request proto.Message) map[uint64]*Reply {
 	// A longer timeout would delay the other replies, a shorter one would
 	// never hear a peer with a slow disk.
-	ctx, cancel := context.WithTimeout(s.ctx, s.options.RecoveryGrace/2)
+	ctx, cancel := context.WithTimeout(s.ctx, recoveryGrace/2)
 	defer cancel()
 	var calls sync.WaitGroup
 	var repliesMutex sync.Mutex
@@ -309,7 +309,7 @@ func (s *session) checkOwnMembership(membership *wire.Membership) error {
 // period, from a majority of the voters.
 func (s *session) summarizeAnswers() (term uint64, floor *wire.Position, isSufficient bool) {
 	isRecent := func(nodeID uint64) bool {
-		return nodeID == s.options.NodeID || time.Since(s.recovery.answers[nodeID].receivedAt) < s.options.RecoveryGrace
+		return nodeID == s.options.NodeID || time.Since(s.recovery.answers[nodeID].receivedAt) < recoveryGrace
 	}
 	isComplete := true
 	for nodeID := range s.listPeerAddresses() {
@@ -326,7 +326,7 @@ func (s *session) summarizeAnswers() (term uint64, floor *wire.Position, isSuffi
 			floor = answer.Last
 		}
 	}
-	isPastGrace := time.Since(s.recovery.startTime) >= s.options.RecoveryGrace
+	isPastGrace := time.Since(s.recovery.startTime) >= recoveryGrace
 	hasMajority := s.recovery.newest.HasMajority(func(member *wire.Member) bool { return isRecent(member.NodeId) })
 	return term, floor, isComplete || (isPastGrace && hasMajority)
 }

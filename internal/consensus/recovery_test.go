@@ -25,7 +25,7 @@ func TestWholeClusterRestartDiscardsNothing(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			c.crashNodes(all...)
 			c.startNodes(all...)
-			require.NoError(t, c.tryWrite(c.nodes[1].Replica, DefaultRecoveryGrace/2))
+			require.NoError(t, c.tryWrite(c.nodes[1].Replica, recoveryGrace/2))
 		}
 		stopLoad()
 		c.waitForConvergence()
@@ -79,7 +79,7 @@ func TestWipedMajorityNeverBootstraps(t *testing.T) {
 		c.nodes[1].disk, c.nodes[2].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		c.startNodes(1, 2, 3)
 		for _, nodeID := range c.listRunning() {
-			require.ErrorIs(t, c.tryWrite(c.nodes[nodeID].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
+			require.ErrorIs(t, c.tryWrite(c.nodes[nodeID].Replica, 2*recoveryGrace), context.DeadlineExceeded)
 		}
 		// The disk was only unmounted.
 		c.crashNodes(2)
@@ -103,7 +103,7 @@ func TestLearnerVotesOnlyAfterPrepareToVote(t *testing.T) {
 		c.wipeNodes(3)
 		c.writeKeys(3, 1)
 		c.crashNodes(2)
-		require.ErrorIs(t, c.tryWrite(c.nodes[1].Replica, 2*DefaultRecoveryGrace), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[1].Replica, 2*recoveryGrace), context.DeadlineExceeded)
 		c.startNodes(2)
 		c.waitForAlarm(3, "blobs are missing")
 		// A learner that is wiped again replaces its own earlier Raft ID.
@@ -225,12 +225,12 @@ func TestRolledBackNodeSupportsNoStaleCandidate(t *testing.T) {
 	runClusterTest(t, 3, 27, nil, func(t *testing.T, c *testCluster) {
 		holder, rolledBack, stale := c.commitOnTwoOfThree()
 		c.startNodes(rolledBack, stale)
-		time.Sleep(DefaultRecoveryGrace / 2)
+		time.Sleep(recoveryGrace / 2)
 		c.startNodes(holder)
 		c.waitForState(rolledBack, StateServing)
 		c.waitForState(stale, StateServing)
 		c.network.Isolate(c.nodes[holder].address)
-		require.ErrorIs(t, c.tryWrite(c.nodes[stale].Replica, DefaultRecoveryGrace/2), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[stale].Replica, recoveryGrace/2), context.DeadlineExceeded)
 		c.network.Heal()
 		c.waitForConvergence()
 	})
@@ -271,7 +271,7 @@ func TestFloorFallsWhenItsHolderDies(t *testing.T) {
 		c.crashNodes(holder)
 		startTime := time.Now()
 		c.writeKeys(followers[0], 1)
-		if elapsed := time.Since(startTime); elapsed < DefaultRecoveryGrace/2 {
+		if elapsed := time.Since(startTime); elapsed < recoveryGrace/2 {
 			t.Fatalf("a leader was elected below the floor after only %v", elapsed)
 		}
 	})
@@ -281,7 +281,7 @@ func TestRestartWithPeerDownWaitsForGraceAndRaisesAlarm(t *testing.T) {
 	runClusterTest(t, 3, 29, nil, func(t *testing.T, c *testCluster) {
 		c.crashNodes(2, 3)
 		c.startNodes(2)
-		time.Sleep(DefaultRecoveryGrace - 100*time.Millisecond)
+		time.Sleep(recoveryGrace - 100*time.Millisecond)
 		if state := c.nodes[2].GetStatus().State; state != StateStarting {
 			t.Fatalf("node 2 is %s within the grace period", state)
 		}

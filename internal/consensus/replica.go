@@ -161,7 +161,7 @@ func (r *Replica) handleSessionEnd(cause error) bool {
 		if err := r.discardStore(cause); err != nil {
 			cause = errors.Join(cause, err)
 		} else if !isDiverged {
-			return syncutil.Sleep(r.ctx, r.getRetryDelay())
+			return syncutil.Sleep(r.ctx, heartbeatInterval)
 		}
 	}
 	switch {

@@ -93,7 +93,7 @@ func TestTransferLeadership(t *testing.T) {
 	runClusterTest(t, 3, 4, nil, func(t *testing.T, c *testCluster) {
 		leader, _ := c.findRoles()
 		stopLoad := c.startLoad(4, time.Millisecond)
-		require.NoError(t, c.nodes[leader].TransferLeadership(c.newContext(DefaultElectionTimeout/2)))
+		require.NoError(t, c.nodes[leader].TransferLeadership(c.newContext(electionTimeout/2)))
 		if next := c.nodes[leader].GetStatus().LeaderID; next == leader || next == 0 {
 			t.Fatalf("the leader is %d after a transfer from %d", next, leader)
 		}

@@ -153,7 +153,7 @@ func (s *session) run() error {
 }
 
 func (s *session) runLoop() (err error) {
-	ticker := time.NewTicker(s.options.ElectionTimeout / electionTicks)
+	ticker := time.NewTicker(electionTimeout / electionTicks)
 	defer ticker.Stop()
 	for err == nil {
 		select {
@@ -224,7 +224,7 @@ func (s *session) handleTick() {
 		// A learner never campaigns, so nothing else clears its silent leader.
 		_ = s.raft.ForgetLeader()
 	}
-	deadline := time.Now().Add(-s.options.ElectionTimeout)
+	deadline := time.Now().Add(-electionTimeout)
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
 	s.checkLeaderDisk()

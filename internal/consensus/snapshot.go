@@ -36,7 +36,7 @@ func (s *session) beginSnapshotTransfer(message *raftpb.Message) {
 		if err := s.sendSnapshot(trailer); err != nil {
 			s.options.Logger.Warn("snapshot transfer failed", "to", nodeID, "error", err)
 			status = raft.SnapshotFailure
-			syncutil.Sleep(s.ctx, s.getRetryDelay())
+			syncutil.Sleep(s.ctx, heartbeatInterval)
 		} else {
 			s.options.Logger.Info("snapshot sent", "to", nodeID, "index", trailer.Applied.Position.Index, "duration", time.Since(startTime))
 			s.metrics.sentSnapshots.Inc()

@@ -123,7 +123,7 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) (next *Seed, releas
 // median, so that noisy and outlying signatures count for less.
 func computePullWeight(update *Update, medianSquaredRadius float64) float64 {
 	squaredDistance := clampStatistic(update.SquaredDistance, minDivisor)
-	return update.GetWeight() * min(max(medianSquaredRadius, minDivisor)/squaredDistance, 2)
+	return update.getWeight() * min(max(medianSquaredRadius, minDivisor)/squaredDistance, 2)
 }
 
 // planPull makes the centroid a running weighted mean of the signatures that it wins.
@@ -181,7 +181,7 @@ func (p *Plan) planModelStep(seed *seedPlan) {
 	state := seed.next.state
 	norms := make([]float64, len(seed.served))
 	for position, index := range seed.served {
-		state.AbsorbedMass += p.updates[index].GetWeight()
+		state.AbsorbedMass += p.updates[index].getWeight()
 		norms[position] = clampStatistic(p.updates[index].DeltaNorm, minDivisor)
 	}
 	if state.DeltaNorm == nil {
@@ -193,7 +193,7 @@ func (p *Plan) planModelStep(seed *seedPlan) {
 	for position, index := range seed.served {
 		update := &p.updates[index]
 		// An update that was trained from another group's model is maximally stale.
-		staleness := state.AbsorbedMass - update.GetWeight()
+		staleness := state.AbsorbedMass - update.getWeight()
 		if update.BaseGroup == seed.next.ID {
 			staleness = max(staleness-clampStatistic(update.BaseMass, 0), 0)
 		}
@@ -203,7 +203,7 @@ func (p *Plan) planModelStep(seed *seedPlan) {
 	for position, index := range seed.served {
 		// Squaring the factor makes a delta count for less the further it exceeds the limit.
 		clip := min(p.config.ClipMultiple*state.DeltaNorm.Value/norms[position], 1)
-		coefficient := p.updates[index].GetWeight() * min(rates[position], maxRate) * clip * clip
+		coefficient := p.updates[index].getWeight() * min(rates[position], maxRate) * clip * clip
 		p.Steps[index].Model = float32(max(coefficient, minModelCoefficient))
 	}
 }
@@ -219,7 +219,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 		indexes = seed.won
 	}
 	for _, index := range indexes {
-		state.Support += p.updates[index].GetWeight()
+		state.Support += p.updates[index].getWeight()
 	}
 	if len(indexes) > 0 {
 		gap := clampStatistic(p.now-state.ActiveAt, 0)
@@ -234,7 +234,7 @@ func (p *Plan) recordReports(seed *seedPlan) {
 	state := seed.next.state
 	for _, index := range seed.served {
 		update := &p.updates[index]
-		weight := update.GetWeight()
+		weight := update.getWeight()
 		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), weight)
 		contributor := binary.LittleEndian.Uint64(update.Client[:]) ^ binary.LittleEndian.Uint64(update.Client[8:])
 		if len(state.Contributors) < p.config.MinReleaseClients && !slices.Contains(state.Contributors, contributor) {

@@ -30,7 +30,7 @@ import (
 // Defaults of the options.
 const (
 	DefaultEpochInterval  = 2 * time.Second
-	DefaultTicketLifetime = 7 * 24 * time.Hour
+	defaultTicketLifetime = 7 * 24 * time.Hour
 )
 
 // The subdirectories of the data directory.
@@ -68,7 +68,7 @@ type Options struct {
 }
 
 func (o *Options) setDefaults() {
-	o.TicketLifetime = cmp.Or(o.TicketLifetime, DefaultTicketLifetime)
+	o.TicketLifetime = cmp.Or(o.TicketLifetime, defaultTicketLifetime)
 	o.EpochInterval = cmp.Or(o.EpochInterval, DefaultEpochInterval)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Network = cmp.Or[transport.Network](o.Network, transport.TCP{})

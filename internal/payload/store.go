@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 1 << 30
+	// maxCacheBytes limits the payloads that this node keeps in memory as their ingress.
+	maxCacheBytes = 1 << 30
 	// Payloads are refused while less than a tenth of the disk, or maxReservedBytes,
 	// is free. The ledger and the blobs need that space to publish the epoch that
 	// makes payloads collectable.
@@ -53,9 +54,6 @@ type Options struct {
 	NodeID     uint64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// CacheBytes limits the payloads that this node keeps in memory as their
-	// ingress. Zero means 1 GiB.
-	CacheBytes int64
 	// WholeCopies makes this node send whole copies to a majority instead of
 	// fragments. A payload then survives on any one of its holders, and fewer
 	// holders must answer. It is off because it takes three times the bytes on 12
@@ -98,7 +96,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		nodeID:         options.NodeID,
 		records:        records,
-		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		cache:          newCache(maxCacheBytes),
 		dataShardLimit: maxDataShards,
 		extraBytes:     rate.NewLimiter(extraBytesPerSecond, extraBytesPerSecond),
 		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),

@@ -77,8 +77,8 @@ func validateHost(host string) error {
 	return nil
 }
 
-// GetHTTPAddress returns the HOST:PORT that clients dial.
-func (n Node) GetHTTPAddress() string { return net.JoinHostPort(n.Host, strconv.Itoa(n.HTTPPort)) }
+// getHTTPAddress returns the HOST:PORT that clients dial.
+func (n Node) getHTTPAddress() string { return net.JoinHostPort(n.Host, strconv.Itoa(n.HTTPPort)) }
 
 // GetPeerAddress returns the HOST:PORT that other nodes dial.
 func (n Node) GetPeerAddress() string { return net.JoinHostPort(n.Host, strconv.Itoa(n.PeerPort)) }
@@ -144,9 +144,9 @@ func RemoveNode(operatorDirectory, clusterID string, nodeID uint64) error {
 // GetURL returns the base URL of node.
 func (i *Inventory) GetURL(node Node) string {
 	if i.Secure {
-		return "https://" + node.GetHTTPAddress()
+		return "https://" + node.getHTTPAddress()
 	}
-	return "http://" + node.GetHTTPAddress()
+	return "http://" + node.getHTTPAddress()
 }
 
 // GetEndpoints returns the base URL of every node.

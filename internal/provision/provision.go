@@ -117,11 +117,11 @@ func generateSecrets(inventory *Inventory) (map[string][]byte, error) {
 func (i *Inventory) planNode(directory string, node Node, configure Configure) (config.Config, error) {
 	settings := config.NewDefault()
 	settings.ClusterID, settings.NodeID = i.ClusterID, node.ID
-	settings.HTTP.ListenAddress = selectListenAddress(node.GetHTTPAddress())
+	settings.HTTP.ListenAddress = selectListenAddress(node.getHTTPAddress())
 	settings.Peer.ListenAddress = selectListenAddress(node.GetPeerAddress())
 	settings.Tickets.KeysFile = ticketKeysFile
 	for _, member := range i.Nodes {
-		if member.GetPeerAddress() == node.GetHTTPAddress() || member.GetHTTPAddress() == node.GetPeerAddress() {
+		if member.GetPeerAddress() == node.getHTTPAddress() || member.getHTTPAddress() == node.GetPeerAddress() {
 			return settings, fmt.Errorf("nodes %d and %d use the same port on %s", member.ID, node.ID, node.Host)
 		}
 		settings.Peer.Members = append(settings.Peer.Members, config.Member{NodeID: member.ID, Address: member.GetPeerAddress()})

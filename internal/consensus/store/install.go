@@ -53,7 +53,7 @@ func (s *Staging) AddPage(pairs []byte) error {
 		return writeError == nil
 	})
 	if s.writer != nil && s.writer.Raw().EstimatedSize() >= maxTableBytes {
-		err = errors.Join(err, s.FinishTable())
+		err = errors.Join(err, s.finishTable())
 	}
 	return errors.Join(err, writeError, s.store.GetFailure())
 }
@@ -72,8 +72,8 @@ func (s *Staging) setPair(key, value []byte) error {
 	return s.writer.Set(key, value)
 }
 
-// FinishTable syncs and closes the table being written, if any.
-func (s *Staging) FinishTable() error {
+// finishTable syncs and closes the table being written, if any.
+func (s *Staging) finishTable() error {
 	writer := s.writer
 	if s.writer = nil; writer == nil {
 		return nil
@@ -84,7 +84,7 @@ func (s *Staging) FinishTable() error {
 // Discard deletes the staged files. Install does not replace this call.
 func (s *Staging) Discard() {
 	// Store.Failed reports any I/O error.
-	_ = s.FinishTable()
+	_ = s.finishTable()
 	_ = s.store.fs.RemoveAll(s.directory)
 }
 
@@ -93,8 +93,8 @@ func (s *Staging) Discard() {
 func (s *Store) Install(staging *Staging, message *raftpb.Message, applied *wire.Applied, membership *wire.Membership) error {
 	s.updateHardState(message)
 	// The records sort before the state, so they need a table of their own.
-	err := errors.Join(staging.FinishTable(),
-		writeSnapshotRecords(staging.setPair, s.hardState, applied, membership), staging.FinishTable())
+	err := errors.Join(staging.finishTable(),
+		writeSnapshotRecords(staging.setPair, s.hardState, applied, membership), staging.finishTable())
 	if err := s.checkResult(err); err != nil {
 		return err
 	}
