@@ -27,7 +27,7 @@ const (
 	startupDuration = 30 * time.Second
 )
 
-// testCluster is three nodes on a simulated disk, network and clock. Only flushes and operations end an epoch.
+// testCluster is a set of nodes on a simulated disk, network and clock. Only flushes and operations end an epoch.
 type testCluster struct {
 	*testing.T
 	ctx     context.Context
@@ -47,29 +47,49 @@ func runWithCluster(t *testing.T, test func(*testCluster)) {
 }
 
 func startCluster(t *testing.T) *testCluster {
+	c := newCluster(t, testNodeCount)
+	c.formatNodes()
+	c.startNodes()
+	return c
+}
+
+// newCluster returns stopped nodes with empty disks.
+func newCluster(t *testing.T, nodeCount uint64) *testCluster {
 	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}, network: memnet.New(1)}
 	peers := map[uint64]string{}
-	for id := uint64(1); id <= testNodeCount; id++ {
+	for id := uint64(1); id <= nodeCount; id++ {
 		peers[id] = fmt.Sprintf("host%d:1", id)
 	}
 	config := grouping.DefaultConfig()
 	config.InitialSeeds, config.SpareSeeds = 8, 0
-	t.Cleanup(func() {
-		for id := range c.nodes {
-			c.stopNode(id)
-		}
-	})
+	t.Cleanup(c.stopNodes)
 	for id, address := range peers {
 		c.options[id] = Options{
 			ClusterID: "test", NodeID: id, DataDirectory: "/data", PeerListenAddress: address, Peers: peers,
 			TicketKeys: [][]byte{[]byte("key")}, EpochInterval: 1000 * time.Hour, TicketLifetime: time.Minute, Grouping: config,
 			FS: vfs.NewMem(), Network: c.network.Host(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
-		require.NoError(c, Format(c.options[id]))
+	}
+	return c
+}
+
+func (c *testCluster) formatNodes() {
+	for _, options := range c.options {
+		require.NoError(c, Format(options))
+	}
+}
+
+func (c *testCluster) startNodes() {
+	for id := range c.options {
 		c.startNode(id)
 	}
 	time.Sleep(startupDuration)
-	return c
+}
+
+func (c *testCluster) stopNodes() {
+	for id := range c.nodes {
+		c.stopNode(id)
+	}
 }
 
 func (c *testCluster) createTask(tensorName string) {
