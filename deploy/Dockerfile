@@ -1,7 +1,6 @@
 # Build from the repository root: docker build --file deploy/Dockerfile --tag acfl:0.1.0 .
 FROM --platform=$BUILDPLATFORM docker.io/library/golang:1.26 AS build
 ARG TARGETARCH
-ARG VERSION
 ENV CGO_ENABLED=0 GOARCH=$TARGETARCH
 WORKDIR /source
 COPY go.mod go.sum ./
@@ -10,7 +9,7 @@ COPY api api
 COPY client client
 COPY cmd cmd
 COPY internal internal
-RUN go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /acfl ./cmd/acfl
+RUN go build -trimpath -ldflags "-s -w" -o /acfl ./cmd/acfl
 
 FROM scratch
 COPY --from=build /acfl /acfl

@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-// version is set in release builds with -ldflags "-X main.version=VERSION".
-var version string
+// version is the newest entry of CHANGELOG.md.
+const version = "0.1.0"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -37,7 +36,7 @@ func newRootCommand() *cobra.Command {
 It finds the groups among its clients and trains one model for each group.
 
 Start with "acfl demo", or with "acfl cluster up" for a local cluster of your own.`,
-		Version:       getVersion(),
+		Version:       version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -60,14 +59,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		command.GroupID = title
 		root.AddCommand(command)
 	}
-}
-
-func getVersion() string {
-	if version != "" {
-		return version
-	}
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		return build.Main.Version
-	}
-	return "(devel)"
 }

@@ -35,7 +35,7 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 		if settings.Log.Format == "text" {
 			handler = slog.NewTextHandler(command.ErrOrStderr(), logOptions)
 		}
-		return daemon.Run(command.Context(), daemon.Options{Config: settings, Version: getVersion(), Logger: slog.New(handler), Reloads: reloads})
+		return daemon.Run(command.Context(), daemon.Options{Config: settings, Version: version, Logger: slog.New(handler), Reloads: reloads})
 	}
 	return command
 }

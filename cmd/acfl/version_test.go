@@ -1,0 +1,27 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/acfl/acfl/internal/require"
+)
+
+func TestVersionIsConsistent(t *testing.T) {
+	for path, pattern := range map[string]string{
+		"CHANGELOG.md":                  `(?m)^## (\d\S*)`,
+		"clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
+		"deploy/Dockerfile":             `--tag acfl:(\S+)`,
+		"deploy/README.md":              `--tag acfl:(\S+)`,
+		"deploy/kubernetes/acfl.yaml":   `image: acfl:(\S+)`,
+	} {
+		content := string(require.Value(os.ReadFile("../../" + path)))
+		if match := regexp.MustCompile(pattern).FindStringSubmatch(content); match == nil || match[1] != version {
+			t.Errorf("the first match of %s in %s is %q, expected version %s", pattern, path, match, version)
+		}
+	}
+	if _, err := os.Stat("../../internal/node/testdata/" + version); err != nil {
+		t.Errorf("version %s has no format fixture (see docs/storage.md): %v", version, err)
+	}
+}
