@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/require"
 )
 
 type recordingConnection struct {
@@ -32,8 +33,8 @@ func TestSocketCoalescesOnlyOnRequest(t *testing.T) {
 		}
 		return nil
 	}
-	requireNoError(t, s.coalesceWrites(writeRecords))
-	requireNoError(t, writeRecords())
+	require.NoError(t, s.coalesceWrites(writeRecords))
+	require.NoError(t, writeRecords())
 	if sizes := recorder.writeSizes; len(sizes) != 2+5 || sizes[0] != coalescingBytes || sizes[1] != coalescingBytes/4 {
 		t.Fatalf("the writes had the sizes %v", sizes)
 	}
@@ -41,12 +42,12 @@ func TestSocketCoalescesOnlyOnRequest(t *testing.T) {
 
 func TestLargeModelArrivesIntactOverTLS(t *testing.T) {
 	pair, err := auth.GenerateAuthority("test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	coordinator := &fakeCoordinator{modelBody: make([]byte, maxTestBodyBytes+1)}
 	_, err = rand.NewChaCha8([32]byte{}).Read(coordinator.modelBody)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := startServer(t, coordinator, func(options *Options) {
 		options.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
 	})
