@@ -139,7 +139,7 @@ func (p *Plan) planPull(seed *seedPlan) {
 	state.SquaredRadius = state.SquaredRadius.addValues(distances)
 	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }
 	if state.Composite {
-		computeWeight = (*Update).GetWeight
+		computeWeight = (*Update).getWeight
 	}
 	mass := state.CentroidMass
 	for _, index := range seed.won {

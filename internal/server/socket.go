@@ -63,7 +63,7 @@ func (s *socket) coalesceWrites(write func() error) error {
 	s.writer = nil
 	if err = cmp.Or(err, writer.Flush()); err != nil {
 		// TLS counts the unsent records as sent, so the connection is unusable.
-		s.Conn.Close()
+		s.Close()
 	}
 	return err
 }
