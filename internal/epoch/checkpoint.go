@@ -16,10 +16,13 @@ const (
 )
 
 // addPeriodicCheckpoint saves the model that seed serves in catalog, unless this hour of task time has a checkpoint.
+// If a merge checkpoint has the version of catalog, it waits for the next release, since a rollback selects by version.
 func addPeriodicCheckpoint(seed *ledgerpb.Seed, catalog *ledgerpb.Catalog) {
 	hasCheckpoint := slices.ContainsFunc(seed.Checkpoints, func(checkpoint *ledgerpb.Checkpoint) bool {
-		return checkpoint.Merged == nil &&
-			checkpoint.TaskTimeMilliseconds/hourMilliseconds == catalog.TaskTimeMilliseconds/hourMilliseconds
+		if checkpoint.Merged != nil {
+			return checkpoint.Version == catalog.Version
+		}
+		return checkpoint.TaskTimeMilliseconds/hourMilliseconds == catalog.TaskTimeMilliseconds/hourMilliseconds
 	})
 	if !hasCheckpoint {
 		addCheckpoint(seed, &ledgerpb.Checkpoint{Version: catalog.Version, TaskTimeMilliseconds: catalog.TaskTimeMilliseconds})

@@ -24,3 +24,15 @@ func TestCheckpointsKeepRecentHoursDaysAndMerges(t *testing.T) {
 		t.Errorf("kept versions %v, expected %v", versions, expected)
 	}
 }
+
+// A rollback selects a checkpoint by its version.
+func TestPeriodicCheckpointNeverSharesTheVersionOfAMerge(t *testing.T) {
+	seed := &ledgerpb.Seed{}
+	addCheckpoint(seed, &ledgerpb.Checkpoint{Version: 5, Merged: &ledgerpb.Seed{}})
+	// The releases of epochs 6 and 7 each see the previous epoch's catalog.
+	addPeriodicCheckpoint(seed, &ledgerpb.Catalog{Version: 5})
+	addPeriodicCheckpoint(seed, &ledgerpb.Catalog{Version: 6})
+	if len(seed.Checkpoints) != 2 || seed.Checkpoints[1].Version != 6 {
+		t.Errorf("checkpoints are %v, expected the merge at version 5 and a periodic one at version 6", seed.Checkpoints)
+	}
+}
