@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 )
 
 // validator collects failures, so that one run names every invalid setting.
@@ -49,7 +50,12 @@ func ValidateAddress(address string, hasTLS bool) error {
 // IsLoopbackAddress reports whether the HOST:PORT address is reachable only from this machine.
 func IsLoopbackAddress(address string) bool {
 	host, _, err := net.SplitHostPort(address)
-	return err == nil && (host == "localhost" || net.ParseIP(host).IsLoopback())
+	return err == nil && IsLoopbackHost(host)
+}
+
+// IsLoopbackHost is IsLoopbackAddress for a host without a port.
+func IsLoopbackHost(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 // Validate returns an error that names every invalid setting.

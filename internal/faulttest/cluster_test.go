@@ -29,8 +29,10 @@ const (
 	recoveryTimeout = 40 * time.Second
 )
 
-func formatHost(nodeID uint64) string        { return fmt.Sprintf("node-%d", nodeID) }
-func formatHTTPAddress(nodeID uint64) string { return formatHost(nodeID) + ":80" }
+func formatHost(nodeID uint64) string { return fmt.Sprintf("node-%d", nodeID) }
+
+// formatHTTPAddress returns a loopback address, since a node without authentication refuses any other Host.
+func formatHTTPAddress(nodeID uint64) string { return fmt.Sprintf("127.0.0.%d:80", nodeID) }
 
 // machine is what outlasts a node's processes.
 type machine struct {

@@ -207,7 +207,7 @@ func (f *fixture) openConnection() *rawConnection {
 // startUpload declares declaredBytes and sends sentBytes of them.
 func (c *rawConnection) startUpload(clientID string, declaredBytes, sentBytes int, extraHeader string) *rawConnection {
 	c.t.Helper()
-	_, err := fmt.Fprintf(c, "PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n%s\r\n%s",
+	_, err := fmt.Fprintf(c, "PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s",
 		clientID, declaredBytes, extraHeader, make([]byte, sentBytes))
 	require.NoError(c.t, err)
 	return c

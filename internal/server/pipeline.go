@@ -2,10 +2,12 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/auth"
+	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/task"
 )
@@ -108,8 +111,7 @@ func (s *Server) authorizeRequest(r route, e *exchange) (auth.Identity, error) {
 
 func (s *Server) authenticateRequest(r route, e *exchange) (auth.Identity, error) {
 	if s.options.Verifier == nil {
-		// With no token to lack, any web page in the user's browser could otherwise post to the loopback port.
-		if err := s.crossOrigin.Check(e.request); err != nil {
+		if err := s.checkOrigin(e.request); err != nil {
 			return auth.Identity{}, api.NewProblem(api.CodeForbidden, "%v", err)
 		}
 		if r.roles[0] == auth.RoleClient {
@@ -126,6 +128,15 @@ func (s *Server) authenticateRequest(r route, e *exchange) (auth.Identity, error
 		return identity, api.NewProblem(api.CodeUnauthenticated, "%v", err)
 	}
 	return identity, nil
+}
+
+// checkOrigin keeps web pages from using a node that needs no token. A page that rebinds its DNS name to
+// a loopback address is same-origin with the node, so only Host reveals it. With TLS the certificate stops that page.
+func (s *Server) checkOrigin(request *http.Request) error {
+	if s.options.TLS == nil && !config.IsLoopbackHost((&url.URL{Host: request.Host}).Hostname()) {
+		return fmt.Errorf("without authentication the Host header must be localhost or a loopback address, got %.100q", request.Host)
+	}
+	return s.crossOrigin.Check(request)
 }
 
 // writeProblem is the only place that turns an error into a reply.
