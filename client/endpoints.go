@@ -30,6 +30,8 @@ type endpoint struct {
 	// The fields below are guarded by endpointPool.mutex.
 	inFlightCount int
 	isDown        bool
+	// isMisconfigured is set if the latest request failed on the node's certificate or URL scheme.
+	isMisconfigured bool
 	// nextProbeTime is the time until which isDown is taken as current.
 	nextProbeTime time.Time
 	// probeDone is non-nil while a probe runs, and is closed when it ends.
@@ -110,7 +112,16 @@ func (p *endpointPool) releaseEndpoint(e *endpoint, succeeded bool, downTime tim
 
 func (e *endpoint) setHealth(downTime time.Duration) {
 	e.isDown = downTime > 0
+	e.isMisconfigured = e.isMisconfigured && e.isDown
 	e.nextProbeTime = time.Now().Add(max(downTime, probeDelay))
+}
+
+// recordMisconfiguration stores the class of a failure of e, and reports whether every node is now misconfigured.
+func (p *endpointPool) recordMisconfiguration(e *endpoint, isMisconfigured bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	e.isMisconfigured = isMisconfigured
+	return !slices.ContainsFunc(p.endpoints, func(other *endpoint) bool { return !other.isMisconfigured })
 }
 
 // shouldFailOver reports whether e is down and another node is up.

@@ -77,7 +77,9 @@ func (h *harness) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err := handle(recorder, r); err != nil {
 		return nil, err
 	}
-	return recorder.Result(), nil
+	reply := recorder.Result()
+	reply.Request = r
+	return reply, nil
 }
 
 func (h *harness) serve(w http.ResponseWriter, r *http.Request) error {

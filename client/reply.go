@@ -46,7 +46,9 @@ func HasCode(err error, code api.Code) bool {
 
 type failureClass struct {
 	isPermanent bool
-	retryAfter  time.Duration
+	// isMisconfigured is set if no retry on the same node can succeed. Another node may still serve.
+	isMisconfigured bool
+	retryAfter      time.Duration
 	// downTime is positive if the failure is specific to the node.
 	downTime time.Duration
 }
@@ -56,7 +58,7 @@ func classifyFailure(err error) failureClass {
 	if !isReply {
 		_, isLocal := errors.AsType[permanentError](err)
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		return failureClass{isPermanent: isLocal || isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime}
+		return failureClass{isPermanent: isLocal, isMisconfigured: isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime}
 	}
 	switch {
 	case reply.status == http.StatusTooManyRequests, reply.status == http.StatusRequestTimeout,

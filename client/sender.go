@@ -113,7 +113,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 			return nil
 		}
 		failure := classifyFailure(err)
-		if ctx.Err() != nil || failure.isPermanent {
+		if ctx.Err() != nil || failure.isPermanent || s.pool.recordMisconfiguration(node, failure.isMisconfigured) {
 			s.pool.releaseEndpoint(node, false, 0)
 			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 		}
@@ -196,6 +196,10 @@ func (s *sender) sendTo(ctx context.Context, node *endpoint, r request, body io.
 		return err
 	}
 	defer reply.Body.Close()
+	// net/http follows a 301, 302 or 303 with a GET, whose reply is not the outcome of r.
+	if final := reply.Request; final != nil && final.Method != r.method {
+		return permanentError{fmt.Errorf("a redirect to %s changed the method to %s; expected status 307 or 308", final.URL.Redacted(), final.Method)}
+	}
 	if reply.StatusCode/100 != 2 {
 		return readStatusError(reply)
 	}

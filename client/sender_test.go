@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -179,4 +181,35 @@ func TestConnectReportsConfigurationErrorsWithoutRetrying(t *testing.T) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
+}
+
+func TestCertificateErrorIsPermanentOnlyOnEveryNode(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		untrusted := &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}
+		refuseCertificate := func(http.ResponseWriter, *http.Request) error { return untrusted }
+		c := h.newClient(nil)
+		h.checkIn(c)
+		h.setFault(h.findRequests("checkins")[0].URL.Host, -1, refuseCertificate)
+		if _, err := c.CheckIn(h.Context(), h.newUpdate().Signature); err != nil {
+			h.Errorf("error = %v with one untrusted node, expected a failover", err)
+		}
+		h.setFault("", -1, refuseCertificate)
+		start := time.Now()
+		if _, err := c.CheckIn(h.Context(), nil); !errors.Is(err, untrusted) || time.Since(start) != 0 {
+			h.Errorf("error = %v after %v, expected the certificate error without a backoff", err, time.Since(start))
+		}
+	})
+}
+
+// net/http follows a 301, 302 or 303 with a GET, whose success says nothing of the original request.
+func TestRedirectThatChangesTheMethodIsAnError(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		h.setFault(taskPath, 1, func(w http.ResponseWriter, r *http.Request) error {
+			http.Redirect(w, r, "http://b.test"+taskPath, http.StatusMovedPermanently)
+			return nil
+		})
+		if _, err := h.admin.CreateTask(h.Context(), []byte("not a task")); err == nil || !strings.Contains(err.Error(), "redirect") {
+			h.Errorf("error = %v, expected one that names the redirect", err)
+		}
+	})
 }
