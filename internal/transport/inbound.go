@@ -20,12 +20,16 @@ const (
 	// maxInboundConnections includes connections that are not yet authenticated.
 	maxInboundConnections = 4096
 	acceptRetryInterval   = 50 * time.Millisecond
+	// maxPongInterval bounds the time without a pong while bytes arrive.
+	maxPongInterval = suspectTicks * tickInterval
 )
 
 // An inbound connection carries another node's requests and their replies.
 type inbound struct {
 	*connection
 	remote hello
+	// lastPongTime belongs to the read loop.
+	lastPongTime time.Time
 
 	mutex   sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -70,13 +74,27 @@ func (t *Transport) serveConnection(raw net.Conn) {
 	if p := t.getPeer(in.remote.nodeID); p != nil && !in.remote.bulk {
 		p.retryNow()
 	}
+	s.onRead = in.reportProgress
 	in.exchangeFrames(s, in.dispatchFrame)
+}
+
+// reportProgress sends an unrequested pong. Pings queue behind a large frame, so on a slow link
+// the dialer would otherwise time out, close the connection and send the same frame again.
+func (in *inbound) reportProgress() {
+	if time.Since(in.lastPongTime) >= maxPongInterval {
+		in.sendPong()
+	}
+}
+
+func (in *inbound) sendPong() {
+	in.lastPongTime = time.Now()
+	in.tryEnqueue(encodeFrame(kindPong, 0, ""))
 }
 
 func (in *inbound) dispatchFrame(received frame) error {
 	switch received.kind {
 	case kindPing:
-		in.tryEnqueue(encodeFrame(kindPong, 0, ""))
+		in.sendPong()
 	case kindMessage:
 		in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
 	case kindCancel:
