@@ -171,15 +171,19 @@ func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 
 // Pebble ingests a snapshot by hard links, and copies the files where there are none.
 func TestSnapshotIsInstalledWithoutHardLinks(t *testing.T) {
-	runClusterTest(t, 3, 1, nil, func(_ *testing.T, c *testCluster) {
-		c.writeKeys(1, 3)
-		c.nodes[3].diskFault.Store(new(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpLink {
-				return syscall.ENOTSUP
-			}
-			return nil
-		}))
-		c.wipeNodes(3)
-		c.waitForConvergence()
-	})
+	for _, linkError := range []error{syscall.ENOTSUP, syscall.EPERM} {
+		t.Run(linkError.Error(), func(t *testing.T) {
+			runClusterTest(t, 3, 1, nil, func(_ *testing.T, c *testCluster) {
+				c.writeKeys(1, 3)
+				c.nodes[3].diskFault.Store(new(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpLink {
+						return linkError
+					}
+					return nil
+				}))
+				c.wipeNodes(3)
+				c.waitForConvergence()
+			})
+		})
+	}
 }

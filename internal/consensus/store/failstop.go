@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -98,8 +99,9 @@ func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 func (f *failStopFS) Link(oldName, newName string) (unsupported error) {
 	err := f.runMutation(func() error {
 		err := f.FS.Link(oldName, newName)
-		if errors.Is(err, errors.ErrUnsupported) {
-			unsupported, err = err, nil
+		// link(2) on Linux reports this as EPERM, which Pebble would take for a permission error.
+		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) {
+			unsupported, err = errors.ErrUnsupported, nil
 		}
 		return err
 	})
