@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -249,5 +250,10 @@ func TestMembershipChanges(t *testing.T) {
 	waitUntil(t, "node 3 is listed as unreachable", func() bool {
 		return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: 3, PeerAddress: c.GetNodes()[2].PeerAddress, Voter: true})
 	})
-	c.requireOutput("3 "+c.GetNodes()[2].PeerAddress+" voter", "member", "list")
+	// Each node detects the failure by itself, and any of them may answer.
+	waitUntil(t, "the table shows node 3 as unreachable", func() bool {
+		output, err := c.tryCommand("member", "list")
+		require.NoError(t, err)
+		return strings.Contains(strings.Join(strings.Fields(output), " "), "3 "+c.GetNodes()[2].PeerAddress+" voter false")
+	})
 }
