@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// A paused or partitioned node looks like a slow one. Hedging would tell them apart, but it doubles
+// A paused or partitioned node looks like a slow one. Hedging would distinguish them, but it doubles
 // the upload bytes exactly when the cluster or the client's link is overloaded. So a node that has
 // been silent for probeDelay is asked for /readyz instead, and its requests move only if that fails.
 const (

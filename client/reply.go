@@ -71,7 +71,7 @@ func classifyFailure(err error) failureClass {
 	return failureClass{isPermanent: true}
 }
 
-// isDefiniteRefusal reports whether the cluster refused an update for good. A refusal of the token
+// isDefiniteRefusal reports whether the cluster permanently refused an update. A refusal of the token
 // is not definite, nor is one from a cluster that awaits its restore.
 func isDefiniteRefusal(err error) bool {
 	reply, isReply := errors.AsType[*statusError](err)

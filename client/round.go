@@ -24,7 +24,7 @@ type Trainer struct {
 	LocalModel Parameters
 }
 
-// ModelSource tells which model of a round had the lowest held-out loss.
+// ModelSource identifies which model of a round had the lowest held-out loss.
 type ModelSource string
 
 // The model sources.

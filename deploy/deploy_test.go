@@ -78,7 +78,7 @@ func scrapeActiveNode(t *testing.T) string {
 	ctx := t.Context()
 	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Secure: true})
 	options := client.Options{
-		Endpoints: nodes.Endpoints(),
+		Endpoints: nodes.GetEndpoints(),
 		RootCAs:   nodes.Credentials.RootCAs,
 		Token:     func(context.Context) (string, error) { return nodes.Credentials.IssueClientToken("device") },
 	}

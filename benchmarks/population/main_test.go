@@ -17,7 +17,7 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 	var file bytes.Buffer
 	for _, isRestored := range []bool{false, true} {
 		cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true, Executable: executable})
-		admin, err := client.NewAdmin(client.Options{Endpoints: cluster.Endpoints(), RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken)
+		admin, err := client.NewAdmin(client.Options{Endpoints: cluster.GetEndpoints(), RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -32,7 +32,7 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 			}
 		}
 		report, err := bench.Run(t.Context(), bench.Options{
-			Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials, Progress: io.Discard,
+			Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Progress: io.Discard,
 			Config: bench.Config{
 				Rate: 50, DurationSeconds: 2, DrainSeconds: 60, ClientCount: clientCount, GroupCount: 3, ParameterCount: 1000,
 				SignatureSize: 64, Connections: bench.ConnectionsPooled, MaxInFlight: 64, ShardCount: 1,

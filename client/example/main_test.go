@@ -13,7 +13,7 @@ import (
 func TestServedModelConvergesToTheData(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1})
 	var output strings.Builder
-	if err := trainDevices(t.Context(), cluster.Endpoints()[0], &output); err != nil {
+	if err := trainDevices(t.Context(), cluster.GetEndpoints()[0], &output); err != nil {
 		t.Fatal(err)
 	}
 	t.Log(output.String())

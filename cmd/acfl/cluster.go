@@ -36,7 +36,7 @@ func newClusterCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Run a cluster of node processes on loopback until interrupted",
 		Long: `Run a cluster of node processes on loopback until interrupted. Once it is ready, DATA_DIR/cluster.json
-lists each node's URL, process ID and command. A node that dies is not restarted; its command restarts it.
+lists each node's URL, process ID and command. A node that exits is not restarted; its command restarts it.
 The same --data-dir again restarts the same cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runLocalCluster(command, options, asJSON) },

@@ -27,7 +27,7 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Start a local cluster and watch it find the communities among simulated clients",
 		Long: `Start a temporary cluster on loopback, and let simulated clients train a next-token model against it.
-The cluster starts with far more seeds than there are communities, and is never told their number.
+The cluster starts with far more seeds than there are communities, and is not given their number.
 The demo ends with each community's loss beside that of local training and of one global model.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

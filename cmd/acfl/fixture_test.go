@@ -186,7 +186,7 @@ func (c *testCluster) sendRequest(nodeIndex int, token, target string, body []by
 	c.t.Helper()
 	method, path, _ := strings.Cut(target, " ")
 	waitUntil(c.t, target+" has a definite reply", func() bool {
-		request, err := http.NewRequest(method, c.Endpoints()[nodeIndex]+path, bytes.NewReader(body))
+		request, err := http.NewRequest(method, c.GetEndpoints()[nodeIndex]+path, bytes.NewReader(body))
 		require.NoError(c.t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 		for pair := range slices.Chunk(header, 2) {

@@ -156,7 +156,7 @@ func TestNodeWithoutQuorumStaysReachableAndRefuses(t *testing.T) {
 	c.createTask()
 	require.NoError(t, c.Kill(2))
 	waitUntil(t, "node 1 is not ready", func() bool {
-		response, err := c.http.Get(c.Endpoints()[0] + "/readyz")
+		response, err := c.http.Get(c.GetEndpoints()[0] + "/readyz")
 		require.NoError(t, err)
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != ""
@@ -172,7 +172,7 @@ func (c *testCluster) reloadNode(expected string) {
 	countLines := func() int { return bytes.Count(readTestFile(c.t, node.LogFile), []byte(expected)) }
 	before := countLines()
 	require.NoError(c.t, c.Signal(node.ID, syscall.SIGHUP))
-	waitUntil(c.t, "the log says "+expected, func() bool { return countLines() > before })
+	waitUntil(c.t, "the log contains "+expected, func() bool { return countLines() > before })
 	c.http.CloseIdleConnections()
 }
 

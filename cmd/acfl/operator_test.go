@@ -66,7 +66,7 @@ func TestExportedModelKeepsTaskOptions(t *testing.T) {
 func TestConnectionErrorsNameTheirFlag(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, nil)
-	_, err := executeCommand(t, "status", "--endpoints", c.Endpoints()[0])
+	_, err := executeCommand(t, "status", "--endpoints", c.GetEndpoints()[0])
 	require.ErrorContains(t, err, "--ca-file")
 	_, err = executeCommand(t, "status", "--operator-dir", c.Directory)
 	require.ErrorContains(t, err, `--operator-dir must be the "operator" subdirectory`)
@@ -111,7 +111,7 @@ func TestGroupOperationsAreOrderedEvents(t *testing.T) {
 	}
 
 	events := queryCluster[api.EventList](c, "events")
-	for _, endpoint := range c.Endpoints() {
+	for _, endpoint := range c.GetEndpoints() {
 		if local := queryCluster[api.EventList](c, "events", "--after", 2, "--endpoints", endpoint); len(local.Events) < 4 || !reflect.DeepEqual(local.Events, events.Events[2:]) {
 			t.Errorf("%s lists %+v, expected the end of %+v", endpoint, local, events)
 		}
@@ -230,7 +230,7 @@ func TestMembershipChanges(t *testing.T) {
 
 	require.NoError(t, c.Kill(2))
 	require.NoError(t, os.RemoveAll(filepath.Dir(c.GetNodes()[1].ConfigFile)))
-	c.requireFailure("1 of 4 endpoints are not confirmed as serving: "+c.Endpoints()[1], "cluster", "status")
+	c.requireFailure("1 of 4 endpoints are not confirmed as serving: "+c.GetEndpoints()[1], "cluster", "status")
 	replacement, err := c.AddNode(2)
 	require.NoError(t, err)
 	c.requireOutput("Node 2 is replaced", "member", "replace", 2, replacement.PeerAddress)

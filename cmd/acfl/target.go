@@ -106,5 +106,5 @@ func (f *clusterFlags) openTarget(ctx context.Context, configure func(*config.Co
 	if err != nil {
 		return nil, fmt.Errorf("start local cluster: %w", err)
 	}
-	return &clusterTarget{Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
+	return &clusterTarget{Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
 }

@@ -100,7 +100,7 @@ func printTask(output io.Writer, schema api.Task) {
 
 type exportResult struct {
 	File string `json:"file"`
-	// Group is the successor if the requested group is gone.
+	// Group is the successor if the requested group was merged or retired.
 	Group   uint64 `json:"group"`
 	Version uint64 `json:"version"`
 }

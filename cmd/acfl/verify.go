@@ -100,7 +100,7 @@ func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err erro
 	defer func() { err = errors.Join(err, target.Close()) }()
 	options := f.options
 	options.Endpoints, options.AdminToken = target.Endpoints, target.Credentials.AdminToken
-	options.MintClientToken = target.Credentials.IssueClientToken
+	options.IssueClientToken = target.Credentials.IssueClientToken
 	options.HTTPClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: target.Credentials.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,

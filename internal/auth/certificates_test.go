@@ -57,8 +57,8 @@ func TestPeersNeedACertificateOfTheCluster(t *testing.T) {
 	issue := createAuthority(t)
 	server := require.Value(LoadCertificates(issue(1), 1))
 	member := require.Value(LoadCertificates(issue(2), 2)).NewPeerConfig()
-	stranger := require.Value(LoadCertificates(createAuthority(t)(2), 2)).NewPeerConfig()
-	for client, isAccepted := range map[*tls.Config]bool{member: true, stranger: false, {}: false} {
+	foreign := require.Value(LoadCertificates(createAuthority(t)(2), 2)).NewPeerConfig()
+	for client, isAccepted := range map[*tls.Config]bool{member: true, foreign: false, {}: false} {
 		client.ServerName, client.RootCAs = "node-1.acfl", server.authorities
 		if _, err := runHandshake(client, server.NewPeerConfig()); (err == nil) != isAccepted {
 			t.Errorf("got error %v, expected accepted = %t", err, isAccepted)

@@ -66,5 +66,5 @@ func writeSyntheticClients(writer *frameWriter, keys iter.Seq[[]byte], isKnown m
 			break
 		}
 	}
-	return w.flush()
+	return w.flushEntries()
 }

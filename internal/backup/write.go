@@ -86,12 +86,12 @@ type entryWriter struct {
 
 func (w *entryWriter) flushIfFull() bool {
 	if len(w.entries.Clients) >= maxClientsPerRecord || len(w.entries.Events) >= maxEventsPerRecord {
-		w.err = w.flush()
+		w.err = w.flushEntries()
 	}
 	return w.err == nil
 }
 
-func (w *entryWriter) flush() error {
+func (w *entryWriter) flushEntries() error {
 	if w.err != nil {
 		return w.err
 	}
@@ -105,7 +105,7 @@ func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) erro
 		w.entries.Clients = append(w.entries.Clients, entry)
 		return w.flushIfFull()
 	})
-	return errors.Join(err, w.flush())
+	return errors.Join(err, w.flushEntries())
 }
 
 func writeEvents(writer *frameWriter, view *ledger.View, replica *replicated.Ledger) error {
@@ -118,7 +118,7 @@ func writeEvents(writer *frameWriter, view *ledger.View, replica *replicated.Led
 		w.entries.Events = append(w.entries.Events, event)
 		return w.flushIfFull()
 	})
-	return errors.Join(err, w.flush(), snapshot.Close())
+	return errors.Join(err, w.flushEntries(), snapshot.Close())
 }
 
 func writeBlobs(ctx context.Context, writer *frameWriter, view *ledger.View, store *catalog.Store) error {

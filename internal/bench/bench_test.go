@@ -99,7 +99,7 @@ func corruptReceipt(corrupt func(*api.Receipt)) interceptor {
 	}
 }
 
-func refuse(code api.Code) interceptor {
+func refuseWithCode(code api.Code) interceptor {
 	return func(_ *fakecluster.Cluster, w http.ResponseWriter, _ *http.Request) bool {
 		w.Header().Set("Retry-After", "1")
 		fakecluster.WriteProblem(w, api.NewProblem(code, "injected"))
@@ -116,8 +116,8 @@ func TestEachCheckDetectsItsBug(t *testing.T) {
 		"latest receipt is":     onNthRequest("/latest", 1, corruptReceipt(func(r *api.Receipt) { r.Sequence-- })),
 		"version fell":          onNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { s.Version = 0 })),
 		"last sequence is":      onNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { clear(s.Uploads) })),
-		"valid upload failed":   onNthRequest("/updates/", 5, refuse(api.CodeInvalidTicket)),
-		"valid check-in failed": onNthRequest("/checkins", 5, refuse(api.CodeForbidden)),
+		"valid upload failed":   onNthRequest("/updates/", 5, refuseWithCode(api.CodeInvalidTicket)),
+		"valid check-in failed": onNthRequest("/checkins", 5, refuseWithCode(api.CodeForbidden)),
 	} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
@@ -132,7 +132,7 @@ func TestEachCheckDetectsItsBug(t *testing.T) {
 func TestUploadWithoutOutcomeFailsVerification(t *testing.T) {
 	t.Parallel()
 	options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
-		return strings.Contains(r.URL.Path, "/updates/") && refuse(api.CodeOverloaded)(fake, w, r)
+		return strings.Contains(r.URL.Path, "/updates/") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
 	}).options
 	options.Config.DrainSeconds, options.Config.MaxInFlight = 2, 3
 	report := runBenchmark(t, options)
@@ -141,10 +141,10 @@ func TestUploadWithoutOutcomeFailsVerification(t *testing.T) {
 	}
 }
 
-func TestWaitingCheckInsDoNotShieldOverloadedCluster(t *testing.T) {
+func TestWaitingCheckInsDoNotReduceOfferedLoad(t *testing.T) {
 	t.Parallel()
 	options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
-		return strings.Contains(r.URL.Path, "/checkins") && refuse(api.CodeOverloaded)(fake, w, r)
+		return strings.Contains(r.URL.Path, "/checkins") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
 	}).options
 	options.Config.DrainSeconds, options.Config.MaxInFlight, options.Config.ClientCount = 2, 20, 1000
 	report := runBenchmark(t, options)
@@ -155,7 +155,7 @@ func TestWaitingCheckInsDoNotShieldOverloadedCluster(t *testing.T) {
 
 func TestRefusalCountsAndDelaysAcknowledgment(t *testing.T) {
 	t.Parallel()
-	report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuse(api.CodeOverloaded))).options)
+	report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuseWithCode(api.CodeOverloaded))).options)
 	assertVerified(t, report)
 	if report.RefusedCount != 1 || report.AckMax < 1000 || report.OnTimeShare == 1 {
 		t.Errorf("refused = %d, max latency = %v ms, on time = %v", report.RefusedCount, report.AckMax, report.OnTimeShare)

@@ -11,7 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/task"
 )
 
-// ConnectionMode tells how a check-in gets its connection.
+// ConnectionMode selects how a check-in gets its connection.
 type ConnectionMode string
 
 // The connection modes.

@@ -97,7 +97,7 @@ type Histogram struct {
 
 const maxRecordedDuration = time.Hour
 
-func (h *Histogram) allocate() *hdrhistogram.Histogram {
+func (h *Histogram) allocateCounts() *hdrhistogram.Histogram {
 	if h.microseconds == nil {
 		const significantDigits = 2
 		h.microseconds = hdrhistogram.New(1, maxRecordedDuration.Microseconds(), significantDigits)
@@ -106,12 +106,12 @@ func (h *Histogram) allocate() *hdrhistogram.Histogram {
 }
 
 func (h *Histogram) recordDuration(duration time.Duration) {
-	_ = h.allocate().RecordValue(min(max(duration, 0), maxRecordedDuration).Microseconds()) // The value is in range.
+	_ = h.allocateCounts().RecordValue(min(max(duration, 0), maxRecordedDuration).Microseconds()) // The value is in range.
 }
 
 func (h *Histogram) addHistogram(other Histogram) {
 	if other.microseconds != nil {
-		h.allocate().Merge(other.microseconds)
+		h.allocateCounts().Merge(other.microseconds)
 	}
 }
 

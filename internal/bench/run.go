@@ -77,17 +77,17 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer s.admin.Close()
-	if err := s.connect(ctx); err != nil {
+	if err := s.connectToCluster(ctx); err != nil {
 		return nil, err
 	}
 	defer s.cluster.Close()
-	if err := s.measure(ctx); err != nil {
+	if err := s.measureLoad(ctx); err != nil {
 		return nil, err
 	}
 	return newReport(&s.recorder.measurements), nil
 }
 
-func (s *shard) connect(ctx context.Context) error {
+func (s *shard) connectToCluster(ctx context.Context) error {
 	body, err := s.workload.encodeTask()
 	if err != nil {
 		return err
@@ -112,7 +112,7 @@ func (s *shard) connect(ctx context.Context) error {
 	return err
 }
 
-func (s *shard) measure(ctx context.Context) error {
+func (s *shard) measureLoad(ctx context.Context) error {
 	before, err := s.flushAndGetStatus(ctx)
 	if err != nil {
 		return err

@@ -11,27 +11,27 @@ import (
 // validator collects failures, so that one run names every invalid setting.
 type validator struct{ failures []error }
 
-func (v *validator) require(condition bool, setting, format string, arguments ...any) {
+func (v *validator) requireCondition(condition bool, setting, format string, arguments ...any) {
 	if !condition {
 		v.failures = append(v.failures, fmt.Errorf("%s: %s", setting, fmt.Sprintf(format, arguments...)))
 	}
 }
 
 func (v *validator) requireSet(setting, value string) {
-	v.require(value != "", setting, "is required")
+	v.requireCondition(value != "", setting, "is required")
 }
 
 func (v *validator) requireDuration(setting string, value Duration) {
-	v.require(value.Duration > 0, setting, `must be a positive duration with a unit, such as "500ms", "30s" or "168h"`)
+	v.requireCondition(value.Duration > 0, setting, `must be a positive duration with a unit, such as "500ms", "30s" or "168h"`)
 }
 
 func requirePositive[T ~int | ~int64 | ~uint64 | ~float64](v *validator, setting string, value T) {
-	v.require(value > 0, setting, "must be positive, got %v", value)
+	v.requireCondition(value > 0, setting, "must be positive, got %v", value)
 }
 
 func (v *validator) requireAddress(setting, address string, hasTLS bool) {
 	err := ValidateAddress(address, hasTLS)
-	v.require(err == nil, setting, "%v", err)
+	v.requireCondition(err == nil, setting, "%v", err)
 }
 
 // ValidateAddress checks the syntax of address, and that it is a loopback address unless hasTLS.
@@ -65,7 +65,7 @@ func (c Config) Validate() error {
 	requirePositive(v, "node_id", c.NodeID)
 	v.requireSet("data_directory", c.DataDirectory)
 	v.requireDuration("epoch_interval", c.EpochInterval)
-	v.require(c.Log.Format == "json" || c.Log.Format == "text", "log.format", `must be "json" or "text", got %q`, c.Log.Format)
+	v.requireCondition(c.Log.Format == "json" || c.Log.Format == "text", "log.format", `must be "json" or "text", got %q`, c.Log.Format)
 	v.requireAddress("http.listen_address", c.HTTP.ListenAddress, c.TLS.IsEnabled())
 	v.requireDuration("http.drain_timeout", c.HTTP.DrainTimeout)
 	v.requireSet("tickets.keys_file", c.Tickets.KeysFile)
@@ -83,12 +83,12 @@ func (c Config) validatePeer(v *validator) {
 	for index, member := range c.Peer.Members {
 		setting := fmt.Sprintf("peer.members[%d]", index)
 		requirePositive(v, setting+".node_id", member.NodeID)
-		v.require(!nodeIDs[member.NodeID], setting+".node_id", "%d is listed twice", member.NodeID)
+		v.requireCondition(!nodeIDs[member.NodeID], setting+".node_id", "%d is listed twice", member.NodeID)
 		v.requireAddress(setting+".address", member.Address, c.TLS.IsEnabled())
-		v.require(!addresses[member.Address], setting+".address", "%q is listed twice", member.Address)
+		v.requireCondition(!addresses[member.Address], setting+".address", "%q is listed twice", member.Address)
 		nodeIDs[member.NodeID], addresses[member.Address] = true, true
 	}
-	v.require(nodeIDs[c.NodeID], "peer.members", "must list this node (node_id %d)", c.NodeID)
+	v.requireCondition(nodeIDs[c.NodeID], "peer.members", "must list this node (node_id %d)", c.NodeID)
 }
 
 func (c Config) validateSecurity(v *validator) {
@@ -96,7 +96,7 @@ func (c Config) validateSecurity(v *validator) {
 		v.requireSet("tls.ca_file", c.TLS.CAFile)
 		v.requireSet("tls.certificate_file", c.TLS.CertificateFile)
 		v.requireSet("tls.key_file", c.TLS.KeyFile)
-		v.require((c.TLS.HTTPCertificateFile == "") == (c.TLS.HTTPKeyFile == ""),
+		v.requireCondition((c.TLS.HTTPCertificateFile == "") == (c.TLS.HTTPKeyFile == ""),
 			"tls.http_key_file", "must be set together with tls.http_certificate_file")
 	}
 	if c.Auth.IsEnabled() {
@@ -104,7 +104,7 @@ func (c Config) validateSecurity(v *validator) {
 		v.requireSet("auth.operator_tokens_file", c.Auth.OperatorTokensFile)
 		return
 	}
-	v.require(IsLoopbackAddress(c.HTTP.ListenAddress), "http.listen_address",
+	v.requireCondition(IsLoopbackAddress(c.HTTP.ListenAddress), "http.listen_address",
 		"%q is not a loopback address, so the [auth] section is required", c.HTTP.ListenAddress)
 }
 

@@ -131,7 +131,7 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 	}
 	var err error
 	node.transport, err = transport.New(transport.Options{
-		ClusterID: testClusterID, NodeID: nodeID, ListenAddress: node.address, Network: c.network.Host(node.address), Logger: logger,
+		ClusterID: testClusterID, NodeID: nodeID, ListenAddress: node.address, Network: c.network.GetHost(node.address), Logger: logger,
 	})
 	require.NoError(c.t, err)
 	node.machine = &testMachine{}

@@ -33,8 +33,8 @@ func TestRandomFaults(t *testing.T) {
 // most one node among them, and then waits until every node is a voter again.
 func (c *testCluster) runFaultRound() {
 	pickNode := func() uint64 { return 1 + c.random.Uint64N(uint64(len(c.nodes))) }
-	victim := pickNode()
-	image := c.copyDisk(victim)
+	targetID := pickNode()
+	image := c.copyDisk(targetID)
 	raftIDs := map[uint64]uint64{}
 	for nodeID, node := range c.nodes {
 		raftIDs[nodeID] = node.getRaftID()
@@ -44,12 +44,12 @@ func (c *testCluster) runFaultRound() {
 	for step := range stepCount {
 		switch nodeID := pickNode(); {
 		case step == dataLossStep && c.random.IntN(2) == 0:
-			c.wipeNodes(victim)
+			c.wipeNodes(targetID)
 		case step == dataLossStep:
 			// A rollback is tolerated if every peer answers within the grace period.
 			c.healFaults()
-			c.rollBackNode(victim, image)
-			c.waitUntil("the node has checked its disk", func() bool { return c.nodes[victim].GetStatus().State != StateStarting })
+			c.rollBackNode(targetID, image)
+			c.waitUntil("the node has checked its disk", func() bool { return c.nodes[targetID].GetStatus().State != StateStarting })
 		default:
 			c.injectFault(nodeID, pickNode())
 		}
@@ -62,7 +62,7 @@ func (c *testCluster) runFaultRound() {
 		})
 	}
 	for nodeID, raftID := range raftIDs {
-		if c.nodes[nodeID].getRaftID() != raftID && (nodeID != victim || dataLossStep >= stepCount) {
+		if c.nodes[nodeID].getRaftID() != raftID && (nodeID != targetID || dataLossStep >= stepCount) {
 			c.t.Fatalf("node %d discarded an intact disk", nodeID)
 		}
 	}

@@ -66,8 +66,8 @@ func (s *session) beginTransfer() bool {
 }
 
 // tickRaft advances Raft's clock, faster for a candidate that was refused a
-// vote. With a bare majority alive, one refusal loses the election, but Raft
-// waits for the dead voters' answers.
+// vote. With a bare majority running, one refusal loses the election, but Raft
+// waits for the stopped voters' answers.
 func (s *session) tickRaft() {
 	tickCount := 1
 	if status := s.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() == s.contestedTerm {

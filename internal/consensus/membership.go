@@ -71,7 +71,7 @@ func updateMember(membership *wire.Membership, member *wire.Member, request *wir
 		member.PeerAddress = request.PeerAddress
 		return validateAddress(membership, member.NodeId, request.PeerAddress)
 	case wire.ChangeRequest_JOIN:
-		// The lost disk stays a voter until its successor takes its place, so
+		// The lost disk stays a voter until its successor replaces it, so
 		// that a quorum is always a majority of all the nodes.
 		if member.VoterId != request.RaftId {
 			member.LearnerId = request.RaftId

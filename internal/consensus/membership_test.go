@@ -51,7 +51,7 @@ func TestNodeRemovedWhileDownStopsAndCanBeAddedAgain(t *testing.T) {
 	})
 }
 
-func TestNodeCatchesUpFromLeaderThatItNeverKnew(t *testing.T) {
+func TestNodeCatchesUpFromUnknownLeader(t *testing.T) {
 	runClusterTest(t, 3, 42, nil, func(t *testing.T, c *testCluster) {
 		c.network.Isolate(c.nodes[3].address)
 		require.NoError(t, c.nodes[1].AddMember(c.newContext(waitTimeout), 4, c.addMachine(4, "node4")))

@@ -143,10 +143,10 @@ func (s *session) scheduleFlush() {
 			return
 		}
 	}
-	s.flush()
+	s.flushOutbox()
 }
 
-func (s *session) flush() {
+func (s *session) flushOutbox() {
 	s.outbox.isScheduled = false
 	if s.hasLeader() {
 		s.flushProposals()

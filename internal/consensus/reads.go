@@ -34,7 +34,7 @@ type readBatch struct {
 }
 
 type readQueue struct {
-	wake chan struct{} // tells the loop of a new open batch
+	wake chan struct{} // notifies the loop of a new open batch
 
 	openMutex sync.Mutex
 	// open is the only batch that readers may join: a request that is already

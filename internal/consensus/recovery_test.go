@@ -257,8 +257,8 @@ func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
 	})
 }
 
-// A fixed floor would stall for good here: its holder dies with an uncommitted entry.
-func TestFloorFallsWhenItsHolderDies(t *testing.T) {
+// A fixed floor would stall permanently here: its holder crashes with an uncommitted entry.
+func TestFloorFallsWhenItsHolderCrashes(t *testing.T) {
 	runClusterTest(t, 3, 28, nil, func(t *testing.T, c *testCluster) {
 		holder, followers := c.findRoles()
 		c.crashNodes(followers...)

@@ -116,7 +116,7 @@ func (r *Replica) Close() error {
 	return nil
 }
 
-// Failed delivers the error that stopped the replica for good: an I/O error
+// Failed delivers the error that permanently stopped the replica: an I/O error
 // other than a full disk, an error of the state machine, or a diverged state.
 func (r *Replica) Failed() <-chan error { return r.failed }
 

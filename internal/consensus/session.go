@@ -172,7 +172,7 @@ func (s *session) runLoop() (err error) {
 			s.outbox.requestMeter.Allow()
 			s.reads.needsRequest = true
 		case <-s.outbox.timer.C:
-			s.flush()
+			s.flushOutbox()
 		case jobs := <-s.appender.results:
 			s.finishAppend(jobs)
 		case result := <-s.applier.results:

@@ -55,7 +55,7 @@ func (c *Coordinator) issueTicket(state *catalog.State, group uint64, clientID s
 	}, state.Task.ID, clientID)
 }
 
-// GetGroupModel returns the served model of a group. If the group is gone, it returns only the final successor's ID.
+// GetGroupModel returns the served model of a group. For a merged or retired group it returns only the final successor's ID.
 func (c *Coordinator) GetGroupModel(ctx context.Context, id uint64, encoding api.Encoding) (api.Model, error) {
 	state, group, err := c.readGroup(ctx, id)
 	if err != nil || group.Id != id {

@@ -11,7 +11,7 @@ type metricsCollector struct {
 	*Coordinator
 }
 
-// Describe describes nothing, which registers the collector as unchecked: its groups come and go.
+// Describe describes nothing, which registers the collector as unchecked: its set of group labels changes.
 func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -34,7 +34,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if state == nil {
 		return
 	}
-	for _, seed := range state.Pool.Seeds() {
+	for _, seed := range state.Pool.ListSeeds() {
 		if seed.Spare {
 			continue
 		}

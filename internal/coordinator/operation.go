@@ -150,7 +150,7 @@ func (c *Coordinator) ReplaceMember(ctx context.Context, member api.Member) erro
 	})
 }
 
-// RemoveMember removes a node for good.
+// RemoveMember removes a node permanently.
 func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	return c.changeMembers(ctx, func(ctx context.Context) error { return c.Ledger.Replica.RemoveMember(ctx, nodeID) })
 }

@@ -118,7 +118,7 @@ func (e *editor) applyIntent(ctx context.Context, intent grouping.Intent) error 
 func (e *editor) replacePool(pool *grouping.Pool) {
 	e.pool = pool
 	maps.DeleteFunc(e.records, func(id uint64, _ *ledgerpb.Seed) bool { return pool.GetSeed(id) == nil })
-	for _, seed := range pool.Seeds() {
+	for _, seed := range pool.ListSeeds() {
 		if e.records[seed.ID] == nil {
 			e.records[seed.ID] = &ledgerpb.Seed{Id: seed.ID, Spare: seed.Spare, CreatedVersion: e.sealed.number}
 			e.publish.NextSeedId = max(e.publish.NextSeedId, seed.ID+1)
@@ -163,7 +163,7 @@ func (e *editor) addFoldCheckpoint(group, successor *ledgerpb.Seed) (err error) 
 
 // finishSeeds stores the seeds that differ from those of advancedPool, and lists all seeds in the Publish command.
 func (e *editor) finishSeeds(advancedPool *grouping.Pool) error {
-	for _, seed := range e.pool.Seeds() {
+	for _, seed := range e.pool.ListSeeds() {
 		record := e.records[seed.ID]
 		record.State = seed.MarshalState()
 		if advanced := advancedPool.GetSeed(seed.ID); advanced != nil && slices.Equal(advanced.Centroid, seed.Centroid) {

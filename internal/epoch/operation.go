@@ -122,7 +122,7 @@ func (e *editor) restoreMergedSeed(ctx context.Context, parentID uint64, merged 
 		return err
 	}
 	seed.Pinned = true
-	e.replacePool(grouping.NewPool(e.settings.Grouping, append(slices.Clone(e.pool.Seeds()), seed)))
+	e.replacePool(grouping.NewPool(e.settings.Grouping, append(slices.Clone(e.pool.ListSeeds()), seed)))
 	record := e.records[seed.ID]
 	record.WorkingModel, record.ServedModel, record.ReleasedVersion = merged.ServedModel, merged.ServedModel, e.sealed.number
 	e.addOperatorEvent(api.EventSplit, parentID, seed.ID, fmt.Appendf(nil, `{"restored_group":%d}`, merged.Id))

@@ -84,7 +84,7 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 	c := &cluster{seed: options.Seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(options.Seed), machines: map[uint64]*machine{}}
 	c.network.SetDelay(100*time.Microsecond, 2*time.Millisecond)
 	httpTransport := &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-		return c.network.Host("client").Dial(ctx, address)
+		return c.network.GetHost("client").Dial(ctx, address)
 	}}
 	t.Cleanup(func() {
 		c.network.Heal()

@@ -57,7 +57,7 @@ func (m *machine) startProcess() error {
 	p.hasPower.Store(true)
 	options, registry := m.buildOptions(), prometheus.NewRegistry()
 	options.FS = faultyDisk{errorfs.Wrap(m.disk, errorfs.InjectorFunc(p.injectDiskFault)), m}
-	host := m.cluster.network.Host(formatHost(m.nodeID))
+	host := m.cluster.network.GetHost(formatHost(m.nodeID))
 	options.Network, options.Registerer = poweredNetwork{host, p, true}, registry
 	m.process.Store(p)
 	var err error
@@ -71,12 +71,12 @@ func (m *machine) startProcess() error {
 	if err := errors.Join(serverErr, listenErr); err != nil {
 		panic(err)
 	}
-	go p.serve(httpServer, listener)
+	go p.serveHTTP(httpServer, listener)
 	return nil
 }
 
-// serve runs until the power is lost or the node fails. What the node does after that reaches no disk and no peer.
-func (p *process) serve(httpServer *server.Server, listener net.Listener) {
+// serveHTTP runs until the power is lost or the node fails. What the node does after that reaches no disk and no peer.
+func (p *process) serveHTTP(httpServer *server.Server, listener net.Listener) {
 	defer close(p.stopped)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpServer.Serve(listener) })

@@ -9,9 +9,9 @@ const (
 	maxBoundaryCrossings = 3
 )
 
-// maxBoundaryDetour bounds how much farther than the nearest group a boundary may send a signature,
+// maxBoundaryExcess bounds how much farther than the nearest group a boundary may send a signature,
 // as a share of its squared distance. A boundary is arbitrary for clients unlike both of its sides.
-const maxBoundaryDetour = 1.0
+const maxBoundaryExcess = 1.0
 
 // Outcome is the result of one signature's competition.
 type Outcome struct {
@@ -58,7 +58,7 @@ func (p *Pool) measureSquaredDistance(signature []float32, index int) float64 {
 // crossBoundaries moves from the group at index current to the adjacent group with the best
 // positive log-odds, until there is none, and returns that group's index.
 func (p *Pool) crossBoundaries(ranking ranking, current int, squaredDistance float64) int {
-	scoreLimit := ranking.scores[current] + maxBoundaryDetour*squaredDistance
+	scoreLimit := ranking.scores[current] + maxBoundaryExcess*squaredDistance
 	for range maxBoundaryCrossings {
 		best, bestLogOdds := current, 0.0
 		for _, sides := range p.boundaries[current] {

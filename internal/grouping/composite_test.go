@@ -8,7 +8,7 @@ import (
 
 func TestOperatorMergeOfDistantGroupsKeepsItsClients(t *testing.T) {
 	larger, smaller, foreign := []float32{1, 0, 0}, []float32{0, 1, 0}, []float32{0, 0.1, 1}
-	seeds := newTestPool(larger, smaller, foreign, []float32{0, 0, 0}).Seeds()
+	seeds := newTestPool(larger, smaller, foreign, []float32{0, 0, 0}).ListSeeds()
 	seeds[0].state.Support, seeds[0].state.CentroidMass, seeds[3].Spare = 30, 100, true
 	pool, _, err := NewPool(DefaultConfig(), seeds).ApplyIntent(Intent{Type: api.EventMerge, Group: 2, Successor: 1, ByOperator: true}, 5, 0)
 	if err != nil {

@@ -63,7 +63,7 @@ type Estimate struct {
 	SquaredRadius float64
 }
 
-// Change tells the caller what an applied intent does to the models.
+// Change describes what an applied intent does to the models.
 type Change struct {
 	// Type is empty if no group was added, removed, pinned or unpinned. There is then no event.
 	Type api.EventType

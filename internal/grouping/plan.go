@@ -53,7 +53,7 @@ type seedPlan struct {
 }
 
 // PlanEpoch computes the step of every update against the frozen pool. Each update's Group must be
-// a live group; its Winner, Rival and BaseGroup may be gone.
+// a live group; its Winner, Rival and BaseGroup may no longer exist.
 func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	plan := &Plan{
 		Steps: make([]Step, len(updates)), config: p.config, updates: updates, now: now,

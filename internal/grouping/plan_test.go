@@ -35,7 +35,7 @@ func newFreshUpdates(pool *Pool, count int) []Update {
 func advancePool(pool *Pool, updates []Update, signatures [][]float32, now float64) (*Pool, *Plan) {
 	plan := pool.PlanEpoch(updates, now)
 	var seeds []*Seed
-	for _, seed := range pool.Seeds() {
+	for _, seed := range pool.ListSeeds() {
 		var sum []float32
 		for index, signature := range signatures {
 			step := plan.Steps[index]

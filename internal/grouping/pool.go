@@ -58,8 +58,8 @@ func (p *Pool) findIndex(id uint64) (index int, found bool) {
 // GetConfig returns the settings that the pool was built with.
 func (p *Pool) GetConfig() Config { return p.config }
 
-// Seeds returns the groups and spares in ID order. The caller must not modify the slice.
-func (p *Pool) Seeds() []*Seed { return p.seeds }
+// ListSeeds returns the groups and spares in ID order. The caller must not modify the slice.
+func (p *Pool) ListSeeds() []*Seed { return p.seeds }
 
 // GetSeed returns nil if id is not live.
 func (p *Pool) GetSeed(id uint64) *Seed {

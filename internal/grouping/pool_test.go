@@ -31,7 +31,7 @@ func TestSpareWinsButDoesNotServe(t *testing.T) {
 
 func TestInitialSeedsCompeteByDirection(t *testing.T) {
 	pool := NewPool(DefaultConfig(), NewInitialSeeds(DefaultConfig(), 64, 1))
-	for _, seed := range pool.Seeds() {
+	for _, seed := range pool.ListSeeds() {
 		signature := slices.Clone(seed.Centroid)
 		for index := range signature {
 			signature[index] *= 1e9

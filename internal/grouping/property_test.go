@@ -91,12 +91,12 @@ func (m *poolMachine) applyIntent(t *rapid.T) {
 	if change.Successor != 0 && (!(change.FoldWeight > 0 && change.FoldWeight < 1) || next.GetSeed(change.Group) != nil) {
 		t.Fatalf("the change is %+v", change)
 	}
-	for _, seed := range next.Seeds() {
+	for _, seed := range next.ListSeeds() {
 		if old := m.pool.GetSeed(seed.ID); old == nil && seed.ID < m.nextSeedID || old != nil && old.Spare != seed.Spare {
 			t.Fatalf("seed ID %d was reused", seed.ID)
 		}
 	}
-	m.pool, m.nextSeedID = next, max(m.nextSeedID, next.Seeds()[len(next.Seeds())-1].ID+1)
+	m.pool, m.nextSeedID = next, max(m.nextSeedID, next.ListSeeds()[len(next.ListSeeds())-1].ID+1)
 }
 
 func (m *poolMachine) checkInvariants(t *rapid.T) {
@@ -107,7 +107,7 @@ func (m *poolMachine) checkInvariants(t *rapid.T) {
 	if _, err := json.Marshal(m.pool.ComputeMapPositions()); err != nil {
 		t.Fatalf("map positions: %v", err)
 	}
-	for _, seed := range m.pool.Seeds() {
+	for _, seed := range m.pool.ListSeeds() {
 		if _, err := json.Marshal(seed.state); err != nil || !tensor.IsFinite(seed.Centroid) || len(seed.GetCentroid()) != propertySignatureSize {
 			t.Fatalf("seed %d has the vector %v and the state %v", seed.ID, seed.Centroid, seed.state)
 		}

@@ -33,7 +33,7 @@ func ComputeBalance(updatesSinceLast, clientCount uint64, isFirst bool) uint32 {
 	return uint32(max(share*share/BalanceOne, 1))
 }
 
-// Update is all that the rules need to know of an accepted update, apart from its vectors.
+// Update is the input of the rules for an accepted update, apart from its vectors.
 type Update struct {
 	Client ClientKey
 	Outcome

@@ -84,7 +84,7 @@ type Cluster struct {
 }
 
 // Start returns once every node is ready. ctx bounds only the start; the caller must call Close.
-// On Linux the nodes are also killed if the calling process dies.
+// On Linux the nodes are also killed if the calling process exits.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if options.NodeCount < 1 || options.NodeCount > maxNodeCount {
 		return nil, fmt.Errorf("node count must be from 1 to %d, got %d", maxNodeCount, options.NodeCount)
@@ -236,8 +236,8 @@ func (c *Cluster) GetNodes() []Node {
 	return nodes
 }
 
-// Endpoints returns the URL of every node, in the order of GetNodes.
-func (c *Cluster) Endpoints() []string {
+// GetEndpoints returns the URL of every node, in the order of GetNodes.
+func (c *Cluster) GetEndpoints() []string {
 	var endpoints []string
 	for _, node := range c.GetNodes() {
 		endpoints = append(endpoints, node.URL)

@@ -67,7 +67,7 @@ func newCluster(t *testing.T, nodeCount uint64) *testCluster {
 		c.options[id] = Options{
 			ClusterID: "test", NodeID: id, DataDirectory: "/data", PeerListenAddress: address, Peers: peers,
 			TicketKeys: [][]byte{[]byte("key")}, EpochInterval: 1000 * time.Hour, TicketLifetime: time.Minute, Grouping: config,
-			FS: vfs.NewMem(), Network: c.network.Host(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			FS: vfs.NewMem(), Network: c.network.GetHost(fmt.Sprintf("host%d", id)), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}
 	}
 	return c

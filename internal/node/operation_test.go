@@ -89,7 +89,7 @@ func TestLaggingNodeLoadsTheCatalogOfTheGivenView(t *testing.T) {
 	})
 }
 
-// The event of an operation keeps the request for good, and every reader of the events parses it.
+// The event of an operation stores the request permanently, and every reader of the events parses it.
 func TestSettingsThatNoEventCanHoldAreRefused(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		for _, settings := range []string{

@@ -205,18 +205,18 @@ func TestConcurrentPayloadsSurviveRandomFaults(t *testing.T) {
 						t.Errorf("seed %d: %v", seed, err)
 					}
 				})
-				switch victim := 5 + random.Uint64N(3); random.IntN(40) {
+				switch targetID := 5 + random.Uint64N(3); random.IntN(40) {
 				case 0:
-					c.Network.Isolate(storetest.FormatHost(victim))
+					c.Network.Isolate(storetest.FormatHost(targetID))
 				case 1:
-					c.Network.ResetConnections(storetest.FormatHost(victim))
+					c.Network.ResetConnections(storetest.FormatHost(targetID))
 				case 2:
-					c.Nodes[victim].Disk.FailOperations(errorfs.OpFileSyncData)
+					c.Nodes[targetID].Disk.FailOperations(errorfs.OpFileSyncData)
 				case 3:
-					delaySyncs(c.Nodes[victim].Disk, 300*time.Millisecond)
+					delaySyncs(c.Nodes[targetID].Disk, 300*time.Millisecond)
 				case 4, 5, 6:
 					c.Network.Heal()
-					c.Nodes[victim].Disk.SetFault(nil)
+					c.Nodes[targetID].Disk.SetFault(nil)
 				}
 				time.Sleep(time.Duration(random.IntN(100)/90*random.IntN(300)) * time.Millisecond)
 			}

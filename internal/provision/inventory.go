@@ -111,7 +111,7 @@ func LoadInventory(operatorDirectory string) (*Inventory, error) {
 	return &inventory, nil
 }
 
-func (i *Inventory) save(operatorDirectory string) error {
+func (i *Inventory) saveFile(operatorDirectory string) error {
 	content, err := json.MarshalIndent(i, "", "  ")
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func RemoveNode(operatorDirectory, clusterID string, nodeID uint64) error {
 		return fmt.Errorf("%s belongs to cluster %q, expected %q", operatorDirectory, inventory.ClusterID, clusterID)
 	}
 	inventory.Nodes = slices.DeleteFunc(inventory.Nodes, func(node Node) bool { return node.ID == nodeID })
-	return inventory.save(operatorDirectory)
+	return inventory.saveFile(operatorDirectory)
 }
 
 // GetURL returns the base URL of node.

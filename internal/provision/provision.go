@@ -60,7 +60,7 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure, 
 			return fmt.Errorf("format node %d: %w", node.ID, err)
 		}
 	}
-	return inventory.save(operatorDirectory)
+	return inventory.saveFile(operatorDirectory)
 }
 
 // AddNode writes the directory of an added or replacement node. It has no data, so the node joins as a learner.
@@ -78,7 +78,7 @@ func AddNode(directory string, node Node, configure Configure) (*Inventory, erro
 	if err := inventory.writeNode(directory, node, settings); err != nil {
 		return nil, err
 	}
-	return inventory, inventory.save(operatorDirectory)
+	return inventory, inventory.saveFile(operatorDirectory)
 }
 
 // generateSecrets returns the files of a new operator directory.

@@ -88,7 +88,7 @@ func (r *round) enlargeComparison(group *grouping.Seed, c comparison, previousLi
 }
 
 // isRepresentative reports whether the sample accounts for the clients with which group was last
-// confirmed. It does not just after a leader change, or while those clients stay silent.
+// confirmed. It does not just after a leader change, or while those clients send no update.
 func (r *round) isRepresentative(group *grouping.Seed) bool {
 	sample, state := r.getSample(group.ID), group.GetState()
 	required := representativeShare * float64(min(int(state.ConfirmedClients), quickTestClients, r.getCohortLimit()/4))

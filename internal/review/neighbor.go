@@ -29,7 +29,7 @@ func (r *round) listNeighbors(group, nearest *grouping.Seed) []*grouping.Seed {
 	return neighbors
 }
 
-// canAbsorb orders groups by sample size, so that a test never fails for want of the larger side's
+// canAbsorb orders groups by sample size, so that a test never fails for lack of the larger side's
 // clients. Large samples are capped, and support orders those.
 func (r *round) canAbsorb(larger, group *grouping.Seed) bool {
 	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }

@@ -48,7 +48,7 @@ func (c *cohort) fitPartition(indexes []int) *partition {
 		if !p.isSeparated() {
 			return nil
 		}
-		if !p.relabel(math.Log(p.getPriorOdds())) {
+		if !p.relabelClients(math.Log(p.getPriorOdds())) {
 			break
 		}
 	}
@@ -60,8 +60,8 @@ func (c *cohort) fitPartition(indexes []int) *partition {
 
 func (p *partition) getPriorOdds() float64 { return float64(p.inside.count) / float64(p.outside.count) }
 
-// relabel gives every client the more probable label, and reports whether any changed.
-func (p *partition) relabel(logPrior float64) (hasChanged bool) {
+// relabelClients gives every client the more probable label, and reports whether any changed.
+func (p *partition) relabelClients(logPrior float64) (hasChanged bool) {
 	slope, midpoint := p.getDecisionLine()
 	for index, score := range p.scores {
 		if isInside := slope*(score-midpoint)*p.cohort.getWeight(index)+logPrior > 0; isInside != p.labels[index] {
@@ -124,7 +124,7 @@ func (p *partition) isSeparated() bool {
 }
 
 // getDecisionLine returns the terms of the log-likelihood ratio slope * (score - midpoint) / radius^2.
-// It uses the variance of the larger side, whose errors would swamp the smaller one.
+// It uses the variance of the larger side, whose errors would dominate the smaller one.
 func (p *partition) getDecisionLine() (slope, midpoint float64) {
 	variance := p.outside.variance
 	if p.inside.count > p.outside.count {
@@ -152,7 +152,7 @@ func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
 	logPrior -= min(max(logPrior, -math.Log(minorityErrorCost)), math.Log(minorityErrorCost))
 	// The discriminant reproduces the labels of the clients that it was fitted to, so they must use
 	// the same prior.
-	if relabeled := c.newPartition(p.listSide(true)); relabeled.relabel(logPrior) && relabeled.isSeparated() {
+	if relabeled := c.newPartition(p.listSide(true)); relabeled.relabelClients(logPrior) && relabeled.isSeparated() {
 		p = relabeled
 	}
 	slope, midpoint := p.getDecisionLine()
@@ -227,7 +227,7 @@ func (p *partition) normalizeBySide(residuals []float64) []float64 {
 
 // estimatePersonalVariance returns a lower bound on the part of a residual that does not shrink with
 // the client's example count: the intercept of residual = a / examples + b, less two standard errors.
-// It is 0 if the example counts are too alike to tell.
+// It is 0 if the example counts vary too little for the regression.
 func (p *partition) estimatePersonalVariance(residuals []float64, side bool) float64 {
 	var inverseCounts, values, weights []float64
 	totalWeight := 0.0
@@ -247,8 +247,8 @@ func (p *partition) estimatePersonalVariance(residuals []float64, side bool) flo
 	return max(intercept-2*math.Sqrt(errorVariance/count*(1+mean*mean/variance)), 0)
 }
 
-// overlaps reports whether at least half of the inside is among indexes, which are sorted.
-func (p *partition) overlaps(indexes []int) bool {
+// hasOverlap reports whether at least half of the inside is among indexes, which are sorted.
+func (p *partition) hasOverlap(indexes []int) bool {
 	count := 0
 	for _, index := range p.listSide(true) {
 		if _, found := slices.BinarySearch(indexes, index); found {

@@ -152,10 +152,10 @@ func TestVariationWithinCommunitySupportsNoSplit(t *testing.T) {
 		return offset
 	}
 	for name, getOffset := range map[string]func() []float32{
-		"noise":           nil,
-		"a long axis":     func() []float32 { return combine(1, g.NormFloat64, 1) },
-		"a skewed axis":   func() []float32 { return combine(1, func() float64 { return g.ExpFloat64() / 2 }, 1) },
-		"personal quirks": func() []float32 { return combine(8, func() float64 { return 0.28 }, 150) },
+		"noise":            nil,
+		"a long axis":      func() []float32 { return combine(1, g.NormFloat64, 1) },
+		"a skewed axis":    func() []float32 { return combine(1, func() float64 { return g.ExpFloat64() / 2 }, 1) },
+		"personal offsets": func() []float32 { return combine(8, func() float64 { return 0.28 }, 150) },
 	} {
 		if supported := findSupported(buildTestCohort(g.drawSamples(700, getOffset))); len(supported) > 0 {
 			t.Errorf("%s supports a split with %+v", name, supported[0].evidence)

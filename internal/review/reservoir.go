@@ -81,7 +81,7 @@ func (g *groupSample) getLatest(count int) []*member {
 	return g.members[max(len(g.members)-count, 0):]
 }
 
-// reservoir is a bounded sample of distinct clients. When it is full the largest group gives way,
+// reservoir is a bounded sample of distinct clients. When it is full it evicts from the largest group,
 // so every small group is held whole.
 type reservoir struct {
 	members map[grouping.ClientKey]*member

@@ -12,7 +12,7 @@ const (
 	usualGapMultiple = 10
 	outageMultiple   = 4
 	// memberExpiryMultiple is the multiple of the absence limit at which a member leaves the sample.
-	// Members were last seen some time before their group fell silent, and must outlast that limit.
+	// Members were last seen some time before their group's last update, and must outlast that limit.
 	memberExpiryMultiple = 1.5
 	// minSpareSupport is the support below which a spare has faded, and maxSpareMass the mass at
 	// which it is taken to follow a part of an existing group.
@@ -60,7 +60,7 @@ func (r *round) retireAbsentGroups() {
 // renewSpares replaces the spares that have faded or settled, which keeps the pool over-specified.
 func (r *round) renewSpares(now float64) {
 	spareCount := 0
-	for _, seed := range r.pool.Seeds() {
+	for _, seed := range r.pool.ListSeeds() {
 		if !seed.Spare {
 			continue
 		}

@@ -44,10 +44,10 @@ type Reviewer struct {
 	observedCount           int
 	firstSeenAt, lastSeenAt float64
 	isWarm                  bool
-	// pairDebt and searchDebt are the work that earlier calls did beyond their budgets.
-	pairDebt, searchDebt float64
-	newcomerSearch       reviewMark
-	reviewCount          int
+	// pairExcessWork and searchExcessWork are the work that earlier calls did beyond their budgets.
+	pairExcessWork, searchExcessWork float64
+	newcomerSearch                   reviewMark
+	reviewCount                      int
 }
 
 // reviewMark records the state in which a test last ran.
@@ -108,7 +108,7 @@ type round struct {
 	outageSeconds float64
 }
 
-// followEvents moves members out of the groups that are gone, and into those that are new.
+// followEvents moves members out of the groups that no longer exist, and into those that are new.
 func (r *Reviewer) followEvents(pool *grouping.Pool) {
 	isParent := map[uint64]bool{}
 	for _, group := range pool.ListGroups() {
@@ -120,11 +120,11 @@ func (r *Reviewer) followEvents(pool *grouping.Pool) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
-		isGone := pool.GetSeed(id) == nil
-		if isGone || isParent[id] {
+		isRemoved := pool.GetSeed(id) == nil
+		if isRemoved || isParent[id] {
 			r.reassignMembers(pool, r.groups[id].members)
 		}
-		if isGone {
+		if isRemoved {
 			delete(r.groups, id)
 		}
 	}
@@ -152,14 +152,14 @@ func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
 	if r.isWarm = r.isWarm || current.hasWarmSample(); !r.isWarm {
 		return current.intents
 	}
-	current.runDueTests(&r.pairDebt, current.measurePairUrgency, current.testPair)
+	current.runDueTests(&r.pairExcessWork, current.measurePairUrgency, current.testPair)
 	current.searchNewcomers()
-	current.runDueTests(&r.searchDebt, current.measureSearchUrgency, current.searchGroup)
+	current.runDueTests(&r.searchExcessWork, current.measureSearchUrgency, current.searchGroup)
 	return current.intents
 }
 
 // hasWarmSample reports whether the seeds have competed, and the sample has caught up with the
-// clients that they won, for long enough that a group's sample says something about the group.
+// clients that they won, for long enough that a group's sample is representative of the group.
 func (r *round) hasWarmSample() bool {
 	requiredCount := 0.0
 	for _, group := range r.pool.ListGroups() {
@@ -169,21 +169,21 @@ func (r *round) hasWarmSample() bool {
 	return r.observedCount >= max(min(count, warmUpUpdatesPerClient*len(r.members)), 2*r.config.MinGroupClients)
 }
 
-// runDueTests runs test on the groups whose urgency is at least 1, most urgent first. debt carries
+// runDueTests runs test on the groups whose urgency is at least 1, most urgent first. excessWork carries
 // the work beyond workPerReview over to the next calls.
-func (r *round) runDueTests(debt *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
+func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
 	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool { return group.Pinned })
 	urgencies := make([]float64, len(groups))
 	for index, group := range groups {
 		urgencies[index] = measureUrgency(group)
 	}
-	r.work += *debt
+	r.work += *excessWork
 	for _, index := range slices.Backward(sortIndexes(urgencies)) {
 		if urgencies[index] >= 1 && r.work < workPerReview && !r.isChanged[groups[index].ID] {
 			test(groups[index])
 		}
 	}
-	*debt, r.work = max(r.work-workPerReview, 0), 0
+	*excessWork, r.work = max(r.work-workPerReview, 0), 0
 }
 
 func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
@@ -234,7 +234,7 @@ func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 // refreshSample reassigns the group's members and returns its sample with a mark of that state.
 func (r *round) refreshSample(group *grouping.Seed) (*groupSample, reviewMark) {
 	sample := r.getSample(group.ID)
-	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.Seeds()))
+	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.ListSeeds()))
 	r.reassignMembers(r.pool, sample.members)
 	return sample, reviewMark{
 		isSet: true, revision: group.GetState().Revision,
@@ -266,7 +266,7 @@ func (r *round) comparePair(inside, outside []*member) *candidate {
 	c := r.buildCohort(members, decodeSignatures(members))
 	var best *candidate
 	for _, p := range []*partition{c.newPartition(start), c.fitPartition(start)} {
-		if p != nil && p.isSeparated() && p.overlaps(start) {
+		if p != nil && p.isSeparated() && p.hasOverlap(start) {
 			if e := p.measureEvidence(len(members)); best == nil || e.Separation > best.evidence.Separation {
 				best = &candidate{p, e}
 			}

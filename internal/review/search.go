@@ -56,7 +56,7 @@ func (c *cohort) listStarts() [][]int {
 		selectTightest(plain, smallNeighborhood),
 		selectTightest(plain, largeNeighborhood))
 	// Halving breaks up a group of many communities in a logarithmic number of splits.
-	starts = append(starts, c.bisect(0))
+	starts = append(starts, c.bisectClients(0))
 	bySpare := map[uint64][]int{}
 	for index, m := range c.members {
 		if m.spare != 0 {
@@ -117,9 +117,9 @@ func selectTightest(neighborLists [][]neighbor, neighborCount int) [][]int {
 	return starts
 }
 
-// bisect returns one half of the cohort along its leading principal component, which power iteration finds from
+// bisectClients returns one half of the cohort along its leading principal component, which power iteration finds from
 // the client at index start.
-func (c *cohort) bisect(start int) []int {
+func (c *cohort) bisectClients(start int) []int {
 	const iterations = 20
 	component := make([]float64, len(c.members))
 	component[start] = 1

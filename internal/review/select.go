@@ -20,7 +20,7 @@ func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
 	if len(updates) <= MaxSamplesPerEpoch {
 		return slices.Repeat([]bool{true}, len(updates))
 	}
-	// The salt changes from epoch to epoch, so that no client is excluded for good.
+	// The salt changes from epoch to epoch, so that no client is always excluded.
 	salt := binary.LittleEndian.Uint64(updates[0].Client[:]) + uint64(len(updates))
 	hashes := make([]float64, len(updates))
 	for index := range updates {
@@ -28,7 +28,7 @@ func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
 	}
 	uniform := sortIndexes(hashes)
 	ranks := make([]float64, len(updates))
-	winCounts := make(map[uint64]float64, len(pool.Seeds()))
+	winCounts := make(map[uint64]float64, len(pool.ListSeeds()))
 	for _, index := range uniform {
 		winCounts[updates[index].Winner]++
 		ranks[index] = winCounts[updates[index].Winner]

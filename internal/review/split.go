@@ -214,7 +214,7 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	if candidates := selectSupported(c.searchCandidates(len(c.members)), pool.GetConfig()); len(candidates) > 0 {
 		found = candidates[0]
 	} else {
-		found.partition = c.newPartition(c.bisect(r.random.IntN(len(c.members))))
+		found.partition = c.newPartition(c.bisectClients(r.random.IntN(len(c.members))))
 		found.evidence = found.measureEvidence(len(c.members))
 	}
 	if !found.isSeparated() {

@@ -21,7 +21,7 @@ type blockWriter struct {
 	err      error
 }
 
-func (b *blockWriter) reset(file vfs.File) {
+func (b *blockWriter) resetFile(file vfs.File) {
 	if b.buffer == nil {
 		// Direct I/O needs an aligned address.
 		unaligned := make([]byte, writeBufferBytes+blockBytes)

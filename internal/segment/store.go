@@ -55,7 +55,7 @@ type Options struct {
 	// SegmentBytes is the size at which a segment is sealed. Zero means 32 MiB.
 	SegmentBytes int64
 	// MaxGarbageFraction of a segment may stay on disk indefinitely. With zero,
-	// every collected record is gone soon after CompactionDelay.
+	// every collected record is erased soon after CompactionDelay.
 	MaxGarbageFraction float64
 	Logger             *slog.Logger
 	Registerer         prometheus.Registerer

@@ -230,7 +230,7 @@ func (w *writer) startSegment() (err error) {
 		return err
 	}
 	w.active = started
-	w.file.reset(file)
+	w.file.resetFile(file)
 	return syncDirectory(s.options.FS, s.options.Directory)
 }
 

@@ -12,7 +12,7 @@ import (
 type connectionKey struct{}
 
 // connectionTable bounds the open connections by closing the one whose last request is the oldest.
-// Refusing new connections instead would let idle ones lock everybody out.
+// Refusing new connections instead would let idle ones block all other clients.
 type connectionTable struct {
 	open *lru.Cache[net.Conn, struct{}]
 }

@@ -146,14 +146,14 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		if e.ctx.Err() == nil {
 			s.failureLog.Do(func() { s.options.Logger.Warn("request failed", "route", r.name, "error", err) })
 		}
-		// The cause can name peers and files, which are not a client's business.
+		// The cause can name peers and files, which must not be disclosed to a client.
 		problem = api.NewProblem(api.CodeUnavailable, "the outcome is unknown; resend the request unchanged")
 		if e.isOperator {
 			problem.Detail = "the outcome is unknown: " + err.Error()
 		}
 	}
 	if e.status != 0 {
-		// Part of a stream is sent. Only a broken connection tells the caller that it is incomplete.
+		// Part of a stream is sent. Only a broken connection shows the caller that it is incomplete.
 		s.options.Logger.Debug("reply aborted", "route", r.name, "error", err)
 		panic(http.ErrAbortHandler)
 	}

@@ -48,7 +48,7 @@ type Coordinator interface {
 	Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error)
 	GetLatestReceipt(ctx context.Context, clientID string) (api.Receipt, error)
 
-	// GetGroupModel and GetWorkingModel set Model.Group to the final successor if group is gone.
+	// GetGroupModel and GetWorkingModel set Model.Group to the final successor if group was merged or retired.
 	GetGroupModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	GetWorkingModel(ctx context.Context, group uint64) (api.Model, error)
 

@@ -25,7 +25,7 @@ func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true})
-	backend, err := ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.Endpoints(), Credentials: cluster.Credentials})
+	backend, err := ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -83,8 +83,8 @@ func (p *Population) NewCheckIn(client int, atSeconds float64) CheckIn {
 	return CheckIn{Client: client, AtSeconds: atSeconds, Signature: p.getDevice(client, atSeconds).getSignature()}
 }
 
-// train fills in the delta, whose memory upload provides, the example count and the losses.
-func (p *Population) train(upload *Upload) {
+// trainUpdate fills in the delta, whose memory upload provides, the example count and the losses.
+func (p *Population) trainUpdate(upload *Upload) {
 	d := p.getDevice(upload.Client, upload.AtSeconds)
 	upload.ExampleCount = d.training.CountExamples()
 	if d.validation != nil {

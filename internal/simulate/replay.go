@@ -216,7 +216,7 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 	if checkIn.Signature == nil {
 		return nil
 	}
-	if r.population.train(&upload); !tensor.IsFinite(upload.Delta) {
+	if r.population.trainUpdate(&upload); !tensor.IsFinite(upload.Delta) {
 		r.divergedCount.Add(1)
 		return nil
 	}

@@ -57,7 +57,7 @@ func (c *Cluster[Store]) StartNodes(ids ...uint64) {
 		node := c.Nodes[id]
 		var err error
 		node.Transport, err = transport.New(transport.Options{
-			ClusterID: "test", NodeID: id, ListenAddress: c.addresses[id], Network: c.Network.Host(FormatHost(id)),
+			ClusterID: "test", NodeID: id, ListenAddress: c.addresses[id], Network: c.Network.GetHost(FormatHost(id)),
 		})
 		if err == nil {
 			node.Store, err = c.openStore(node)

@@ -39,8 +39,8 @@ func computeQueueWeight(encoded []byte) int64 {
 	return int64(min(len(encoded), maxQueuedBytes))
 }
 
-// tryEnqueue queues encoded unless the queue is full or the connection failed.
-func (c *connection) tryEnqueue(encoded []byte) bool {
+// tryEnqueueFrame queues encoded unless the queue is full or the connection failed.
+func (c *connection) tryEnqueueFrame(encoded []byte) bool {
 	if c.ctx.Err() != nil || !c.queueSpace.TryAcquire(computeQueueWeight(encoded)) {
 		return false
 	}
@@ -48,9 +48,9 @@ func (c *connection) tryEnqueue(encoded []byte) bool {
 	return true
 }
 
-// enqueue waits for queue space until ctx ends or the connection fails.
-func (c *connection) enqueue(ctx context.Context, encoded []byte) bool {
-	if c.tryEnqueue(encoded) {
+// enqueueFrame waits for queue space until ctx ends or the connection fails.
+func (c *connection) enqueueFrame(ctx context.Context, encoded []byte) bool {
+	if c.tryEnqueueFrame(encoded) {
 		return true
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -110,7 +110,7 @@ func (c *connection) writeFrames(s *socket) error {
 			bufferpool.Put(encoded)
 			batch[index] = nil
 		}
-		if err := s.flush(); err != nil {
+		if err := s.flushWrites(); err != nil {
 			return err
 		}
 	}

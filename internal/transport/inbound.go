@@ -88,7 +88,7 @@ func (in *inbound) reportProgress() {
 
 func (in *inbound) sendPong() {
 	in.lastPongTime = time.Now()
-	in.tryEnqueue(encodeFrame(kindPong, 0, ""))
+	in.tryEnqueueFrame(encodeFrame(kindPong, 0, ""))
 }
 
 func (in *inbound) dispatchFrame(received frame) error {
@@ -116,7 +116,7 @@ func (in *inbound) startHandler(request frame) error {
 	if !budget.TryAcquire(weight) {
 		bufferpool.Put(request.body)
 		err := fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
-		if !in.tryEnqueue(encodeReply(request.callID, nil, err)) {
+		if !in.tryEnqueueFrame(encodeReply(request.callID, nil, err)) {
 			return err // Closing the connection is the only remaining way to fail the call.
 		}
 		return nil
@@ -129,7 +129,7 @@ func (in *inbound) startHandler(request frame) error {
 		defer budget.Release(weight)
 		defer in.cancelHandler(request.callID)
 		reply, err := in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
-		in.enqueue(ctx, encodeReply(request.callID, reply, err))
+		in.enqueueFrame(ctx, encodeReply(request.callID, reply, err))
 	})
 	return nil
 }

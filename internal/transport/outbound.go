@@ -78,7 +78,7 @@ func (o *outbound) callMethod(ctx context.Context, method string, parts [][]byte
 
 	waiter := make(chan frame, 1)
 	callID := o.addCall(waiter)
-	if o.enqueue(ctx, encodeFrame(kindRequest, callID, method, parts...)) {
+	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, method, parts...)) {
 		select {
 		case reply := <-waiter:
 			if reply.kind == kindError {
@@ -86,7 +86,7 @@ func (o *outbound) callMethod(ctx context.Context, method string, parts [][]byte
 			}
 			return reply.body, nil
 		case <-ctx.Done():
-			o.tryEnqueue(encodeFrame(kindCancel, callID, ""))
+			o.tryEnqueueFrame(encodeFrame(kindCancel, callID, ""))
 		case <-o.ctx.Done():
 		}
 	}

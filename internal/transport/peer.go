@@ -64,8 +64,8 @@ func (t *Transport) newPeer(id uint64, address string) *peer {
 	return p
 }
 
-// monitor keeps the control lane connected and pings it until the peer is removed.
-func (p *peer) monitor() {
+// monitorLiveness keeps the control lane connected and pings it until the peer is removed.
+func (p *peer) monitorLiveness() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	redial := p.redial
@@ -100,7 +100,7 @@ func (p *peer) checkLiveness(keepalive bool) {
 	for index, lane := range p.lanes {
 		isDue := keepalive || silentTicks >= suspectTicks || index == controlLane && silentTicks > 1
 		if isDue && lane != nil && p.state == peerUp {
-			lane.tryEnqueue(encodeFrame(kindPing, 0, ""))
+			lane.tryEnqueueFrame(encodeFrame(kindPing, 0, ""))
 		}
 	}
 }

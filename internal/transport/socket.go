@@ -83,7 +83,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	return s.writer.Write(data)
 }
 
-func (s *socket) flush() error {
+func (s *socket) flushWrites() error {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	return s.writer.Flush()

@@ -138,7 +138,7 @@ func (t *Transport) Start() error {
 	t.listener = listener
 	t.goroutines.Go(func() { t.acceptConnections(listener) })
 	for _, p := range *t.peers.Load() {
-		t.goroutines.Go(p.monitor)
+		t.goroutines.Go(p.monitorLiveness)
 	}
 	return nil
 }
@@ -189,7 +189,7 @@ func (t *Transport) SetPeers(addresses map[uint64]string) {
 		}
 		next[id] = t.newPeer(id, address)
 		if t.listener != nil && t.ctx.Err() == nil {
-			t.goroutines.Go(next[id].monitor)
+			t.goroutines.Go(next[id].monitorLiveness)
 		}
 	}
 	t.peers.Store(&next)
@@ -274,7 +274,7 @@ func (t *Transport) Send(to uint64, m Method, message []byte) bool {
 		return t.deliverMessage(to, m.Name, bytes.Clone(message))
 	}
 	lane := t.selectLane(to, m.Bulk, true)
-	if lane == nil || len(message) > MaxBodyBytes || !lane.tryEnqueue(encodeFrame(kindMessage, 0, m.Name, message)) {
+	if lane == nil || len(message) > MaxBodyBytes || !lane.tryEnqueueFrame(encodeFrame(kindMessage, 0, m.Name, message)) {
 		t.metrics.droppedMessages.Inc()
 		return false
 	}

@@ -28,7 +28,7 @@ func echoRequest(_ context.Context, _ uint64, request []byte) ([]byte, error) { 
 
 func startNode(t *testing.T, network *memnet.Network, id uint64, configure ...func(*transport.Options)) *transport.Transport {
 	t.Helper()
-	options := transport.Options{ClusterID: "test", NodeID: id, ListenAddress: addresses[id], Network: network.Host(addresses[id])}
+	options := transport.Options{ClusterID: "test", NodeID: id, ListenAddress: addresses[id], Network: network.GetHost(addresses[id])}
 	for _, apply := range configure {
 		apply(&options)
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// communityWindowSize is the number of consecutive updates over which ownership is judged.
 	communityWindowSize = 50 * communityCount
-	// minCommunityUpdates is the fewest updates in a window that say anything about a community.
+	// minCommunityUpdates is the fewest updates in a window from which a community is judged.
 	minCommunityUpdates = 8
 	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
 	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower

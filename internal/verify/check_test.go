@@ -151,7 +151,7 @@ func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
 	}
 }
 
-func TestSwallowedCommunityIsFound(t *testing.T) {
+func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 	const community, group = communityCount - 1, communityCount
 	for _, test := range []struct {
 		name                  string

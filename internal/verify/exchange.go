@@ -77,8 +77,8 @@ func (r *Run) buildRequest(ctx context.Context, endpointIndex int, q request) (*
 	return httpRequest, nil
 }
 
-// send makes one request and follows its redirects. It records a refusal and returns it as an *api.Problem.
-func (r *Run) send(ctx context.Context, endpointIndex int, q request) (reply, error) {
+// sendRequest makes one request and follows its redirects. It records a refusal and returns it as an *api.Problem.
+func (r *Run) sendRequest(ctx context.Context, endpointIndex int, q request) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	httpRequest, err := r.buildRequest(ctx, endpointIndex, q)
@@ -141,7 +141,7 @@ func (r *Run) sendJSON(ctx context.Context, endpointIndex int, path string, payl
 	if _, isOperation := payload.(api.Operation); isOperation {
 		q.kind = RequestOperation
 	}
-	received, err := r.send(ctx, endpointIndex, q)
+	received, err := r.sendRequest(ctx, endpointIndex, q)
 	if err != nil {
 		return reply{}, err
 	}

@@ -123,13 +123,13 @@ func (r *Run) runArrival(a arrival) {
 		body:         r.workload.encodeUpdate(signature, a.mark),
 		isSuperseded: func() bool { return a.client.sequence.Load() > update.Sequence },
 	}
-	if r.upload(update, q, a.isParallel) != nil {
+	if r.uploadUpdate(update, q, a.isParallel) != nil {
 		return
 	}
 	r.recordAcknowledgment(time.Since(a.intendedTime) - a.trainingDelay)
 	if a.resendDelay > 0 && syncutil.Sleep(r.runContext, a.resendDelay) {
 		// The only error is the end of the run, and the update already has a receipt.
-		_ = r.upload(update, q, false)
+		_ = r.uploadUpdate(update, q, false)
 	}
 }
 
@@ -148,7 +148,7 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 	// An upload is resent until it is acknowledged, so the last sequence that was used has a receipt.
 	acknowledgedSequence := client.sequence.Load()
 	return retryUntilSuccess(ctx, r, countNoCopies, func(endpointIndex int) (reply, error) {
-		received, err := r.send(r.runContext, endpointIndex, q)
+		received, err := r.sendRequest(r.runContext, endpointIndex, q)
 		if err != nil {
 			return reply{}, err
 		}
@@ -161,7 +161,7 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 	})
 }
 
-func (r *Run) upload(update *Update, q request, isParallel bool) error {
+func (r *Run) uploadUpdate(update *Update, q request, isParallel bool) error {
 	countCopies := func(round int) int {
 		if round == 0 && isParallel {
 			return 2
@@ -170,7 +170,7 @@ func (r *Run) upload(update *Update, q request, isParallel bool) error {
 	}
 	_, err := retryUntilSuccess(r.runContext, r, countCopies, func(endpointIndex int) (api.Receipt, error) {
 		var receipt api.Receipt
-		received, err := r.send(r.runContext, endpointIndex, q)
+		received, err := r.sendRequest(r.runContext, endpointIndex, q)
 		if err == nil {
 			err = json.Unmarshal(received.body, &receipt)
 		}

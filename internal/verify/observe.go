@@ -76,7 +76,7 @@ func (r *Run) readModel(ctx context.Context, endpointIndex int, group uint64, is
 	if isWorking {
 		path = fmt.Sprintf("/v1/groups/%d/working-model", group)
 	}
-	received, err := r.send(ctx, endpointIndex, request{kind: RequestModel, method: http.MethodGet, path: path})
+	received, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestModel, method: http.MethodGet, path: path})
 	if err != nil {
 		return Read{}, nil, err
 	}

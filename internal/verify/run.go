@@ -18,9 +18,9 @@ type Options struct {
 	// Endpoints are the base URLs of the nodes. The cluster must not have accepted an update.
 	Endpoints  []string
 	HTTPClient *http.Client
-	// AdminToken and MintClientToken are unset for a cluster without authentication.
-	AdminToken      string
-	MintClientToken func(clientID string) (string, error)
+	// AdminToken and IssueClientToken are unset for a cluster without authentication.
+	AdminToken       string
+	IssueClientToken func(clientID string) (string, error)
 
 	Seed uint64
 	// Rate is the number of check-ins a second, each followed by an upload.
@@ -95,7 +95,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		history:    History{Refusals: map[Refusal]int{}},
 		markValues: make([]float32, options.ParameterCount),
 	}
-	if err := errors.Join(r.mintTokens(), r.createTask(ctx)); err != nil {
+	if err := errors.Join(r.issueTokens(), r.createTask(ctx)); err != nil {
 		return nil, err
 	}
 	r.startTime, r.timeline = time.Now(), timeline{}
@@ -110,11 +110,11 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	return r, nil
 }
 
-func (r *Run) mintTokens() (err error) {
-	for index := 0; r.options.MintClientToken != nil && index < len(r.workload.clients); index++ {
+func (r *Run) issueTokens() (err error) {
+	for index := 0; r.options.IssueClientToken != nil && index < len(r.workload.clients); index++ {
 		client := &r.workload.clients[index]
-		if client.token, err = r.options.MintClientToken(client.id); err != nil {
-			return fmt.Errorf("mint a client token: %w", err)
+		if client.token, err = r.options.IssueClientToken(client.id); err != nil {
+			return fmt.Errorf("issue a client token: %w", err)
 		}
 	}
 	return nil
@@ -126,7 +126,7 @@ func (r *Run) createTask(ctx context.Context) error {
 	var rejection error
 	err := repeatUntilSuccess(ctx, func() error {
 		endpointIndex := r.chooseReadyEndpoint()
-		_, err := r.send(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask()})
+		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask()})
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
 			rejection = err
 			return nil

@@ -5,7 +5,7 @@ import {
 } from "./elements.js";
 
 const CHART = { width: 800, height: 400, left: 24, right: 36, bottom: 24, maxRowHeight: 28, labelHeight: 10, tickCount: 5 };
-// Row heights relative to a live group's. Most initial seeds retire, and must not crowd out the rest.
+// Row heights relative to a live group's. Most initial seeds retire, and must not take the height of the other rows.
 const ROW_WEIGHTS = { live: 1, merge: 0.4, retire: 0.06 };
 
 let selectedSequence = null;

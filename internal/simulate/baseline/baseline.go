@@ -37,7 +37,7 @@ func (e Experiment) newAssignedBackend(groupCount int, assign func(simulate.Chec
 	})
 }
 
-func (e Experiment) replay(ctx context.Context, name string, backend simulate.Backend, excludeFaulty bool) (*simulate.Run, error) {
+func (e Experiment) replayTrace(ctx context.Context, name string, backend simulate.Backend, excludeFaulty bool) (*simulate.Run, error) {
 	e.OnStart(name)
 	run, err := simulate.Replay(ctx, e.Population, backend, simulate.ReplayOptions{EpochSeconds: e.EpochSeconds, ExcludeFaulty: excludeFaulty})
 	if err != nil {
@@ -54,12 +54,12 @@ func (e Experiment) RunBaselines(ctx context.Context) (*simulate.Baselines, erro
 	if err != nil {
 		return nil, err
 	}
-	global, err := e.replay(ctx, "global baseline", e.newAssignedBackend(1, func(simulate.CheckIn) int { return 0 }), false)
+	global, err := e.replayTrace(ctx, "global baseline", e.newAssignedBackend(1, func(simulate.CheckIn) int { return 0 }), false)
 	if err != nil {
 		return nil, err
 	}
 	names := listCommunityNames(w)
-	oracle, err := e.replay(ctx, "oracle baseline", e.newAssignedBackend(len(names), func(checkIn simulate.CheckIn) int {
+	oracle, err := e.replayTrace(ctx, "oracle baseline", e.newAssignedBackend(len(names), func(checkIn simulate.CheckIn) int {
 		index, _ := slices.BinarySearch(names, w.Clients[checkIn.Client].GetPhase(checkIn.AtSeconds).Community)
 		return index
 	}), true)

@@ -24,7 +24,7 @@ func TestCompareRanksTheMethodsOnDistinctCommunities(t *testing.T) {
 	}
 	e := Experiment{Population: population, Config: grouping.DefaultConfig(), Seed: 1, OnStart: func(string) {}}
 	e.Config.InitialSeeds = 8
-	product, err := e.replay(t.Context(), "product", e.NewBackend(), false)
+	product, err := e.replayTrace(t.Context(), "product", e.NewBackend(), false)
 	if err != nil {
 		t.Fatal(err)
 	}

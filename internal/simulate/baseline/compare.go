@@ -46,7 +46,7 @@ func (e Experiment) Compare(ctx context.Context, product *simulate.Run, baseline
 		simulate.NewMethodReport("global", "acfl's step rule", w, baselines.Global, baselines),
 	}
 	for _, c := range e.listCandidates() {
-		run, err := e.replay(ctx, c.method+" comparison ("+c.setting+")", c.newBackend(), false)
+		run, err := e.replayTrace(ctx, c.method+" comparison ("+c.setting+")", c.newBackend(), false)
 		if err != nil {
 			return nil, err
 		}

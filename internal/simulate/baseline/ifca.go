@@ -16,11 +16,11 @@ import (
 // It is arbitrary, unless startsFromLocalModels: each is then represented by one client's local model.
 func (e Experiment) newIFCA(groupCount int, startsFromLocalModels bool) simulate.Backend {
 	w := e.Population.Workload
-	starters := make([][]float32, groupCount)
+	initialModels := make([][]float32, groupCount)
 	for group, checkIn := range e.sampleCheckIns(groupCount) {
-		starters[group] = slices.Clone(w.InitialParameters)
+		initialModels[group] = slices.Clone(w.InitialParameters)
 		if startsFromLocalModels {
-			w.Schedule.Train(starters[group], w.Clients[checkIn.Client].GetPhase(checkIn.AtSeconds).Train)
+			w.Schedule.Train(initialModels[group], w.Clients[checkIn.Client].GetPhase(checkIn.AtSeconds).Train)
 		}
 	}
 	type fetchKey struct {
@@ -40,7 +40,7 @@ func (e Experiment) newIFCA(groupCount int, startsFromLocalModels bool) simulate
 			group := (checkIn.Client + offset) % groupCount
 			parameters := backend.GetServedModel(group)
 			if slices.Equal(parameters, w.InitialParameters) {
-				parameters = starters[group]
+				parameters = initialModels[group]
 			}
 			if loss := data.ComputeLoss(parameters); loss < lowestLoss {
 				choice, lowestLoss = group, loss

@@ -78,7 +78,7 @@ func (b *Backend) GetServedModel(groupIndex int) []float32 {
 	return b.groups[uint64(groupIndex+1)].served
 }
 
-func (b *Backend) compete(checkIn simulate.CheckIn) grouping.Outcome {
+func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	switch {
 	case checkIn.Signature == nil:
 		return grouping.Outcome{Group: b.pool.GetDefaultGroup()}
@@ -91,7 +91,7 @@ func (b *Backend) compete(checkIn simulate.CheckIn) grouping.Outcome {
 
 // CheckIn returns the served model of the client's group. The ticket is that group's absorbed mass.
 func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
-	group := b.compete(checkIn).Group
+	group := b.computeOutcome(checkIn).Group
 	return simulate.Assignment{Group: group, Parameters: b.groups[group].served, Ticket: b.pool.GetSeed(group).GetAbsorbedMass()}, nil
 }
 
@@ -99,7 +99,7 @@ func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate
 func (b *Backend) Upload(_ context.Context, upload simulate.Upload) error {
 	baseMass, _ := upload.Ticket.(float64)
 	update := grouping.Update{
-		Outcome: b.compete(upload.CheckIn), BaseGroup: upload.Group, BaseMass: baseMass,
+		Outcome: b.computeOutcome(upload.CheckIn), BaseGroup: upload.Group, BaseMass: baseMass,
 		StalenessSeconds: float32(upload.UploadSeconds - upload.AtSeconds),
 		DeltaNorm:        float32(math.Sqrt(float64(tensor.Dot(upload.Delta, upload.Delta)))),
 		ExampleCount:     uint32(upload.ExampleCount), ServedLoss: upload.ServedLoss, LocalLoss: upload.LocalLoss,
@@ -167,7 +167,7 @@ func (b *Backend) applyEpoch(updates []grouping.Update) {
 		addSignature(step.Rival, step.Push, upload.Signature)
 	}
 	var seeds []*grouping.Seed
-	for _, seed := range b.pool.Seeds() {
+	for _, seed := range b.pool.ListSeeds() {
 		next, release := plan.AdvanceSeed(seed.ID, centroidSums[seed.ID])
 		seeds = append(seeds, next)
 		if release {
@@ -187,7 +187,7 @@ func (b *Backend) applyIntent(intent grouping.Intent) {
 	if err != nil {
 		return
 	}
-	b.pool, b.nextSeedID = pool, max(b.nextSeedID, pool.Seeds()[len(pool.Seeds())-1].ID+1)
+	b.pool, b.nextSeedID = pool, max(b.nextSeedID, pool.ListSeeds()[len(pool.ListSeeds())-1].ID+1)
 	if change.Type == "" {
 		return
 	}
@@ -214,7 +214,7 @@ func (b *Backend) applyIntent(intent grouping.Intent) {
 
 // ListGroups returns the live groups, without map positions or checkpoints.
 func (b *Backend) ListGroups(context.Context) (api.GroupList, error) {
-	list := api.GroupList{Version: b.version, SpareSeedCount: len(b.pool.Seeds()) - len(b.groups)}
+	list := api.GroupList{Version: b.version, SpareSeedCount: len(b.pool.ListSeeds()) - len(b.groups)}
 	for _, seed := range b.pool.ListGroups() {
 		models := b.groups[seed.ID]
 		list.Groups = append(list.Groups, api.Group{

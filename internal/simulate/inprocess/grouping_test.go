@@ -19,7 +19,7 @@ func newSettledPopulation(t *testing.T) (p *population, large, dialect, other []
 	large = p.addCommunity(nil, 0.2, 600)
 	dialect = p.addCommunity(large, 0.1, 25)
 	other = p.addCommunity(nil, 0.2, 150)
-	p.reportRounds(slices.Concat(large, dialect, other), 3)
+	p.uploadRounds(slices.Concat(large, dialect, other), 3)
 	p.requireOwnGroups(large, dialect, other)
 	return p, large, dialect, other
 }
@@ -28,7 +28,7 @@ func TestSingleCommunityEndsWithOneGroup(t *testing.T) {
 	t.Parallel()
 	p := newPopulation(t, grouping.DefaultConfig(), testSignatureSize)
 	clients := p.addCommunity(nil, 0.2, 1500)
-	p.reportRounds(clients, 2)
+	p.uploadRounds(clients, 2)
 	p.requireOwnGroups(clients)
 	if count := p.countEvents(api.EventSplit); count != 0 {
 		t.Errorf("there were %d splits; expected none", count)
@@ -44,7 +44,7 @@ func TestMoreCommunitiesThanInitialSeeds(t *testing.T) {
 	for range 20 {
 		communities = append(communities, p.addCommunity(nil, 0.2, 40))
 	}
-	p.reportRounds(slices.Concat(communities...), 4)
+	p.uploadRounds(slices.Concat(communities...), 4)
 	p.requireOwnGroups(communities...)
 }
 
@@ -53,7 +53,7 @@ func TestSmallStaticPopulationSettles(t *testing.T) {
 	for _, signatureSize := range []int{64, 256, 1024, 4096} {
 		p := newPopulation(t, grouping.DefaultConfig(), signatureSize)
 		communities := [][]int{p.addCommunity(nil, 2, 70), p.addCommunity(nil, 2, 40), p.addCommunity(nil, 2, 12)}
-		p.reportRounds(slices.Concat(communities...), 8)
+		p.uploadRounds(slices.Concat(communities...), 8)
 		p.requireOwnGroups(communities...)
 	}
 }
@@ -61,7 +61,7 @@ func TestSmallStaticPopulationSettles(t *testing.T) {
 func TestNewCommunityHasGroupAfterThirtyClients(t *testing.T) {
 	p, large, dialect, other := newSettledPopulation(t)
 	late := p.addCommunity(nil, 0.15, 200)
-	p.reportRounds(slices.Concat(large, other, late[:30]), 1)
+	p.uploadRounds(slices.Concat(large, other, late[:30]), 1)
 	p.requireOwnGroups(large, dialect, other, late)
 }
 
@@ -70,7 +70,7 @@ func TestDriftingClientsJoinTheirNewCommunity(t *testing.T) {
 	for _, client := range other[1:] {
 		p.clients[client].community = p.clients[large[0]].community
 	}
-	p.reportRounds(slices.Concat(large, dialect, other[1:]), 3)
+	p.uploadRounds(slices.Concat(large, dialect, other[1:]), 3)
 	p.requireOwnGroups(slices.Concat(large, other[1:]), dialect)
 }
 
@@ -80,7 +80,7 @@ func TestLostSampleCausesNoEvent(t *testing.T) {
 	for _, reporting := range [][]int{slices.Concat(large, dialect[:5]), slices.Concat(other, dialect, large[:2]), large} {
 		p.backend.reviewer = review.New(1)
 		for range 6 {
-			p.report(reporting, 50, secondsPerHour)
+			p.uploadUpdates(reporting, 50, secondsPerHour)
 		}
 	}
 	if events := p.backend.events[eventCount:]; len(events) > 0 {
@@ -92,7 +92,7 @@ func TestSilentCommunityStaysAndDepartedOneRetires(t *testing.T) {
 	p, large, dialect, other := newSettledPopulation(t)
 	runDays := func(dayCount int) {
 		for range dayCount {
-			p.report(slices.Concat(large, other), 200, 6*secondsPerHour)
+			p.uploadUpdates(slices.Concat(large, other), 200, 6*secondsPerHour)
 		}
 	}
 	runDays(6)
@@ -108,11 +108,11 @@ func TestSilentCommunityStaysAndDepartedOneRetires(t *testing.T) {
 func TestOutageRetiresNoGroup(t *testing.T) {
 	p, large, dialect, other := newSettledPopulation(t)
 	require.NoError(t, p.backend.Flush(t.Context(), 30*24*secondsPerHour))
-	p.reportRounds(large, 1)
+	p.uploadRounds(large, 1)
 	p.requireOwnGroups(large, dialect, other)
 }
 
-func TestReviewerLeavesPinnedGroupsAlone(t *testing.T) {
+func TestReviewerSkipsPinnedGroups(t *testing.T) {
 	t.Parallel()
 	config := grouping.DefaultConfig()
 	config.InitialSeeds = 3
@@ -124,7 +124,7 @@ func TestReviewerLeavesPinnedGroupsAlone(t *testing.T) {
 	for range 6 {
 		clients = append(clients, p.addCommunity(nil, 0.5, 60)...)
 	}
-	p.reportRounds(clients, 3)
+	p.uploadRounds(clients, 3)
 	if events := p.backend.events[3:]; len(events) > 0 {
 		t.Errorf("the reviewer changed pinned groups: %+v", events)
 	}
@@ -135,7 +135,7 @@ func TestRunIsDeterministic(t *testing.T) {
 	var runs [2][]api.Event
 	for index := range runs {
 		p := newPopulation(t, grouping.DefaultConfig(), 256)
-		p.reportRounds(slices.Concat(p.addCommunity(nil, 0.5, 300), p.addCommunity(nil, 0.5, 40)), 4)
+		p.uploadRounds(slices.Concat(p.addCommunity(nil, 0.5, 300), p.addCommunity(nil, 0.5, 40)), 4)
 		runs[index] = p.backend.events
 	}
 	isEqual := slices.EqualFunc(runs[0], runs[1], func(a, b api.Event) bool {

@@ -80,8 +80,8 @@ func (p *population) newCheckIn(index int) simulate.CheckIn {
 	return simulate.CheckIn{Client: index, AtSeconds: p.backend.now, Signature: signature}
 }
 
-// report lets each of clients upload once, in random order, in epochs of epochSize and epochSeconds.
-func (p *population) report(clients []int, epochSize int, epochSeconds float64) {
+// uploadUpdates lets each of clients upload once, in random order, in epochs of epochSize and epochSeconds.
+func (p *population) uploadUpdates(clients []int, epochSize int, epochSeconds float64) {
 	for position, index := range p.random.Perm(len(clients)) {
 		p.uploadCount++
 		upload := simulate.Upload{
@@ -98,10 +98,10 @@ func (p *population) report(clients []int, epochSize int, epochSeconds float64) 
 	}
 }
 
-// reportRounds repeats report with epochs of 50 updates and 5 minutes.
-func (p *population) reportRounds(clients []int, roundCount int) {
+// uploadRounds repeats uploadUpdates with epochs of 50 updates and 5 minutes.
+func (p *population) uploadRounds(clients []int, roundCount int) {
 	for range roundCount {
-		p.report(clients, 50, 300)
+		p.uploadUpdates(clients, 50, 300)
 	}
 }
 
@@ -109,7 +109,7 @@ func (p *population) reportRounds(clients []int, roundCount int) {
 func (p *population) findMainGroup(clients []int) (group uint64, share float64) {
 	counts := map[uint64]int{}
 	for _, client := range clients {
-		served := p.backend.compete(p.newCheckIn(client)).Group
+		served := p.backend.computeOutcome(p.newCheckIn(client)).Group
 		if counts[served]++; counts[served] > counts[group] {
 			group = served
 		}

@@ -33,7 +33,7 @@ func TestRareDialectAmongMillionClients(t *testing.T) {
 			lateClients = append(lateClients, index)
 		}
 	}
-	p.report(earlyClients, epochSize, 2)
+	p.uploadUpdates(earlyClients, epochSize, 2)
 	foundAtCount := 0
 	p.onEpoch = func() {
 		largeGroup, _ := p.findMainGroup(large[:100])
@@ -41,12 +41,12 @@ func TestRareDialectAmongMillionClients(t *testing.T) {
 			foundAtCount = p.uploadCount - len(earlyClients)
 		}
 	}
-	p.report(lateClients, epochSize, 2)
+	p.uploadUpdates(lateClients, epochSize, 2)
 
 	dialectGroup, recall := p.findMainGroup(dialect)
 	strayCount := 0
 	for _, client := range large {
-		if p.backend.compete(p.newCheckIn(client)).Group == dialectGroup {
+		if p.backend.computeOutcome(p.newCheckIn(client)).Group == dialectGroup {
 			strayCount++
 		}
 	}

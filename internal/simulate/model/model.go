@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/acfl/acfl/internal/simulate/kernel"
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 // Tensor describes one trainable tensor.
@@ -19,11 +20,7 @@ type Tensor struct {
 
 // CountElements returns the product of the tensor's dimensions.
 func (t Tensor) CountElements() int {
-	count := 1
-	for _, dimension := range t.Shape {
-		count *= dimension
-	}
-	return count
+	return tensor.CountElements(t.Shape)
 }
 
 // Dataset is a sequence of examples bound to a model architecture. Its methods are safe for concurrent use.

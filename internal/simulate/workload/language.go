@@ -74,8 +74,8 @@ func (l *language) computeProbabilities() *mat.Dense {
 	return &probabilities
 }
 
-// derive returns a language at about the given Kullback-Leibler divergence from l.
-func (l *language) derive(shape Shape, divergence float64, random *rand.Rand) *language {
+// deriveLanguage returns a language at about the given Kullback-Leibler divergence from l.
+func (l *language) deriveLanguage(shape Shape, divergence float64, random *rand.Rand) *language {
 	size := l.logProbabilities.RawMatrix().Rows
 	difference := sampleLowRank(size, differenceRank, random)
 	for context := range size {

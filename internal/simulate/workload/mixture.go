@@ -110,7 +110,7 @@ func Generate(m Mixture, seed uint64) (*Workload, error) {
 			parent := (community - regularCount) % len(parents)
 			name, source, divergence = fmt.Sprintf("dialect-%02d-of-%02d", community, parent), parents[parent], m.DialectDivergence
 		}
-		derived := source.derive(m.Shape, divergence, random)
+		derived := source.deriveLanguage(m.Shape, divergence, random)
 		if community < min(dialectParentCount, regularCount) {
 			parents = append(parents, derived)
 		}

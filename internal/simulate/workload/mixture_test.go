@@ -15,7 +15,7 @@ func TestDeriveReachesTheDivergence(t *testing.T) {
 	source := newLanguage(128, random)
 	for _, shape := range Shapes {
 		for _, expected := range []float64{0, 0.05, 0.3} {
-			if actual := source.derive(shape, expected, random).computeDivergence(source); math.Abs(actual-expected) > 0.1*expected+1e-9 {
+			if actual := source.deriveLanguage(shape, expected, random).computeDivergence(source); math.Abs(actual-expected) > 0.1*expected+1e-9 {
 				t.Errorf("shape %s: divergence is %g, expected %g", shape, actual, expected)
 			}
 		}

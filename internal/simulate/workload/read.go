@@ -47,7 +47,7 @@ type clientRecord struct {
 	Drift    *phaseRecord `json:"drift"`
 }
 
-// directoryReader holds what the files that are read first tell about the later ones.
+// directoryReader holds the values from earlier files that later files depend on.
 type directoryReader struct {
 	architecture  *model.NextToken
 	public        [][]uint16

@@ -49,8 +49,8 @@ func New(seed uint64) *Network {
 	}
 }
 
-// Host returns the network as seen by the host called name.
-func (n *Network) Host(name string) transport.Network {
+// GetHost returns the network as seen by the host called name.
+func (n *Network) GetHost(name string) transport.Network {
 	return host{network: n, name: name}
 }
 
