@@ -46,12 +46,12 @@ func newWorkload(config Config) *workload {
 	w := &workload{
 		config:         config,
 		shapes:         computeShapes(config.ParameterCount),
-		signatureNoise: drawNormal(random, windowCount+config.SignatureSize, deviation),
-		deltaNoise:     drawNormal(random, windowCount+config.ParameterCount, deltaDeviation),
+		signatureNoise: tensor.DrawNormal(random, windowCount+config.SignatureSize, deviation),
+		deltaNoise:     tensor.DrawNormal(random, windowCount+config.ParameterCount, deltaDeviation),
 	}
 	total := 0.0
 	for rank := range config.GroupCount {
-		w.centroids = append(w.centroids, drawNormal(random, config.SignatureSize, deviation*centroidDistance/math.Sqrt(float64(config.SignatureSize))))
+		w.centroids = append(w.centroids, tensor.DrawNormal(random, config.SignatureSize, deviation*centroidDistance/math.Sqrt(float64(config.SignatureSize))))
 		total += 1 / float64(rank+1)
 		w.groupThresholds = append(w.groupThresholds, total)
 	}
@@ -68,18 +68,10 @@ func computeShapes(parameterCount int) map[string][]int {
 	return shapes
 }
 
-func drawNormal(random *rand.Rand, length int, deviation float64) []float32 {
-	values := make([]float32, length)
-	for i := range values {
-		values[i] = float32(random.NormFloat64() * deviation)
-	}
-	return values
-}
-
 // encodeTask returns a task that depends only on the model's size, so that shards and repeated runs share it.
 func (w *workload) encodeTask() ([]byte, error) {
 	const initialDeviation = 0.1
-	values := drawNormal(rand.New(rand.NewPCG(0, 0)), w.config.ParameterCount, initialDeviation)
+	values := tensor.DrawNormal(rand.New(rand.NewPCG(0, 0)), w.config.ParameterCount, initialDeviation)
 	return client.EncodeTask(client.TaskSpec{
 		Parameters: w.splitParameters(values),
 		Shapes:     w.shapes,

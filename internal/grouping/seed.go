@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
@@ -47,11 +48,7 @@ func NewInitialSeeds(c Config, signatureSize int, randomSeed uint64) []*Seed {
 
 func newRandomSeed(id uint64, signatureSize int, randomSeed uint64, now float64) *Seed {
 	random := rand.New(rand.NewPCG(randomSeed, id))
-	centroid := make([]float32, signatureSize)
-	scale := initialCentroidNorm / math.Sqrt(float64(signatureSize))
-	for index := range centroid {
-		centroid[index] = float32(scale * random.NormFloat64())
-	}
+	centroid := tensor.DrawNormal(random, signatureSize, initialCentroidNorm/math.Sqrt(float64(signatureSize)))
 	return &Seed{ID: id, Centroid: centroid, state: &SeedState{CreatedAt: now, FadedAt: now, ActiveAt: now}}
 }
 

@@ -23,11 +23,7 @@ type generator struct {
 func newGenerator() *generator { return &generator{Rand: rand.New(rand.NewPCG(3, 4))} }
 
 func (g *generator) drawVector(squaredNorm float64) []float32 {
-	vector := make([]float32, testSignatureSize)
-	for index := range vector {
-		vector[index] = float32(g.NormFloat64() * math.Sqrt(squaredNorm/testSignatureSize))
-	}
-	return vector
+	return tensor.DrawNormal(g.Rand, testSignatureSize, math.Sqrt(squaredNorm/testSignatureSize))
 }
 
 // drawSamples adds each client's offset, if getOffset is set, to noise of median squared norm 1.

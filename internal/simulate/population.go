@@ -106,9 +106,7 @@ func (p *Population) trainUpdate(upload *Upload) {
 func replaceWithNoise(values []float32, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, uint64(len(values))))
 	deviation := math.Sqrt(float64(tensor.Dot(values, values)) / float64(len(values)))
-	for i := range values {
-		values[i] = float32(random.NormFloat64() * deviation)
-	}
+	copy(values, tensor.DrawNormal(random, len(values), deviation))
 }
 
 func trainLocally(w *workload.Workload, schedule model.Schedule, data model.Dataset) []float32 {

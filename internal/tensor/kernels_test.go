@@ -10,12 +10,7 @@ import (
 )
 
 func generateValues(seed uint64, length int) []float32 {
-	random := rand.New(rand.NewPCG(seed, 0))
-	values := make([]float32, length)
-	for i := range values {
-		values[i] = float32(random.NormFloat64())
-	}
-	return values
+	return DrawNormal(rand.New(rand.NewPCG(seed, 0)), length, 1)
 }
 
 func assertNear(t *testing.T, name string, actual float32, expected float64) {

@@ -79,10 +79,7 @@ func newWorkload(options Options) *workload {
 
 // drawVector returns a vector of random direction whose norm is close to 1.
 func drawVector(random *rand.Rand, size int) []float32 {
-	vector := make([]float32, size)
-	for index := range vector {
-		vector[index] = float32(random.NormFloat64())
-	}
+	vector := tensor.DrawNormal(random, size, 1)
 	tensor.Scale(float32(1/math.Sqrt(float64(size))), vector)
 	return vector
 }

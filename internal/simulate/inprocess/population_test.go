@@ -39,10 +39,8 @@ type syntheticClient struct {
 }
 
 func newPopulation(t *testing.T, config grouping.Config, signatureSize int) *population {
-	p := &population{t: t, random: rand.New(rand.NewPCG(1, 2)), noise: make([]float32, noiseTableSize)}
-	for index := range p.noise {
-		p.noise[index] = float32(p.random.NormFloat64())
-	}
+	p := &population{t: t, random: rand.New(rand.NewPCG(1, 2))}
+	p.noise = tensor.DrawNormal(p.random, noiseTableSize, 1)
 	p.backend = New(Options{Config: config, InitialParameters: []float32{0}, SignatureSize: signatureSize, Seed: 1})
 	return p
 }

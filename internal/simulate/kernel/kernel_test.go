@@ -5,15 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 func sampleValues(count int, deviation float64) []float32 {
-	random := rand.New(rand.NewPCG(uint64(count), 1))
-	values := make([]float32, count)
-	for i := range values {
-		values[i] = float32(random.NormFloat64() * deviation)
-	}
-	return values
+	return tensor.DrawNormal(rand.New(rand.NewPCG(uint64(count), 1)), count, deviation)
 }
 
 func requireClose(t *testing.T, actual, expected, tolerance float64) {

@@ -59,10 +59,8 @@ func ComputeGradient(parameters []float32, data Dataset) []float32 {
 // InitializeParameters returns random parameters for tensors.
 func InitializeParameters(tensors []Tensor, random *rand.Rand) []float32 {
 	var parameters []float32
-	for _, tensor := range tensors {
-		for range tensor.CountElements() {
-			parameters = append(parameters, float32(random.NormFloat64()*tensor.InitialDeviation))
-		}
+	for _, t := range tensors {
+		parameters = append(parameters, tensor.DrawNormal(random, t.CountElements(), t.InitialDeviation)...)
 	}
 	return parameters
 }
