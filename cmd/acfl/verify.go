@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/verify"
@@ -50,7 +51,8 @@ it injects none, so that faults can come from outside. That cluster must be new:
 	flags.Uint64Var(&f.options.Seed, "seed", 1, "random seed of the clients and the faults")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "duration of the load")
 	flags.Float64Var(&f.options.Rate, "rate", 100, "check-ins a second, open loop; each is followed by an upload")
-	flags.IntVar(&f.options.ParameterCount, "parameters", 10_000, "float32 parameters of the model; also the limit on marked updates")
+	flags.IntVar(&f.options.ParameterCount, "parameters", 10_000, "parameters of the model; also the limit on marked updates")
+	flags.StringVar((*string)(&f.options.Encoding), "encoding", string(api.EncodingF32), "encoding of deltas and served models: f32 or i8")
 	flags.IntVar(&f.options.SignatureSize, "signature-size", 4096, "dimensions of a signature")
 	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
 	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")

@@ -31,6 +31,7 @@ func TestVerifyChecksNodeProcessesUnderFaults(t *testing.T) {
 func TestVerifyRefusesInvalidFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"--faults flood":  `unknown fault "flood"`,
+		"--encoding f16":  `encoding is "f16"`,
 		"--nodes 2":       "2 nodes tolerate no fault",
 		"--rate NaN":      "rate is NaN",
 		"--duration 0s":   "rate times duration is 0",

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/node"
@@ -107,6 +108,7 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 	}
 	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: httpTransport}, recoveryTimeout
 	options.ParameterCount, options.SignatureSize = 2048, 256
+	options.Encoding = []api.Encoding{api.EncodingF32, api.EncodingI8}[options.Seed%2]
 	c.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: options.HTTPClient}, "")
 	require.NoError(t, err)
 	c.run, err = verify.Start(t.Context(), options)

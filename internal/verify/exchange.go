@@ -35,6 +35,8 @@ const (
 	// maxAttemptsPerEndpoint keeps the retries after a fault from saturating this machine's network link,
 	// where they would delay each other into further retries. Waiting for it counts as latency.
 	maxAttemptsPerEndpoint = 32
+	// smallBodyFactor raises that limit for i8 bodies, which are under a third of the size.
+	smallBodyFactor = 3
 )
 
 type request struct {
@@ -70,6 +72,9 @@ func (r *Run) buildRequest(ctx context.Context, endpointIndex int, q request) (*
 	}
 	if q.header != nil {
 		httpRequest.Header = q.header.Clone()
+	}
+	if q.kind == RequestCheckIn || q.kind == RequestModel {
+		httpRequest.Header.Set(api.HeaderEncoding, string(r.options.Encoding))
 	}
 	if token := cmp.Or(q.token, r.options.AdminToken); token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
@@ -185,7 +190,11 @@ func (r *Run) chooseReadyEndpoint() int {
 // startAttempt runs attempt in the background, unless the endpoint has its limit of attempts in progress.
 func (r *Run) startAttempt(endpointIndex int, attempt func()) bool {
 	count := &r.endpoints[endpointIndex].attemptCount
-	if count.Add(1) > maxAttemptsPerEndpoint {
+	limit := int32(maxAttemptsPerEndpoint)
+	if r.options.Encoding == api.EncodingI8 {
+		limit *= smallBodyFactor
+	}
+	if count.Add(1) > limit {
 		count.Add(-1)
 		return false
 	}

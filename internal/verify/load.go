@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxPendingUpdates bounds memory during an outage. Later arrivals are abandoned.
-	maxPendingUpdates = 2048
-	checkInTimeout    = 3 * time.Second
+	// The arrivals of maxBacklog may be pending, which bounds memory during an outage. Later ones are abandoned.
+	maxBacklog     = 4 * time.Second
+	checkInTimeout = 3 * time.Second
 	// slowClientShare of the clients train for up to maxClientDelay, so that their base groups change meanwhile.
 	slowClientShare = 0.1
 	// lostReplyShare of the clients resend an acknowledged update up to maxClientDelay later.
@@ -47,7 +47,7 @@ func (r *Run) generateLoad(loadContext context.Context) {
 	arrivalCount := int(r.options.Rate * r.options.Duration.Seconds())
 	// Each mark takes a parameter, so a long run marks only every markStride-th update.
 	markStride := 1 + (arrivalCount-1)/(r.options.ParameterCount-1)
-	slots := make(chan struct{}, maxPendingUpdates)
+	slots := make(chan struct{}, max(minClientCount, int(r.options.Rate*maxBacklog.Seconds())))
 	for index := range arrivalCount {
 		next := arrival{
 			intendedTime:  r.startTime.Add(time.Duration(float64(index) / r.options.Rate * float64(time.Second))),

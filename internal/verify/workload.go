@@ -16,6 +16,7 @@ import (
 
 const (
 	communityCount = 8
+	minClientCount = 400
 	weightsTensor  = "weights"
 	// noMark is the parameter that all unmarked updates change.
 	noMark = 0
@@ -36,6 +37,7 @@ type requestBody [][]byte
 type workload struct {
 	seed          uint64
 	signatureSize int
+	encoding      api.Encoding
 	centers       [communityCount][]float32
 	clients       []simulatedClient
 	zeroWeights   []byte
@@ -52,10 +54,11 @@ type simulatedClient struct {
 }
 
 func newWorkload(options Options) *workload {
-	const minClientCount, secondsBetweenCheckIns = 400, 30
+	const secondsBetweenCheckIns = 30
 	w := &workload{
 		seed:          options.Seed,
 		signatureSize: options.SignatureSize,
+		encoding:      options.Encoding,
 		clients:       make([]simulatedClient, max(minClientCount, int(options.Rate*secondsBetweenCheckIns))),
 		zeroWeights:   make([]byte, floatSize*options.ParameterCount),
 	}
@@ -130,10 +133,16 @@ func encodeCheckIn(signature []byte) requestBody {
 
 // encodeUpdate returns an update whose delta is 1 at index mark, and 0 elsewhere.
 func (w *workload) encodeUpdate(signature []byte, mark int) requestBody {
-	header := encodeHeader(formatTensorEntry(api.SignatureTensor, 0, len(signature)) + "," +
-		formatTensorEntry(weightsTensor, len(signature), len(w.zeroWeights)))
-	offset := floatSize * mark
-	return requestBody{header, signature, w.zeroWeights[:offset], tensor.EncodeFloats([]float32{1}), w.zeroWeights[offset+floatSize:]}
+	signatureEntry, one := formatTensorEntry(api.SignatureTensor, 0, len(signature)), tensor.EncodeFloats([]float32{1})
+	if w.encoding == api.EncodingF32 {
+		header := encodeHeader(signatureEntry + "," + formatTensorEntry(weightsTensor, len(signature), len(w.zeroWeights)))
+		offset := floatSize * mark
+		return requestBody{header, signature, w.zeroWeights[:offset], one, w.zeroWeights[offset+floatSize:]}
+	}
+	count, start := len(w.zeroWeights)/floatSize, len(signature)+floatSize
+	header := encodeHeader(fmt.Sprintf(`%s,%s,%q:{"dtype":"I8","shape":[%d],"data_offsets":[%d,%d]}`, signatureEntry,
+		formatTensorEntry(api.ScalePrefix+weightsTensor, len(signature), floatSize), weightsTensor, count, start, start+count))
+	return requestBody{header, signature, one, w.zeroWeights[:mark], {1}, w.zeroWeights[mark+1 : count]}
 }
 
 // decodeModel returns the parameters of a model, which are the data of its only tensor.
