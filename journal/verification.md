@@ -50,8 +50,9 @@ They do not interact; apart, the largest search has 649,399 states and takes 2 s
 - **The load collapsed by itself.** It hedged after 500 ms with no limit on attempts. One paused leader filled the load machine's link with retries,
   and it never recovered: 44,450 of 200,100 arrivals were acknowledged, with 1.2 million timeouts and 4.3 GB of memory, while the servers were at 35% CPU.
   With at most 32 attempts for each node, sent to the least busy one, the same faults on a shorter schedule gave 138,948 of 150,075; the rest arrived with no majority up.
-- **The operator merged two orthogonal communities.** A spare seed then wins the smaller one, so the merged centroid is not pulled toward it,
-  and its clients drift into a third group: 2 of 4 runs failed. Weighting the merged centroid by support did not help (3 of 6). The merged pair is now two close dialects.
+- **A failure was first blamed on the workload.** See "An operator's merge" below.
+- **Ownership had no hysteresis.** A group's share went from 0.83 to 0.78 by sampling noise, across the one threshold of 0.8 (1 of 140 schedules).
+  Two earlier failures in 80 schedules printed too little to be diagnosed, and did not recur in 8 reruns. With a threshold of 0.55 for keeping a group, 200 of 200 passed.
 - **One window of ownership counted as having a group.** In the first epochs a community can hold a seed and then move with no event (2 of 8 runs).
   A loss now counts after 5 epochs, or at any age if the reviewer's merge caused it.
 - **A delay in the simulated fsync of Pebble's log hung 1 schedule in 10.** Pebble rotates its log under a mutex, and `testing/synctest` does not advance
@@ -59,3 +60,18 @@ They do not interact; apart, the largest search has 649,399 states and takes 2 s
 - **A removal was confirmed on one lagging node**, and the test then stopped a node that still voted. It now asks every founding node.
 - **An unconditional publish rarely does harm by itself**: a deposed leader cancels its proposal. The planted bug comes with a second edit that makes
   a late `Publish` race with every fifth epoch, and a control shows that this edit alone is harmless.
+
+## An operator's merge of unrelated groups
+
+When the operator merged two orthogonal communities, the smaller one drifted into a third group and trained its model: 2 of 4 runs failed.
+A spare seed won its clients, so the merged centroid was pulled by the larger community alone.
+
+| Attempt | Result |
+|---|---|
+| Weight the merged centroid by support | 3 of 6 runs failed |
+| Merge two close dialects instead | Passed, and was rejected in review: it hid a fault of the system |
+| Mark the group as composite: plain mean, and no spare wins its clients | 1 of 5 failed. An old linear boundary runs through a cluster that it was not fitted on. (The unfixed code passed 5 of 5 beside it, so these runs resolve little.) |
+| Also cross no boundary out of a composite group | 0 of 10 failed. Chosen. |
+
+Only an operator's merge of distant centroids sets the mark, so the reviewer's own results are unchanged.
+`TestOperatorMergeOfDistantGroupsKeepsItsClients` fails in epoch 16 without it.
