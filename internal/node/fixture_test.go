@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -167,9 +168,12 @@ func (c *testCluster) expectReceipts(receipts map[int]api.Receipt) {
 
 func (c *testCluster) expectUpdateCounts(acceptedCount, appliedCount int) {
 	c.Helper()
-	status := c.getCoordinator(1).GetStatus()
-	if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) || len(status.Alarms) > 0 {
-		c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm", status, acceptedCount, appliedCount)
+	time.Sleep(time.Second) // A status is local, so every follower must have applied the last commit.
+	for nodeID := range c.nodes {
+		status := c.getCoordinator(nodeID).GetStatus()
+		if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) || len(status.Alarms) > 0 {
+			c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm", status, acceptedCount, appliedCount)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,6 +49,10 @@ func TestWriteFixture(t *testing.T) {
 			manifest.Resend = c.prepareUpload(nodeID, marker%2, marker)
 			manifest.UnpublishedReceipts[marker] = c.sendUpload(nodeID, manifest.Resend)
 		}
+		// The stopped node must later apply this update from a stored Raft entry. Its payload is in whole copies.
+		c.stopNode(fixtureNodeCount)
+		time.Sleep(startupDuration)
+		manifest.UnpublishedReceipts[30] = c.contributeUpdate(1, 0, 30)
 		manifest.Unsent = c.prepareUpload(1, 0, 31)
 		c.stopNodes()
 
