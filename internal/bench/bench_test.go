@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"crypto/x509"
 	"encoding/json"
 	"io"
@@ -13,11 +14,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/bench/fakecluster"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
+	"github.com/acfl/acfl/internal/transport/memnet"
 )
 
 // interceptor runs before the fake cluster, and returns true if it has answered the request.
@@ -29,16 +33,21 @@ type testServer struct {
 	resumedCount    atomic.Uint64
 }
 
+// startServer needs a synctest bubble. On its clock a request takes no time, so no test depends on speed.
 func startServer(t *testing.T, intercept interceptor) *testServer {
 	fake, s := fakecluster.New(), &testServer{}
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	host := memnet.New(1).GetHost("127.0.0.1")
+	listener, err := host.Listen("127.0.0.1:443")
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{}}
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS.DidResume && r.Method == http.MethodPut {
 			s.resumedCount.Add(1)
 		}
 		if intercept == nil || !intercept(fake, w, r) {
 			fake.ServeHTTP(w, r)
 		}
-	}))
+	})
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			s.connectionCount.Add(1)
@@ -50,6 +59,7 @@ func startServer(t *testing.T, intercept interceptor) *testServer {
 		Rate: 100, DurationSeconds: 1, DrainSeconds: 30, ClientCount: 20, GroupCount: 3, ParameterCount: 200, SignatureSize: 16,
 		Connections: ConnectionsPooled, MaxInFlight: 64, ShardCount: 1,
 	}}
+	s.options.dial = func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }
 	s.options.Credentials.RootCAs = x509.NewCertPool()
 	s.options.Credentials.RootCAs.AddCert(server.Certificate())
 	return s
@@ -120,46 +130,50 @@ func TestEachCheckDetectsItsBug(t *testing.T) {
 		"valid check-in failed": onNthRequest("/checkins", 5, refuseWithCode(api.CodeForbidden)),
 	} {
 		t.Run(expected, func(t *testing.T) {
-			t.Parallel()
-			report := runBenchmark(t, startServer(t, bug).options)
-			if report.IsVerified || !strings.Contains(strings.Join(report.Violations, "\n"), expected) {
-				t.Errorf("violations = %q", report.Violations)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				report := runBenchmark(t, startServer(t, bug).options)
+				if report.IsVerified || !strings.Contains(strings.Join(report.Violations, "\n"), expected) {
+					t.Errorf("violations = %q", report.Violations)
+				}
+			})
 		})
 	}
 }
 
 func TestUploadWithoutOutcomeFailsVerification(t *testing.T) {
-	t.Parallel()
-	options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
-		return strings.Contains(r.URL.Path, "/updates/") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
-	}).options
-	options.Config.DrainSeconds, options.Config.MaxInFlight = 2, 3
-	report := runBenchmark(t, options)
-	if report.IsVerified || report.Measurements.UnresolvedCount != 3 || report.DroppedCount != report.OfferedCount-3 || report.OnTimeShare != 0 {
-		t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
+			return strings.Contains(r.URL.Path, "/updates/") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
+		}).options
+		options.Config.DrainSeconds, options.Config.MaxInFlight = 2, 3
+		report := runBenchmark(t, options)
+		if report.IsVerified || report.Measurements.UnresolvedCount != 3 || report.DroppedCount != report.OfferedCount-3 || report.OnTimeShare != 0 {
+			t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
+		}
+	})
 }
 
 func TestWaitingCheckInsDoNotReduceOfferedLoad(t *testing.T) {
-	t.Parallel()
-	options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
-		return strings.Contains(r.URL.Path, "/checkins") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
-	}).options
-	options.Config.DrainSeconds, options.Config.MaxInFlight, options.Config.ClientCount = 2, 20, 1000
-	report := runBenchmark(t, options)
-	if report.IsVerified || report.AbandonedCount <= 20 {
-		t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		options := startServer(t, func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
+			return strings.Contains(r.URL.Path, "/checkins") && refuseWithCode(api.CodeOverloaded)(fake, w, r)
+		}).options
+		options.Config.DrainSeconds, options.Config.MaxInFlight, options.Config.ClientCount = 2, 20, 1000
+		report := runBenchmark(t, options)
+		if report.IsVerified || report.AbandonedCount <= 20 {
+			t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
+		}
+	})
 }
 
 func TestRefusalCountsAndDelaysAcknowledgment(t *testing.T) {
-	t.Parallel()
-	report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuseWithCode(api.CodeOverloaded))).options)
-	assertVerified(t, report)
-	if report.RefusedCount != 1 || report.AckMax < 1000 || report.OnTimeShare == 1 {
-		t.Errorf("refused = %d, max latency = %v ms, on time = %v", report.RefusedCount, report.AckMax, report.OnTimeShare)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuseWithCode(api.CodeOverloaded))).options)
+		assertVerified(t, report)
+		if report.RefusedCount != 1 || report.AckMax < 1000 || report.OnTimeShare == 1 {
+			t.Errorf("refused = %d, max latency = %v ms, on time = %v", report.RefusedCount, report.AckMax, report.OnTimeShare)
+		}
+	})
 }
 
 func TestLatencyCountsFromDueTime(t *testing.T) {
@@ -181,64 +195,67 @@ func TestLatencyCountsFromDueTime(t *testing.T) {
 func TestConnectionModes(t *testing.T) {
 	for _, mode := range []ConnectionMode{ConnectionsNew, ConnectionsResumed} {
 		t.Run(string(mode), func(t *testing.T) {
-			t.Parallel()
-			server := startServer(t, nil)
-			server.options.Config.Connections = mode
-			report := runBenchmark(t, server.options)
-			assertVerified(t, report)
-			connectionCount, resumedCount := server.connectionCount.Load(), server.resumedCount.Load()
-			if connectionCount < report.AcknowledgedCount || (resumedCount > report.AcknowledgedCount/2) != (mode == ConnectionsResumed) {
-				t.Errorf("%d check-ins used %d connections, %d resumed", report.AcknowledgedCount, connectionCount, resumedCount)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				server := startServer(t, nil)
+				server.options.Config.Connections = mode
+				report := runBenchmark(t, server.options)
+				assertVerified(t, report)
+				connectionCount, resumedCount := server.connectionCount.Load(), server.resumedCount.Load()
+				if connectionCount < report.AcknowledgedCount || (resumedCount > report.AcknowledgedCount/2) != (mode == ConnectionsResumed) {
+					t.Errorf("%d check-ins used %d connections, %d resumed", report.AcknowledgedCount, connectionCount, resumedCount)
+				}
+			})
 		})
 	}
 }
 
 func TestShardsShareOneClusterAndMerge(t *testing.T) {
-	t.Parallel()
-	options := startServer(t, nil).options
-	options.Config.ShardCount, options.Config.ClientCount = 2, 51
-	options.StartTime = time.Now().Add(5 * time.Second)
-	reports := make([]*Report, 2)
-	var shards sync.WaitGroup
-	for index := range reports {
-		shards.Go(func() {
-			options := options
-			options.ShardIndex = index
-			report, err := Run(t.Context(), options)
-			var encoded bytes.Buffer
-			if err != nil || report.IsVerified || json.NewEncoder(&encoded).Encode(report) != nil || json.NewDecoder(&encoded).Decode(&reports[index]) != nil {
-				t.Errorf("shard %d: report = %+v, error = %v", index, report, err)
-			}
-		})
-	}
-	if shards.Wait(); t.Failed() {
-		return
-	}
-	merged, err := MergeReports(reports)
-	if err != nil {
-		t.Fatal(err)
-	}
-	assertVerified(t, merged)
-	if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
-		t.Errorf("merged %d updates of %d clients, with latencies %+v", merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)
-	}
-	for _, invalid := range [][]*Report{reports[:1], {reports[0], reports[0]}, {reports[0], {}}} {
-		if _, err := MergeReports(invalid); err == nil {
-			t.Error("merged an incomplete set of shards")
+	synctest.Test(t, func(t *testing.T) {
+		options := startServer(t, nil).options
+		options.Config.ShardCount, options.Config.ClientCount = 2, 51
+		options.StartTime = time.Now().Add(5 * time.Second)
+		reports := make([]*Report, 2)
+		var shards sync.WaitGroup
+		for index := range reports {
+			shards.Go(func() {
+				options := options
+				options.ShardIndex = index
+				report, err := Run(t.Context(), options)
+				var encoded bytes.Buffer
+				if err != nil || report.IsVerified || json.NewEncoder(&encoded).Encode(report) != nil || json.NewDecoder(&encoded).Decode(&reports[index]) != nil {
+					t.Errorf("shard %d: report = %+v, error = %v", index, report, err)
+				}
+			})
 		}
-	}
+		if shards.Wait(); t.Failed() {
+			return
+		}
+		merged, err := MergeReports(reports)
+		if err != nil {
+			t.Fatal(err)
+		}
+		assertVerified(t, merged)
+		if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
+			t.Errorf("merged %d updates of %d clients, with latencies %+v", merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)
+		}
+		for _, invalid := range [][]*Report{reports[:1], {reports[0], reports[0]}, {reports[0], {}}} {
+			if _, err := MergeReports(invalid); err == nil {
+				t.Error("merged an incomplete set of shards")
+			}
+		}
+	})
 }
 
 func TestRunRefusesClusterWithAnotherTask(t *testing.T) {
-	t.Parallel()
-	options := startServer(t, nil).options
-	assertVerified(t, runBenchmark(t, options))
-	assertVerified(t, runBenchmark(t, options))
-	options.Config.ParameterCount++
-	if _, err := Run(t.Context(), options); err == nil || !strings.Contains(err.Error(), "needs a new cluster") {
-		t.Errorf("error = %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		options := startServer(t, nil).options
+		assertVerified(t, runBenchmark(t, options))
+		assertVerified(t, runBenchmark(t, options))
+		options.Config.ParameterCount++
+		if _, err := Run(t.Context(), options); err == nil || !strings.Contains(err.Error(), "needs a new cluster") {
+			t.Errorf("error = %v", err)
+		}
+	})
 }
 
 func TestWorkloadHasSkewedClientsAndSeparableZipfGroups(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -37,6 +38,9 @@ type Options struct {
 	StartTime time.Time
 	// Progress receives a line every few seconds.
 	Progress io.Writer
+
+	// dial replaces the network in tests, which run on a simulated clock.
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 type shard struct {
@@ -70,9 +74,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		clients:   make([]clientState, (config.ClientCount-options.ShardIndex+config.ShardCount-1)/config.ShardCount),
 	}
 	s.transport.shared.MaxIdleConnsPerHost = config.MaxInFlight
+	if options.dial != nil {
+		s.transport.shared.DialContext = options.dial
+	}
 	defer s.transport.shared.CloseIdleConnections()
 	var err error
-	s.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, RootCAs: options.Credentials.RootCAs}, options.Credentials.AdminToken)
+	s.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: &http.Client{Transport: s.transport}}, options.Credentials.AdminToken)
 	if err != nil {
 		return nil, err
 	}
