@@ -8,12 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -29,9 +26,6 @@ const DescriptionFile = "cluster.json"
 const (
 	loopbackHost = "127.0.0.1"
 	maxNodeCount = 64
-	// Free ports are drawn below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-	minFreePort, maxFreePort = 10_000, 32_000
-	maxPortAttemptCount      = 100
 
 	readyTimeout      = 2 * time.Minute
 	readyPollInterval = 25 * time.Millisecond
@@ -77,6 +71,7 @@ type Cluster struct {
 
 	options Options
 	probe   *http.Client
+	ports   portReservation
 
 	mutex     sync.Mutex
 	processes []*process
@@ -122,12 +117,6 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	c.probe = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: c.Credentials.RootCAs}, DisableKeepAlives: true,
 	}}
-	// Another cluster on these ports would answer the readiness probes in place of this one.
-	for _, node := range inventory.Nodes {
-		if err := errors.Join(checkPorts(node.HTTPPort, 1), checkPorts(node.PeerPort, 1)); err != nil {
-			return fmt.Errorf("node %d: %w", node.ID, err)
-		}
-	}
 	// Scripts wait for this file, so one that a killed run left must not announce this run.
 	if err := os.RemoveAll(filepath.Join(c.Directory, DescriptionFile)); err != nil {
 		return err
@@ -145,7 +134,8 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	return nil
 }
 
-// prepareInventory returns the cluster that Directory holds, after creating it if there is none.
+// prepareInventory returns the cluster that Directory holds, after creating it if there is none,
+// and reserves its ports.
 func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	options := c.options
 	inventory, err := provision.LoadInventory(c.GetOperatorDirectory())
@@ -155,6 +145,12 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 			return nil, fmt.Errorf("%s holds a cluster with %d nodes, base port %d and secure=%t; use those values or another directory",
 				c.Directory, len(inventory.Nodes), basePort, inventory.Secure)
 		}
+		// Another cluster on these ports would answer the readiness probes in place of this one.
+		for _, node := range inventory.Nodes {
+			if err := errors.Join(c.ports.reserveRange(node.HTTPPort, 1), c.ports.reserveRange(node.PeerPort, 1)); err != nil {
+				return nil, fmt.Errorf("node %d: %w", node.ID, err)
+			}
+		}
 		return inventory, nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -162,9 +158,9 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	}
 	basePort := options.BasePort
 	if basePort == 0 {
-		basePort, err = findFreePorts(2 * options.NodeCount)
+		basePort, err = c.ports.reserveFreeRange(2 * options.NodeCount)
 	} else {
-		err = checkPorts(basePort, 2*options.NodeCount)
+		err = c.ports.reserveRange(basePort, 2*options.NodeCount)
 	}
 	if err != nil {
 		return nil, err
@@ -178,33 +174,10 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	return inventory, provision.CreateCluster(c.Directory, inventory, options.Configure, daemon.FormatData)
 }
 
-// checkPorts returns an error unless portCount loopback ports from basePort are free.
-func checkPorts(basePort, portCount int) error {
-	for port := basePort; port < basePort+portCount; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
-		if err != nil {
-			return err
-		}
-		listener.Close()
-	}
-	return nil
-}
-
-// findFreePorts returns the first of portCount consecutive free loopback ports.
-func findFreePorts(portCount int) (basePort int, err error) {
-	for range maxPortAttemptCount {
-		basePort = minFreePort + rand.IntN(maxFreePort-minFreePort)
-		if err = checkPorts(basePort, portCount); err == nil {
-			return basePort, nil
-		}
-	}
-	return 0, fmt.Errorf("find %d free ports: %w", portCount, err)
-}
-
 // AddNode starts a node with no data on new ports. It becomes ready once it has been added as a member.
 // To replace a node, kill it and remove its directory first.
 func (c *Cluster) AddNode(nodeID uint64) (Node, error) {
-	port, err := findFreePorts(2)
+	port, err := c.ports.reserveFreeRange(2)
 	if err != nil {
 		return Node{}, err
 	}
@@ -287,6 +260,7 @@ func (c *Cluster) Close() error {
 	for _, node := range c.GetNodes() {
 		failures = append(failures, c.Kill(node.ID))
 	}
+	c.ports.releaseAll()
 	if c.options.DataDirectory == "" {
 		failures = append(failures, os.RemoveAll(c.Directory))
 	}
