@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"sync"
@@ -9,15 +10,20 @@ import (
 	"time"
 )
 
-// findFreePortPairs returns loopback addresses whose port and next port were both free.
+// findFreePortPairs returns loopback addresses whose port and next port were both free. The ports are below
+// the ephemeral range, so that no outgoing connection takes one before its server listens.
 func findFreePortPairs(t *testing.T, count int) (addresses []address) {
-	for len(addresses) < count {
-		first, err := net.Listen("tcp", "127.0.0.1:0")
+	const minPort, maxPort, maxAttemptCount = 2_000, 10_000, 100
+	for attempt := 0; len(addresses) < count; attempt++ {
+		if attempt == maxAttemptCount {
+			t.Fatalf("found %d free port pairs in %d attempts, expected %d", len(addresses), attempt, count)
+		}
+		port := minPort + rand.IntN(maxPort-minPort)
+		first, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
 		if err != nil {
-			t.Fatal(err)
+			continue
 		}
 		defer first.Close()
-		port := first.Addr().(*net.TCPAddr).Port
 		if second, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port+1)); err == nil {
 			defer second.Close()
 			addresses = append(addresses, address{"127.0.0.1", port})
