@@ -73,6 +73,15 @@ func TestForceSplitDividesHomogeneousGroup(t *testing.T) {
 	}
 }
 
+func TestForceSplitDoesNotBisectOneClusterOfACompositeGroup(t *testing.T) {
+	r, pool := New(1), newSingleGroupPool(testSignatureSize)
+	pool.GetSeed(1).GetState().Composite = true
+	r.Observe(newGenerator().drawSamples(40, nil), 0)
+	if intent, err := r.ForceSplit(pool, 1); err == nil {
+		t.Errorf("got a split with evidence %s, expected a refusal", intent.Evidence)
+	}
+}
+
 func TestFullReservoirKeepsSmallGroupsAndRetainedMembers(t *testing.T) {
 	const signatureSize, smallGroup = 1 << 16, 99
 	g, r := newGenerator(), New(1)

@@ -213,6 +213,9 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	var found candidate
 	if candidates := selectSupported(c.searchCandidates(len(c.members)), pool.GetConfig()); len(candidates) > 0 {
 		found = candidates[0]
+	} else if group.GetState().Composite {
+		// Both halves would follow the one cluster that the sample shows, and the others would have no group.
+		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d do not yet cover the groups that were merged into it", len(c.members), id)
 	} else {
 		found.partition = c.newPartition(c.bisectClients(r.random.IntN(len(c.members))))
 		found.evidence = found.measureEvidence(len(c.members))
