@@ -14,7 +14,9 @@ import (
 
 func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 	m := workload.ResizeMixture(3)
-	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount, m.DurationHours = 240, 60, 64, 1500, 16
+	// The reviewer's sample is soft state: a new leader observes up to 3 updates for each client before its
+	// first merge. Every fault may hit the leader, so the trace has about twice that many after the last one.
+	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount, m.DurationHours = 240, 60, 64, 2625, 28
 	m.MaxStaleHours, m.CommunityDivergence = 1, 0.8
 	w, err := workload.Generate(m, 1)
 	if err != nil {
