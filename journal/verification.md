@@ -75,3 +75,8 @@ A spare seed won its clients, so the merged centroid was pulled by the larger co
 
 Only an operator's merge of distant centroids sets the mark, so the reviewer's own results are unchanged.
 `TestOperatorMergeOfDistantGroupsKeepsItsClients` fails in epoch 16 without it.
+
+The whole fault list at 2,500 check-ins a second then still gave 2 violations in 9,996 observations. The operator had split a composite group two epochs
+after its merge. The search found no supported partition, and the fallback halved the sample with a separation of 0.3, so the sample held almost only one community.
+Both halves followed that one, and the other had no group for two epochs. Such a split is now refused, and the same run gave 0 in 11,427.
+Why the sample was so one-sided was not established; two local runs did not reproduce it.
