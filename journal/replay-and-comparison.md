@@ -42,3 +42,13 @@ trained model fits badly, which acts as a birth rule. Models of sampled clients 
 
 AFCL's cooperation radius is a signature's distance from its seed. In 4,096 noisy dimensions that exceeds the distance between communities,
 so all seeds cooperate and coincide. A lower rate only delays that.
+
+## Repeating the final runs
+
+After docs/results.md was measured, the reviewer got two guards for operators' merges. I repeated eight of the 15 runs on commit `849e0ca`, with 3 nodes,
+and scored them against the same baselines. All met the three verdicts. Recovery was the same, except 29 of 30 on `dialects-hard` with seed 2.
+The worst regret moved by up to 0.14 (`languages-topical`, seed 2: 0.143, then 0.007) and from 0.023 to 0.040 on `dialects-hard` with seed 1, which is above IFCA's 0.029.
+I did not separate the effect of the guards from that of arrival order. Either way, one run's worst regret is a noisy figure.
+
+FedBuff's better setting was usually the higher of its two rates, so a still higher one may do better. That cannot change the ranking where there are
+several communities, as one model cannot fit them all, but it may widen FedBuff's lead on `single`.
