@@ -27,7 +27,7 @@ Commit 76a649f, a few commits before the tag, on 12 VMs of 4 EPYC cores with a 3
 | 1,200 | 15 s | all | 198 ms | 745 ms |
 | 2,000 | 15 s | about 1,670 a second | 1,130 ms | 9.7 s |
 
-So it holds 900 a second. During the 5-minute run each node's data directory stayed between 412 and 673 MB.
+So it holds 900 a second; in later, alternating runs the tagged commit also held 1,100. During the 5-minute run each node's data directory stayed between 412 and 673 MB.
 
 At 900 a second a node moved 106 MB/s each way. acfl used 0.9 core, and the network tunnel and the loop device under the data
 directory another 1.2.
