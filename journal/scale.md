@@ -40,9 +40,26 @@ failed after 2 s, the attempt was repeated without pacing, and the suspicion exp
 |---|---|---|---|---|
 | Before (90 s, with one restart too) | 46 s | 4 | 98.7%, 266 ms | 154, 177 ms |
 | After (75 s, a slower leader) | 55 s | 1 | 95.7%, 414 ms | 164, 301 ms |
+| After (65 s, about 275 groups) | 32 s | 0 | 99.3%, 233 ms | |
+| The same leader, snapshot limited to 16 MiB/s (125 s, a new machine) | 83 s | 0 | 99.6%, 199 ms | |
 
-The failures are gone, apart from the one at the kill, but the latency was worse. The leader reads and sends the snapshot at full
-speed, and was 80% busy. Limiting that rate, or sending from a follower, is the next thing to try; neither was measured.
+The repeated failures are gone, but the latency depends more on the leader's machine, which reads and sends the snapshot at full speed.
+The last row is an experiment that is not in the code: one run, whose gain is smaller than the spread between leaders. It needs repeating
+with a slow leader.
+
+## The operations manual on real machines
+
+All of this ran at 2,000/s with 20 million clients, and was verified.
+
+- **Rolling upgrade**, between two builds with the same formats, and without the manual's backup. A node stopped 1.9 to 5.3 s after SIGTERM, and was
+  ready 1.5 to 2.6 s after its start. The script used fixed 7 s slots, so two nodes overlapped once. 98.4% were on time.
+- **A lost machine.** `init node`, `serve` and `member replace` worked as written. But the manual said to wait until `member list` shows a voter, and it showed
+  one 70 s before the node had caught up. An operator would have gone on to the next node too early. The manual now says to wait for `cluster status`.
+
+## Soak
+
+The figures are in `docs/performance.md`. Six epoch attempts failed and were repeated, and no node logged an error. Six of the 1,830 seconds
+had a p99 above 0.8 s. Two operator splits were refused, because the group had too few sampled clients or no direction to split along.
 
 ## Why 20 million clients cost 30%
 
@@ -60,18 +77,21 @@ Each entry is the offered rate, the share on time and the p99 in ms. Under overl
 | Configuration | Runs | Overload |
 |---|---|---|
 | A, 100,000 clients, before pacing | 2,000: 98.4%, 279 (from 96 seeds); 3,000: 99.8%, 202; 4,000: 99.4%, 236; 5,000: 96.5%, 397; 6,000: 90.7%, 412 | 12,000: 7,437 |
-| A, 12 nodes | 4,000: 100%, 148 and 150; 5,000: 99.9%, 190; 6,000: 91.6%, 360 | 12,000: 7,578 |
+| A, 12 nodes | 3,000: 100%, 142 and 117; 4,000: 100%, 148 and 150; 5,000: 99.9%, 190; 6,000: 91.6%, 360 | 12,000: 7,578 |
 | B, 256 groups, 300,000 known clients, before pacing | 3,000 for 100 s: 92.2%, 489 | |
 | A, 20 million, before pacing | 2,000: 96.4%, 381; 3,000: 86.2%, 618 | 12,000: 5,497 |
 | A, 20 million, first series | 2,000: 99.98%, 133; 3,000: 99.4%, 232; 4,000: 92.6%, 397 | 12,000: 5,170 |
 | A, 20 million, second series | 3,000: 91.1%, 1,270; 3,500: 89.7%, 1,028; 4,000: 83.1%, 623 | 12,000: 5,252 |
 | B, 1.4 million parameters, before pacing | 50: 90.4%, 418; 100: 92.4%, 473; 150: 83.9%, 741 | 500: 379 |
+| A, 1.4 million parameters | 75 for 55 s: 98.9%, 253 (from 96 seeds); 100: 99.1%, 244; 150: 98.5%, 266 | 500: 442 |
+| A, 8,388,608 parameters | 8 for 70 s: 21.2%, 1,057 | |
 | B, 3 nodes | 1,000: 100%, 148; 2,000: 90.7%, 414 | 3,000: 2,551; 4,000: 2,559; 9,000: 2,189 |
 | B, 6 nodes | 2,000: 100%, 110; 3,000: 99.96%, 187; 4,000: 86.9%, 385 | 5,000: 4,714; 10,000: 4,404 |
 | A and B, 24 nodes | 3,000: 98.6%, 293 (from 96 seeds); 4,500: 100%, 127; 6,000: 99.9%, 210; 7,500: 99.1%, 247 | 14,000: 13,053 |
 | A, 5 of 12 down | 1,000: 100%, 130; 2,000: 94.4%, 319 | 3,000: 2,541; 7,000: 2,533 |
-| A, full handshakes | 2,000: 100%, 137; 3,000: 99.9%, 173 | 7,000: 5,890 |
-| A, resumed sessions | 2,000: 100%, 110; 3,000: 99.99%, 162 | 7,000: 5,899 |
+| A, full handshakes | 2,000: 100%, 137; 3,000: 99.9%, 173; 4,000: 96.8%, 297 | 7,000: 5,890 |
+| A, resumed sessions | 2,000: 100%, 110; 3,000: 99.99%, 162; 4,000: 98.3%, 272 | 7,000: 5,899 |
 
 The reviewer took over 3 minutes of load to go from 256 seeds, through 277 groups, to 201 for 200 hidden ones.
+After a second restore of the same backup it still had 272 after 5 minutes, which included a rolling upgrade.
 After the overload runs on set A it had 33 groups for 30 hidden ones.
