@@ -28,10 +28,11 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 		BodyDigest: epoch.ComputeBodyDigest(request.Body),
 		Ingress:    c.NodeID,
 	}
-	verdict, err := c.classifyUpload(state.View, update, request.Sequence)
+	observation, err := c.Ledger.ObserveClient(update.Client)
 	if err != nil {
 		return api.Receipt{}, err
 	}
+	verdict := classifyUpload(observation.Client, update, request.Sequence)
 	// A client's sequence number never falls, so a verdict on it is final even if this node lags.
 	if request.Sequence <= verdict.Client.Sequence {
 		return buildReply(verdict, request.Sequence)
@@ -49,15 +50,14 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 			return api.Receipt{}, refusal
 		}
 	}
-	if verdict, err = c.commitUpload(ctx, request, update); err != nil {
+	if verdict, err = c.commitUpload(ctx, request, update, observation); err != nil {
 		return api.Receipt{}, err
 	}
 	return buildReply(verdict, request.Sequence)
 }
 
-func (c *Coordinator) classifyUpload(view *ledger.View, update *ledgerpb.Update, sequence uint64) (ledger.Verdict, error) {
-	client, err := view.ReadClient(c.Ledger.Replica, update.Client)
-	return ledger.Verdict{Decision: ledger.ClassifyUpload(client, sequence, update.BodyDigest), Client: client}, err
+func classifyUpload(client *ledgerpb.Client, update *ledgerpb.Update, sequence uint64) ledger.Verdict {
+	return ledger.Verdict{Decision: ledger.ClassifyUpload(client, sequence, update.BodyDigest), Client: client}
 }
 
 // reclassifyUpload is classifyUpload on linearizable state.
@@ -66,7 +66,8 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 	if err != nil {
 		return ledger.Verdict{}, err
 	}
-	return c.classifyUpload(view, update, sequence)
+	client, err := view.ReadClient(c.Ledger.Replica, update.Client)
+	return classifyUpload(client, update, sequence), err
 }
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
@@ -103,14 +104,14 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 }
 
 // commitUpload replicates the body and proposes Accept, with a new attempt each time that the ledger fences one.
-func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadRequest, update *ledgerpb.Update) (ledger.Verdict, error) {
+func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadRequest, update *ledgerpb.Update, observation *ledgerpb.Observation) (ledger.Verdict, error) {
 	for {
 		view := c.Ledger.GetView()
 		update.Attempt, update.Stamp = generateID(), view.GetOpenEpoch()
 		if err := c.Payloads.Replicate(ctx, epoch.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
-		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{Update: update, Sequence: request.Sequence, Generation: view.Control.Generation})
+		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err
 		}

@@ -70,7 +70,7 @@ func (l *Ledger) acceptBatch(store kv.Store, batch *ledgerpb.AcceptBatch) ([]Ver
 	firstIndex := len(l.openUpdates)
 	verdicts := make([]Verdict, len(batch.Accepts))
 	for index, accept := range batch.Accepts {
-		client, err := l.view.ReadClient(store, accept.Update.Client)
+		client, err := l.findClient(store, accept)
 		if err != nil {
 			return nil, err
 		}
@@ -123,5 +123,6 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Balance:    update.Balance,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)
+	l.clientWrites.recordWrite(update.Client, client.Index)
 	return client
 }

@@ -35,6 +35,7 @@ type Ledger struct {
 	openUpdates []*ledgerpb.Update
 	// The keys of the stored update batches, which Publish deletes.
 	openKeys, sealedKeys [][]byte
+	clientWrites         clientWrites
 }
 
 // New returns an empty ledger.
@@ -59,6 +60,7 @@ func (l *Ledger) Load(reader kv.Reader) error {
 		return err
 	}
 	l.view.Counters = counters
+	l.invalidateObservations()
 	if err := errors.Join(readRecord(reader, controlKey, l.view.Control), readRecord(reader, catalogKey, l.view.Catalog)); err != nil {
 		return err
 	}

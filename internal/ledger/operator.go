@@ -25,6 +25,7 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask) error {
 	}
 	l.updateControl(store, func(control *ledgerpb.Control) { control.Task = create.Task })
 	l.view.Counters = decodeCounters(create.Counters)
+	l.invalidateObservations()
 	l.installCatalog(store, create.Catalog, create.Events)
 	return l.loadLineage(store)
 }
@@ -88,5 +89,6 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) err
 	}
 	recordOperation(store, change.OperationId)
 	writeClient(store, l.view.getNamespace(), change.Client, client)
+	l.clientWrites.recordWrite(change.Client, l.view.Counters.Accepted+1)
 	return nil
 }

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -434,7 +434,9 @@ type Accept struct {
 	Update   *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The membership generation in which the payload's holders were counted.
-	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Optional. It saves the replicas a read, and never changes the result.
+	Observation   *Observation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,67 @@ func (x *Accept) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Accept) GetObservation() *Observation {
+	if x != nil {
+		return x.Observation
+	}
+	return nil
+}
+
+// Observation is a client's record as the ingress read it.
+type Observation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client *Client                `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	// The state that was read had accepted at least this many updates.
+	AcceptedUpdateCount uint64 `protobuf:"varint,2,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3" json:"accepted_update_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Observation) Reset() {
+	*x = Observation{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Observation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Observation) ProtoMessage() {}
+
+func (x *Observation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Observation.ProtoReflect.Descriptor instead.
+func (*Observation) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Observation) GetClient() *Client {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *Observation) GetAcceptedUpdateCount() uint64 {
+	if x != nil {
+		return x.AcceptedUpdateCount
+	}
+	return 0
+}
+
 // Update is one upload attempt.
 type Update struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -510,7 +573,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +585,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +598,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Update) GetClient() []byte {
@@ -605,7 +668,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +680,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +693,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -658,7 +721,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +733,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +746,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -719,7 +782,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +794,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +807,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -817,7 +880,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +892,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +905,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -887,7 +950,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +962,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +975,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetId() []byte {
@@ -948,7 +1011,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1023,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1036,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1008,7 +1071,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1083,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1096,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1069,7 +1132,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1144,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1157,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1128,7 +1191,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1203,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1216,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1186,7 +1249,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1261,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1274,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -1279,7 +1342,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1354,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1367,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -1361,7 +1424,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1436,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1449,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -1435,7 +1498,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1510,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1523,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1534,7 +1597,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1609,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1622,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -1645,7 +1708,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1720,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1733,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -1721,7 +1784,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1796,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1809,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1844,13 +1907,17 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\aR\tnamespace\"<\n" +
 	"\vAcceptBatch\x12-\n" +
-	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"q\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xad\x01\n" +
 	"\x06Accept\x12+\n" +
 	"\x06update\x18\x01 \x01(\v2\x13.acfl.ledger.UpdateR\x06update\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xdb\x01\n" +
+	"generation\x12:\n" +
+	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
+	"\vObservation\x12+\n" +
+	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xdb\x01\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -1986,7 +2053,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -1994,58 +2061,61 @@ var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Task)(nil),             // 3: acfl.ledger.Task
 	(*AcceptBatch)(nil),      // 4: acfl.ledger.AcceptBatch
 	(*Accept)(nil),           // 5: acfl.ledger.Accept
-	(*Update)(nil),           // 6: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 7: acfl.ledger.UpdateBatch
-	(*Seal)(nil),             // 8: acfl.ledger.Seal
-	(*Publish)(nil),          // 9: acfl.ledger.Publish
-	(*Tally)(nil),            // 10: acfl.ledger.Tally
-	(*Operation)(nil),        // 11: acfl.ledger.Operation
-	(*Outcome)(nil),          // 12: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 13: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 14: acfl.ledger.Import
-	(*ClientEntry)(nil),      // 15: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 16: acfl.ledger.Client
-	(*Control)(nil),          // 17: acfl.ledger.Control
-	(*Counters)(nil),         // 18: acfl.ledger.Counters
-	(*Catalog)(nil),          // 19: acfl.ledger.Catalog
-	(*Seed)(nil),             // 20: acfl.ledger.Seed
-	(*Checkpoint)(nil),       // 21: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 22: acfl.ledger.Event
+	(*Observation)(nil),      // 6: acfl.ledger.Observation
+	(*Update)(nil),           // 7: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 8: acfl.ledger.UpdateBatch
+	(*Seal)(nil),             // 9: acfl.ledger.Seal
+	(*Publish)(nil),          // 10: acfl.ledger.Publish
+	(*Tally)(nil),            // 11: acfl.ledger.Tally
+	(*Operation)(nil),        // 12: acfl.ledger.Operation
+	(*Outcome)(nil),          // 13: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 14: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 15: acfl.ledger.Import
+	(*ClientEntry)(nil),      // 16: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 17: acfl.ledger.Client
+	(*Control)(nil),          // 18: acfl.ledger.Control
+	(*Counters)(nil),         // 19: acfl.ledger.Counters
+	(*Catalog)(nil),          // 20: acfl.ledger.Catalog
+	(*Seed)(nil),             // 21: acfl.ledger.Seed
+	(*Checkpoint)(nil),       // 22: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 23: acfl.ledger.Event
 }
 var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
 	4,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	8,  // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	9,  // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	11, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	13, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	14, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	9,  // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	10, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	12, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	14, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	15, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
 	3,  // 7: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	19, // 8: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	18, // 9: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	22, // 10: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	20, // 8: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	19, // 9: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	23, // 10: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
 	5,  // 11: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	6,  // 12: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	6,  // 13: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	20, // 14: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	10, // 15: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	22, // 16: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	12, // 17: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	0,  // 18: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	15, // 19: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	22, // 20: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	16, // 21: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	3,  // 22: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	8,  // 23: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	11, // 24: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	20, // 25: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	21, // 26: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	20, // 27: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 12: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	6,  // 13: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	17, // 14: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	7,  // 15: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	21, // 16: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	11, // 17: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	23, // 18: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	13, // 19: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	0,  // 20: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	16, // 21: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	23, // 22: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	17, // 23: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	3,  // 24: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	9,  // 25: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	12, // 26: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	21, // 27: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	22, // 28: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	21, // 29: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_ledger_proto_init() }
@@ -2068,7 +2138,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

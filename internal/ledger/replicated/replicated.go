@@ -21,8 +21,7 @@ type Ledger struct {
 
 // Open opens the consensus replica with the ledger as its state machine.
 func Open(options consensus.Options) (*Ledger, error) {
-	machine := &stateMachine{Ledger: ledger.New()}
-	machine.latest.Store(&committedView{view: machine.GetView(), changed: make(chan struct{})})
+	machine := newStateMachine()
 	options.StateMachine = machine
 	replica, err := consensus.Open(options)
 	if err != nil {
@@ -44,6 +43,14 @@ type committedView struct {
 	changed chan struct{}
 	// sealTime is when this node first saw the sealed epoch.
 	sealTime time.Time
+	// loadCount identifies the Load that view descends from.
+	loadCount uint64
+}
+
+func newStateMachine() *stateMachine {
+	machine := &stateMachine{Ledger: ledger.New()}
+	machine.latest.Store(&committedView{view: machine.GetView(), changed: make(chan struct{})})
+	return machine
 }
 
 func (m *stateMachine) Load(reader kv.Reader) error {
@@ -58,7 +65,7 @@ func (m *stateMachine) Load(reader kv.Reader) error {
 func (m *stateMachine) Commit() {
 	previous := m.latest.Load()
 	next := *previous
-	next.view = m.GetView()
+	next.view, next.loadCount = m.GetView(), m.loadCount.Load()
 	if next.view.GetOpenEpoch() != previous.view.GetOpenEpoch() {
 		next.sealTime = time.Now()
 	}
@@ -94,6 +101,21 @@ func (l *Ledger) ReadView(ctx context.Context) (*ledger.View, error) {
 			return view, nil
 		}
 	}
+}
+
+// ObserveClient reads the local record of a client, for the Accept of its update.
+func (l *Ledger) ObserveClient(client []byte) (*ledgerpb.Observation, error) {
+	return l.machine.observeClient(l.Replica, client)
+}
+
+func (m *stateMachine) observeClient(reader ledger.Getter, client []byte) (*ledgerpb.Observation, error) {
+	latest := m.latest.Load()
+	observation, err := latest.view.ObserveClient(reader, client)
+	if latest.loadCount != m.loadCount.Load() {
+		// The state was replaced, and may be older than the view. No replica uses an observation with a count of 0.
+		observation.AcceptedUpdateCount = 0
+	}
+	return observation, err
 }
 
 // WaitForView returns the first view that satisfies condition, which must not depend on the counters.
