@@ -22,9 +22,12 @@ const (
 	// and keeps them below 2^53 until the year 2242.
 	numbersPerSecond    = 1 << 20
 	parallelRecordCount = 8
+	// abortTimeout bounds the deletion of a failed restore's records. It outlasts an election.
+	abortTimeout = 5 * time.Second
 )
 
 // Restore loads a backup into a cluster that has no task. Until its last step it has no visible effect.
+// After a failure it deletes the imported records. If it cannot, the creation of the next task does.
 //
 // The original cluster may have issued versions and seed IDs after the backup, and the same backup may be
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
@@ -36,6 +39,11 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	control := replica.GetView().Control
 	// Namespace 0 belongs to a task that was created, not restored.
 	namespace := 1 + rand.Uint32N(math.MaxUint32)
+	defer func() {
+		if err != nil {
+			abortImport(ctx, replica, namespace)
+		}
+	}()
 	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
 		if entries := record.GetEntries(); entries != nil {
 			entries.Namespace = namespace
@@ -59,10 +67,17 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
-	state.Generation, state.Task.Namespace = control.Generation, namespace
+	state.Generation, state.Task.Namespace, state.DeleteOtherImports = control.Generation, namespace, true
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence}}
 	_, err = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}})
 	return restored.EventCount + 1, err
+}
+
+// abortImport also runs after ctx has ended. The ledger rejects it if the restore's last step took effect.
+func abortImport(ctx context.Context, replica *replicated.Ledger, namespace uint32) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	_, _ = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AbortImport{AbortImport: &ledgerpb.AbortImport{Namespace: namespace}}})
 }
 
 // importRecords passes each record but the last to importRecord, several at a time, and returns the last.

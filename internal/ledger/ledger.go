@@ -129,6 +129,8 @@ func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
 		err = l.createTask(store, kind.CreateTask)
 	case *ledgerpb.Command_Import:
 		err = l.importRecords(store, kind.Import)
+	case *ledgerpb.Command_AbortImport:
+		err = l.abortImport(store, kind.AbortImport.Namespace)
 	case *ledgerpb.Command_SubmitOperation:
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:

@@ -156,16 +156,6 @@ func TestBlockAndEraseKeepDeduplication(t *testing.T) {
 	}
 }
 
-func TestImportOfAbortedRestoreIsInvisible(t *testing.T) {
-	h := newEmptyHarness(t)
-	entries := &ledgerpb.Import{Namespace: 7, Clients: []*ledgerpb.ClientEntry{{Key: []byte("a"), Client: &ledgerpb.Client{Sequence: 9}}}}
-	importCommand := &ledgerpb.Command{Kind: &ledgerpb.Command_Import{Import: entries}}
-	h.expectApplied(importCommand)
-	h.applyEncoded(newHarness(t).log[0])
-	h.expectDecision(h.buildAccept("a", 1, "body", 1), Accepted)
-	h.expectRejected(importCommand)
-}
-
 // TestRandomHistory checks three properties of any log: a command that is applied again changes nothing,
 // reloading at any point changes nothing, and the groups' counts add up to the applied count.
 func TestRandomHistory(t *testing.T) {

@@ -9,40 +9,6 @@ import (
 // which is the only operation that can end a stalled epoch.
 const maxPendingOperations = 64
 
-func (l *Ledger) checkNoTask() error {
-	if l.view.HasTask() {
-		return newRejection("task %s already exists", l.view.Control.Task.Id)
-	}
-	return nil
-}
-
-func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask) error {
-	if err := l.checkNoTask(); err != nil {
-		return err
-	}
-	if err := l.checkGeneration(create.Generation); err != nil {
-		return err
-	}
-	l.updateControl(store, func(control *ledgerpb.Control) { control.Task = create.Task })
-	l.view.Counters = decodeCounters(create.Counters)
-	l.invalidateObservations()
-	l.installCatalog(store, create.Catalog, create.Events)
-	return l.loadLineage(store)
-}
-
-func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
-	if err := l.checkNoTask(); err != nil {
-		return err
-	}
-	for _, entry := range records.Clients {
-		writeClient(store, records.Namespace, entry.Key, entry.Client)
-	}
-	for _, event := range records.Events {
-		writeEvent(store, records.Namespace, event)
-	}
-	return nil
-}
-
 func isOperationKnown(store kv.Store, operationID []byte) (bool, error) {
 	outcome, err := ReadOutcome(store, operationID)
 	return len(outcome.OperationId) > 0, err

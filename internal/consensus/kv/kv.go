@@ -4,6 +4,7 @@ package kv
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 )
 
@@ -18,12 +19,14 @@ type Reader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 }
 
-// Store is a Reader whose reads see its earlier writes. Set and Delete do not
-// retain their arguments.
+// Store is a Reader whose reads see its earlier writes. A write does not
+// retain its arguments.
 type Store interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes the keys in [start, end), at a cost that does not depend on their count.
+	DeleteRange(start, end []byte)
 }
 
 // Memory is a Store for tests. It is not safe for concurrent use.
@@ -67,4 +70,9 @@ func (m *Memory) Set(key, value []byte) {
 // Delete implements Store.
 func (m *Memory) Delete(key []byte) {
 	delete(m.values, string(key))
+}
+
+// DeleteRange implements Store.
+func (m *Memory) DeleteRange(start, end []byte) {
+	maps.DeleteFunc(m.values, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })
 }

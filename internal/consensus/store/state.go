@@ -119,6 +119,23 @@ func (b *Batch) Delete(key []byte) {
 	b.err = errors.Join(b.err, b.batch.Delete(formatStateKey(key), nil))
 }
 
+// DeleteRange implements kv.Store.
+func (b *Batch) DeleteRange(start, end []byte) {
+	// A range tombstone slows every read until it is compacted, so an empty range gets none.
+	isEmpty := true
+	b.err = errors.Join(b.err, b.Scan(start, append([]byte{}, end...), func(_, _ []byte) bool {
+		isEmpty = false
+		return false
+	}))
+	if isEmpty {
+		return
+	}
+	b.stateHash = xxh3.HashSeed(end, xxh3.HashSeed(start, ^b.stateHash))
+	b.store.cache.evictAll()
+	b.cacheUpdates = nil
+	b.err = errors.Join(b.err, b.batch.DeleteRange(formatStateKey(start), formatStateKey(end), nil))
+}
+
 // SetMembership replaces the stored membership.
 func (b *Batch) SetMembership(membership *wire.Membership) {
 	b.err = errors.Join(b.err, setRecord(b.batch, []byte(membershipKey), membership))

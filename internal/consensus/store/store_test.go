@@ -103,6 +103,12 @@ func TestStateMatchesMemory(t *testing.T) {
 					target.Delete(key)
 				}
 			},
+			"delete range": func(t *rapid.T) {
+				start, end := keys.Draw(t, "start"), keys.Draw(t, "end")
+				for _, target := range []kv.Store{expected, batch, singleBatch} {
+					target.DeleteRange(start, end)
+				}
+			},
 			"commit": func(t *rapid.T) {
 				applied, err := batch.Commit(&wire.Position{Index: batch.baseIndex + 1})
 				require.NoError(t, err)

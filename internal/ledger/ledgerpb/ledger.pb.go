@@ -86,6 +86,7 @@ type Command struct {
 	//	*Command_SubmitOperation
 	//	*Command_ChangeClient
 	//	*Command_Import
+	//	*Command_AbortImport
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -198,6 +199,15 @@ func (x *Command) GetImport() *Import {
 	return nil
 }
 
+func (x *Command) GetAbortImport() *AbortImport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AbortImport); ok {
+			return x.AbortImport
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -230,6 +240,10 @@ type Command_Import struct {
 	Import *Import `protobuf:"bytes,8,opt,name=import,proto3,oneof"`
 }
 
+type Command_AbortImport struct {
+	AbortImport *AbortImport `protobuf:"bytes,20,opt,name=abort_import,json=abortImport,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -244,12 +258,17 @@ func (*Command_ChangeClient) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
 
+func (*Command_AbortImport) isCommand_Kind() {}
+
 // CreateTask installs the first catalog, of a new task or of a restored backup.
 type CreateTask struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Task       *Task                  `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
 	Catalog    *Catalog               `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// Deletes the records of every other namespace. It is false only in the log entries of release 0.1.0,
+	// whose replay must give the same state hash.
+	DeleteOtherImports bool `protobuf:"varint,20,opt,name=delete_other_imports,json=deleteOtherImports,proto3" json:"delete_other_imports,omitempty"`
 	// The remaining fields are set by a restore only.
 	Counters      *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
 	Events        []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
@@ -306,6 +325,13 @@ func (x *CreateTask) GetCatalog() *Catalog {
 		return x.Catalog
 	}
 	return nil
+}
+
+func (x *CreateTask) GetDeleteOtherImports() bool {
+	if x != nil {
+		return x.DeleteOtherImports
+	}
+	return false
 }
 
 func (x *CreateTask) GetCounters() *Counters {
@@ -1181,6 +1207,51 @@ func (x *Import) GetEvents() []*Event {
 	return nil
 }
 
+// AbortImport deletes the records of a namespace. A later Import or CreateTask that names it is rejected.
+type AbortImport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint32                 `protobuf:"fixed32,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortImport) Reset() {
+	*x = AbortImport{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortImport) ProtoMessage() {}
+
+func (x *AbortImport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
+func (*AbortImport) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AbortImport) GetNamespace() uint32 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
 type ClientEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1191,7 +1262,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1274,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1287,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1249,7 +1320,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1332,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1345,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -1342,7 +1413,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1425,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1438,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -1424,7 +1495,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1507,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1520,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -1498,7 +1569,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1581,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1594,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1597,7 +1668,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1680,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1693,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -1708,7 +1779,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1791,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1804,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -1784,7 +1855,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1867,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1880,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1879,7 +1950,7 @@ var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xc4\x03\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\x83\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -1889,15 +1960,17 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\apublish\x18\x05 \x01(\v2\x14.acfl.ledger.PublishH\x00R\apublish\x12C\n" +
 	"\x10submit_operation\x18\x06 \x01(\v2\x16.acfl.ledger.OperationH\x00R\x0fsubmitOperation\x12@\n" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
-	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06importB\x06\n" +
-	"\x04kind\"\xe2\x01\n" +
+	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
+	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImportB\x06\n" +
+	"\x04kind\"\x94\x02\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
-	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
+	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x120\n" +
+	"\x14delete_other_imports\x18\x14 \x01(\bR\x12deleteOtherImports\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
 	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"T\n" +
 	"\x04Task\x12\x0e\n" +
@@ -1973,7 +2046,9 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06Import\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\x122\n" +
 	"\aclients\x18\x02 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12*\n" +
-	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\"L\n" +
+	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\"+\n" +
+	"\vAbortImport\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xbb\x01\n" +
@@ -2053,7 +2128,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -2071,14 +2146,15 @@ var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Outcome)(nil),          // 13: acfl.ledger.Outcome
 	(*ChangeClient)(nil),     // 14: acfl.ledger.ChangeClient
 	(*Import)(nil),           // 15: acfl.ledger.Import
-	(*ClientEntry)(nil),      // 16: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 17: acfl.ledger.Client
-	(*Control)(nil),          // 18: acfl.ledger.Control
-	(*Counters)(nil),         // 19: acfl.ledger.Counters
-	(*Catalog)(nil),          // 20: acfl.ledger.Catalog
-	(*Seed)(nil),             // 21: acfl.ledger.Seed
-	(*Checkpoint)(nil),       // 22: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 23: acfl.ledger.Event
+	(*AbortImport)(nil),      // 16: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 17: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 18: acfl.ledger.Client
+	(*Control)(nil),          // 19: acfl.ledger.Control
+	(*Counters)(nil),         // 20: acfl.ledger.Counters
+	(*Catalog)(nil),          // 21: acfl.ledger.Catalog
+	(*Seed)(nil),             // 22: acfl.ledger.Seed
+	(*Checkpoint)(nil),       // 23: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 24: acfl.ledger.Event
 }
 var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -2088,34 +2164,35 @@ var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	12, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
 	14, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
 	15, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	3,  // 7: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	20, // 8: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	19, // 9: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	23, // 10: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	5,  // 11: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	7,  // 12: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	6,  // 13: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	17, // 14: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	7,  // 15: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	21, // 16: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	11, // 17: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	23, // 18: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	13, // 19: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	0,  // 20: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	16, // 21: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	23, // 22: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	17, // 23: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	3,  // 24: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	9,  // 25: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	12, // 26: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	21, // 27: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	22, // 28: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	21, // 29: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	3,  // 8: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	21, // 9: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	20, // 10: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	24, // 11: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	5,  // 12: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	7,  // 13: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	6,  // 14: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	18, // 15: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	7,  // 16: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	22, // 17: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	11, // 18: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	24, // 19: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	13, // 20: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	0,  // 21: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	17, // 22: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	24, // 23: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	18, // 24: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	3,  // 25: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	9,  // 26: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	12, // 27: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	22, // 28: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	23, // 29: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	22, // 30: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_ledger_proto_init() }
@@ -2131,6 +2208,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_SubmitOperation)(nil),
 		(*Command_ChangeClient)(nil),
 		(*Command_Import)(nil),
+		(*Command_AbortImport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2138,7 +2216,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
