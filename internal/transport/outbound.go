@@ -18,6 +18,9 @@ type outbound struct {
 	peer *peer
 	// loadBytes estimates the bytes of the calls in flight.
 	loadBytes atomic.Int64
+	// isEstablished is true from the handshake to the failure. Only then does silentTicks count.
+	isEstablished atomic.Bool
+	silentTicks   atomic.Int32
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -34,7 +37,12 @@ func (o *outbound) run(bulk bool) {
 		o.fail(err)
 		return
 	}
-	s.onRead = func() { o.peer.silentTicks.Store(0) }
+	s.onRead = func() {
+		o.silentTicks.Store(0)
+		o.peer.silentTicks.Store(0)
+	}
+	o.isEstablished.Store(true)
+	defer o.isEstablished.Store(false)
 	if !bulk {
 		o.peer.markUp(o)
 	}

@@ -29,6 +29,10 @@ const (
 	suspectTicks     = 3
 	unreachableTicks = 10
 	keepaliveTicks   = 20
+	// A connection that is silent while others answer is replaced. The limit is higher
+	// for a bulk connection, which is pinged less often and whose calls are costly to repeat.
+	hungControlTicks = unreachableTicks
+	hungBulkTicks    = 2 * keepaliveTicks
 )
 
 type peerState int
@@ -98,10 +102,21 @@ func (p *peer) checkLiveness(keepalive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, lane := range p.lanes {
-		isDue := keepalive || silentTicks >= suspectTicks || index == controlLane && silentTicks > 1
-		if isDue && lane != nil && p.state == peerUp {
-			lane.tryEnqueueFrame(encodeFrame(kindPing, 0, ""))
+		if lane != nil && p.state == peerUp && lane.isEstablished.Load() {
+			p.checkLane(lane, index == controlLane, keepalive || silentTicks >= suspectTicks)
 		}
+	}
+}
+
+// checkLane closes lane if it is hung, so that its next use dials again, and else pings it when that is due.
+func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
+	switch silentTicks := lane.silentTicks.Add(1); {
+	case silentTicks >= hungBulkTicks || isControl && silentTicks >= hungControlTicks:
+		err := fmt.Errorf("no reply on the connection for %v", time.Duration(silentTicks)*tickInterval)
+		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
+		lane.fail(err)
+	case isPingDue || isControl && silentTicks > 1:
+		lane.tryEnqueueFrame(encodeFrame(kindPing, 0, ""))
 	}
 }
 
