@@ -341,7 +341,7 @@ components:
       name: client_id
       in: path
       required: true
-      description: 1 to 128 bytes of UTF-8 without control characters, percent-encoded
+      description: 1 to 128 bytes of UTF-8 without control characters, other than "." and "..", percent-encoded
       schema: {type: string, minLength: 1, maxLength: 128}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     Encoding:

@@ -43,6 +43,9 @@ func ValidateClientID(clientID string) error {
 	if clientID == "" || len(clientID) > api.MaxClientIDLength || !utf8.ValidString(clientID) || strings.ContainsFunc(clientID, unicode.IsControl) {
 		return api.NewProblem(api.CodeInvalidRequest, "client_id must be 1 to %d bytes of UTF-8 without control characters", api.MaxClientIDLength)
 	}
+	if clientID == "." || clientID == ".." {
+		return api.NewProblem(api.CodeInvalidRequest, "client_id must not be %q, a path segment that URL resolution removes", clientID)
+	}
 	return nil
 }
 

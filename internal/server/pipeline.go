@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -92,7 +93,7 @@ func (e *exchange) delayRefusal() {
 
 // authorizeRequest returns the caller, if it may call r. It also validates {client_id} and stores it in e.
 func (s *Server) authorizeRequest(r route, e *exchange) (auth.Identity, error) {
-	e.clientID = e.request.PathValue("client_id")
+	e.clientID = cmp.Or(e.request.PathValue(slashClientIDName), e.request.PathValue("client_id"))
 	identity, err := s.authenticateRequest(r, e)
 	if err != nil {
 		return identity, err

@@ -13,7 +13,12 @@ import (
 	"github.com/acfl/acfl/internal/dashboard"
 )
 
-const fallbackPattern = "/"
+const (
+	fallbackPattern  = "/"
+	clientPathPrefix = "/v1/clients/"
+	// slashClientIDName names the path value that overrides {client_id}; see newRouter.
+	slashClientIDName = "slash_client_id"
+)
 
 // route is one endpoint. Its name is the OpenAPI operationId and the route label of the metrics.
 type route struct {
@@ -82,6 +87,30 @@ func (s *Server) listOtherRoutes() []route {
 		)
 	}
 	return routes
+}
+
+// newRouter returns the mux, corrected for the values of {client_id} that it mishandles.
+func (s *Server) newRouter() http.Handler {
+	refuseClientID := s.newHandler(route{name: "unknown", handle: func(e *exchange) error {
+		return auth.ValidateClientID(e.request.PathValue("client_id"))
+	}})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if suffix, isClientPath := strings.CutPrefix(request.URL.EscapedPath(), clientPathPrefix); isClientPath {
+			switch segment, _, _ := strings.Cut(suffix, "/"); segment {
+			case "", ".", "..":
+				// The mux would redirect to the cleaned path, which can name another client.
+				request.SetPathValue("client_id", segment)
+				refuseClientID.ServeHTTP(writer, request)
+				return
+			case "%2F", "%2f":
+				// The mux takes a segment that decodes to "/" for a trailing slash, so it gets the undecoded path.
+				request = request.Clone(request.Context())
+				request.URL.Path, request.URL.RawPath = clientPathPrefix+suffix, ""
+				request.SetPathValue(slashClientIDName, "/")
+			}
+		}
+		s.mux.ServeHTTP(writer, request)
+	})
 }
 
 func adaptHandler(handler http.Handler) func(*exchange) error {

@@ -123,7 +123,7 @@ func New(coordinator Coordinator, options Options) (*Server, error) {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(options.TLS == nil)
 	s.http = &http.Server{
-		Handler:           s.mux,
+		Handler:           s.newRouter(),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes},
 		ReadHeaderTimeout: headerTimeout,

@@ -60,6 +60,11 @@ func TestInvalidRequests(t *testing.T) {
 		{"PUT /v1/clients/a%0Ab/updates/1", "", nil, api.CodeInvalidRequest},
 		{"PUT /v1/clients/%FF/updates/1", "", nil, api.CodeInvalidRequest},
 		{"PUT /v1/clients/" + strings.Repeat("a", api.MaxClientIDLength+1) + "/updates/1", "", nil, api.CodeInvalidRequest},
+		{"PUT /v1/clients/./updates/1", "", nil, api.CodeInvalidRequest},
+		{"PUT /v1/clients/../updates/1", "", nil, api.CodeInvalidRequest},
+		{"PUT /v1/clients/%2E%2E/updates/1", "", nil, api.CodeInvalidRequest},
+		// A redirect to the cleaned path would erase the client "block".
+		{"DELETE /v1/clients//block", "", nil, api.CodeInvalidRequest},
 		{"POST /v1/clients/a/checkins", "", nil, api.CodeInvalidRequest},
 		{"GET /v1/groups/7/model", "", []string{api.HeaderEncoding, "f64"}, api.CodeInvalidRequest},
 		{"GET /v1/events?after=-1", "", nil, api.CodeInvalidRequest},
@@ -92,6 +97,20 @@ func TestUploadPassesItsParametersVerbatim(t *testing.T) {
 		r := <-requests
 		if r.ClientID != "a/b é" || r.Sequence != api.MaxSequence || r.Ticket != "ticket" || r.ExampleCount != count || string(r.Body) != "body" {
 			t.Errorf("example count %q: the coordinator got %+v", countText, r)
+		}
+	}
+}
+
+func TestSlashIsAClientID(t *testing.T) {
+	requests := make(chan api.UploadRequest, 1)
+	f := startServer(t, &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
+		requests <- request
+		return api.Receipt{}, nil
+	}}, nil)
+	for segment, expected := range map[string]string{"%2F": "/", "%2f": "/", "%2F%2F": "//", "%252F": "%2F", "..%2F": "../"} {
+		f.requireReceipt(f.sendRequest("PUT /v1/clients/"+segment+"/updates/7", strings.NewReader("body")))
+		if r := <-requests; r.ClientID != expected || r.Sequence != 7 {
+			t.Errorf("segment %s: the coordinator got %+v, expected client ID %q", segment, r, expected)
 		}
 	}
 }
