@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/acfl/acfl/internal/consensus/kv"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
@@ -18,7 +17,7 @@ func formatAbortID(namespace uint32) []byte {
 
 // getNamespaceRange returns the range [start, end) of the keys with prefix and namespace.
 func getNamespaceRange(prefix byte, namespace uint32) (start, end []byte) {
-	if namespace == math.MaxUint32 {
+	if namespace == ^uint32(0) {
 		return buildKey(prefix, namespace, nil), []byte{prefix + 1}
 	}
 	return buildKey(prefix, namespace, nil), buildKey(prefix, namespace+1, nil)
