@@ -110,8 +110,11 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 		s.recordFailure(fmt.Errorf("disk error in %s: %w", directory, err))
 	}}
 	s.options = s.buildOptions(logger)
-	var err error
-	if s.db, err = pebble.Open(directory, s.options); err != nil {
+	err := verifyNewestWAL(s.fs, directory)
+	if err == nil {
+		s.db, err = pebble.Open(directory, s.options)
+	}
+	if err != nil {
 		return nil, nil, s.checkResult(err)
 	}
 	contents, err := s.loadContents()
