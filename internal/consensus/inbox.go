@@ -65,6 +65,7 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 		if !s.isAcceptable(message, envelope.incarnationNumber) {
 			continue
 		}
+		s.contactTicks[message.GetFrom()] = s.tickCount
 		switch message.GetType() {
 		case raftpb.MsgProp:
 			if s.isLeader() {

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/acfl/acfl/internal/consensus/wire"
 )
 
 const (
@@ -50,31 +53,61 @@ func (r *Replica) TransferLeadership(ctx context.Context) error {
 	return nil
 }
 
-// beginTransfer starts a transfer to the reachable voter with the longest log,
-// and reports whether there is one.
-func (s *session) beginTransfer() bool {
+// findSuccessor returns the reachable voter with the longest log, or raft.None.
+func (s *session) findSuccessor() uint64 {
 	var successor, bestMatch uint64
 	s.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
 		if !progress.IsLearner && progress.Match > bestMatch {
 			successor, bestMatch = raftID, progress.Match
 		}
 	})
+	return successor
+}
+
+// beginTransfer starts a transfer, and reports whether there is a successor.
+func (s *session) beginTransfer() bool {
+	successor := s.findSuccessor()
 	if successor != raft.None {
 		s.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
 }
 
-// tickRaft advances Raft's clock, faster for a candidate that was refused a
-// vote. With a bare majority running, one refusal loses the election, but Raft
-// waits for the stopped voters' answers.
+// tickRaft advances Raft's clock, faster in a leaderless term in which this node
+// was refused a vote. After a split vote Raft would wait a whole election timeout,
+// as a follower if it has lost, or as a candidate for the stopped voters' answers.
 func (s *session) tickRaft() {
 	tickCount := 1
-	if status := s.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() == s.contestedTerm {
+	if status := s.raft.BasicStatus(); status.Lead == raft.None && status.RaftState != raft.StatePreCandidate && status.GetTerm() == s.contestedTerm {
 		tickCount = contestedTickCount
 	}
 	for range tickCount {
 		s.raft.Tick()
+	}
+}
+
+// checkQuorumContact ends a leadership that has had no message from a majority for one
+// election timeout. Raft's CheckQuorum takes up to two, and if the leader can still
+// send, its heartbeats then delay the election by a third.
+func (s *session) checkQuorumContact() {
+	if !s.isLeader() {
+		s.lastNonLeaderTick = s.tickCount
+		return
+	}
+	if s.membership.HasMajority(func(member *wire.Member) bool {
+		return member.VoterId == s.raftID || s.tickCount-max(s.contactTicks[member.VoterId], s.lastNonLeaderTick) < electionTicks
+	}) {
+		return
+	}
+	successor := s.findSuccessor()
+	// RawNode has no call to step down. CheckQuorum fails within 2*electionTicks ticks.
+	for s.isLeader() {
+		s.raft.Tick()
+	}
+	if successor != raft.None {
+		s.routeMessage(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(s.raftID), To: new(successor), Term: new(s.raft.BasicStatus().GetTerm()),
+		})
 	}
 }
 

@@ -70,9 +70,12 @@ type session struct {
 	leadership        context.Context
 	endLeadership     context.CancelFunc
 	// contestedTerm is the latest term in which a peer refused this node its vote.
-	contestedTerm  uint64
-	slowDiskScore  int
-	leadershipTerm uint64
+	contestedTerm uint64
+	// contactTicks has the tickCount of each Raft ID's latest message.
+	contactTicks      map[uint64]uint64
+	lastNonLeaderTick uint64
+	slowDiskScore     int
+	leadershipTerm    uint64
 }
 
 type alarmType int
@@ -100,6 +103,7 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents) *sess
 		recovery:       newRecoveryState(contents),
 		applied:        contents.Applied,
 		membership:     contents.Membership,
+		contactTicks:   map[uint64]uint64{},
 		alarms:         map[alarmType]string{},
 	}
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
@@ -216,6 +220,7 @@ func (s *session) waitForSignal(ctx context.Context, done <-chan struct{}) error
 func (s *session) handleTick() {
 	if s.recovery.isAdmitted {
 		s.tickRaft()
+		s.checkQuorumContact()
 	}
 	if s.tickCount++; s.tickCount%heartbeatTicks != 0 {
 		return
