@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/acfl/acfl/internal/consensus/wire"
 	"github.com/acfl/acfl/internal/require"
 )
 
@@ -60,11 +61,7 @@ func TestNodeCatchesUpFromUnknownLeader(t *testing.T) {
 		c.waitUntil("node 4 leads", func() bool {
 			leader := c.nodes[4].GetStatus().LeaderID
 			if leader != 4 && leader != 0 {
-				s := c.nodes[leader].view.Load().session
-				require.NoError(t, s.runOnLoop(s.ctx, func() error {
-					s.raft.TransferLeader(c.nodes[4].getRaftID())
-					return nil
-				}))
+				c.runOnLoop(leader, func(s *session) { s.raft.TransferLeader(c.nodes[4].getRaftID()) })
 			}
 			return leader == 4
 		})
@@ -154,5 +151,54 @@ func TestVoterSetChangesOnlyAfterPrepareToReconfigure(t *testing.T) {
 		isDataSafe.Store(true)
 		c.waitForConvergence()
 		c.requireVoters(1, 2, 3, 4)
+	})
+}
+
+// Raft drops its own proposal to leave the joint configuration during a leadership transfer.
+func TestIdleClusterLeavesJointConfigurationAfterFailedTransfer(t *testing.T) {
+	runClusterTest(t, 5, 47, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		stoppedRaftID := c.nodes[followers[0]].getRaftID()
+		c.crashNodes(followers[0], followers[1])
+		c.runOnLoop(leader, func(s *session) {
+			next := s.membership
+			for _, step := range []wire.ChangeRequest_Type{wire.ChangeRequest_JOIN, wire.ChangeRequest_PROMOTE} {
+				next = require.Value(planChange(next, &wire.ChangeRequest{Type: step, NodeId: followers[1], RaftId: composeRaftID(followers[1], 2)}))
+			}
+			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(s.membership, next))); err != nil {
+				t.Error(err)
+			}
+			s.raft.TransferLeader(stoppedRaftID)
+		})
+		c.waitUntil("the configuration is joint", func() bool { return c.nodes[leader].view.Load().membership.IsJoint() })
+		c.waitForConvergence()
+	})
+}
+
+func TestRemovedNodeStaysRemovedAfterRestart(t *testing.T) {
+	runClusterTest(t, 3, 48, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		require.NoError(t, c.nodes[leader].RemoveMember(c.newContext(waitTimeout), followers[0]))
+		c.waitForState(followers[0], StateRemoved)
+		c.crashNodes(followers[0])
+		c.startNodes(followers[0])
+		c.waitForState(followers[0], StateRemoved)
+	})
+}
+
+// The leader restarts with the old configuration, in which it needs the removed node's vote.
+func TestPowerLossOfLeaderDuringRemovalOfOnlyFollower(t *testing.T) {
+	runClusterTest(t, 2, 49, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.runOnLoop(leader, func(s *session) {
+			next := require.Value(planChange(s.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_REMOVE, NodeId: followers[0]}))
+			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(s.membership, next))); err != nil {
+				t.Error(err)
+			}
+		})
+		c.waitForState(followers[0], StateRemoved)
+		c.rollBackNode(leader, c.nodes[leader].disk.CrashClone(vfs.CrashCloneCfg{}))
+		c.writeKeys(leader, 1)
+		require.ErrorIs(t, c.nodes[followers[0]].WaitForRead(c.newContext(waitTimeout)), errRemoved)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
@@ -190,6 +191,14 @@ func (s *session) proposeChange(ctx context.Context, current, next *wire.Members
 	defer cancel()
 	_, _ = s.waitForView(attempt, func(v *view) bool { return v.membership != current })
 	return ctx.Err()
+}
+
+// retryJointExit proposes to leave a joint configuration. Raft does that only when it applies
+// an entry, and drops the proposal during a leadership transfer. A redundant one becomes an empty entry.
+func (s *session) retryJointExit() {
+	if s.membership.IsJoint() && s.isLeader() {
+		_ = s.raft.ProposeConfChange(&raftpb.ConfChangeV2{})
+	}
 }
 
 // runPromotion takes an empty or learner replica to a voter.

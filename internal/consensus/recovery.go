@@ -108,13 +108,15 @@ func (s *session) handlePoll(ctx context.Context, fromNodeID uint64, request *wi
 		reply.Term, reply.LeaderNodeId = status.GetTerm(), extractNodeID(status.Lead)
 		reply.Fence, reply.Membership = s.recovery.fences[request.RaftId], s.membership
 		reply.Match = &wire.Position{Index: status.Progress[request.RaftId].Match}
+		// A removed node stops on the strength of reply.Membership, which any fsync makes durable.
+		needsSync := isNewer || s.membership.Index > 0 && s.membership.FindMember(fromNodeID) == nil
 		// The task runs when the durable log equals Raft's log of this moment.
 		s.processReady()
 		s.queueLogTask(func() error {
 			reply.Last = s.store.GetLastPosition()
 			reply.Match.Term, _ = s.store.Log.Term(reply.Match.Index)
-			if isNewer {
-				if err := s.store.SaveFence(request.RaftId, request.Incarnation); err != nil {
+			if needsSync {
+				if err := s.store.SaveFence(request.RaftId, reply.Fence); err != nil {
 					return err
 				}
 			}
@@ -213,10 +215,10 @@ func (s *session) listSilentPeers() []uint64 {
 }
 
 // listPollTargets returns every peer while this node lacks a leader that it
-// can call, since it may have missed a membership change, or is behind the floor.
+// can call, since it may have missed a membership change, is behind the floor, or is removed.
 func (s *session) listPollTargets() []uint64 {
 	leaderNodeID := extractNodeID(s.raft.BasicStatus().Lead)
-	if s.options.Transport.IsReachable(leaderNodeID) && !s.store.GetLastPosition().IsBehind(s.recovery.floor) {
+	if s.options.Transport.IsReachable(leaderNodeID) && !s.store.GetLastPosition().IsBehind(s.recovery.floor) && !s.isRemoved() {
 		return s.listSilentPeers()
 	}
 	return slices.Collect(maps.Keys(s.listPeerAddresses()))
@@ -231,6 +233,9 @@ func (s *session) processAnswers(replies map[uint64]*wire.PollReply) error {
 		s.recovery.answers[nodeID] = pollAnswer{reply, time.Now()}
 		s.recovery.leaderHint = cmp.Or(reply.LeaderNodeId, s.recovery.leaderHint)
 		s.adoptMembership(reply.Membership)
+	}
+	if s.isRemovalDurable() {
+		return errRemoved
 	}
 	switch term, floor, isSufficient := s.summarizeAnswers(); {
 	case !isSufficient:
@@ -292,16 +297,24 @@ func (s *session) holdsAcknowledged(leaderTerm uint64, match *wire.Position) boo
 }
 
 // checkOwnMembership returns an error if membership, which is at least as new
-// as the applied one, no longer has this disk.
+// as the applied one, has this node with another disk.
 func (s *session) checkOwnMembership(membership *wire.Membership) error {
-	switch member := membership.FindMember(s.options.NodeID); {
-	case member == nil:
-		return errRemoved
-	case member.GetCurrentID() != s.raftID:
+	if member := membership.FindMember(s.options.NodeID); member != nil && member.GetCurrentID() != s.raftID {
 		return fmt.Errorf("%w: the cluster has replaced its Raft ID %x", errContradicted, s.raftID)
-	default:
-		return nil
 	}
+	return nil
+}
+
+func (s *session) isRemoved() bool {
+	return s.membership.Index > 0 && s.recovery.newest.FindMember(s.options.NodeID) == nil
+}
+
+// isRemovalDurable reports whether this node may stop. Raft adopts a configuration when it is applied,
+// which is not synced, so after a power loss the other voters can need this node's vote again.
+func (s *session) isRemovalDurable() bool {
+	return s.isRemoved() && s.recovery.newest.HasMajority(func(member *wire.Member) bool {
+		return s.recovery.answers[member.NodeId].GetMembership().GetIndex() >= s.recovery.newest.Index
+	})
 }
 
 // summarizeAnswers returns the highest term and the best log among the recent

@@ -233,6 +233,7 @@ func (s *session) handleTick() {
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
 	s.checkLeaderDisk()
+	s.retryJointExit()
 	s.compactLog()
 }
 
@@ -311,6 +312,8 @@ func (s *session) publishState() {
 
 func (s *session) computeState() string {
 	switch {
+	case s.isRemoved():
+		return StateRemoved
 	case !s.recovery.isAdmitted:
 		return StateStarting
 	case s.isPromoted.Load():

@@ -16,7 +16,7 @@ const (
 	StateRecovering = "recovering"
 	// StateServing: it is a voter. It may still lack a leader.
 	StateServing = "serving"
-	// StateRemoved: it is no longer a member, and has stopped.
+	// StateRemoved: it is no longer a member. It stops once a majority has stored that.
 	StateRemoved = "removed"
 	// StateFailed: it has stopped after a fatal error or Close.
 	StateFailed = "failed"
