@@ -79,6 +79,7 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 				s.stepMessage(message)
 			}
 		case raftpb.MsgApp:
+			s.lag.leaderCommit = message.GetCommit()
 			if len(s.appender.queue) < maxQueuedAppendJobs {
 				s.stepMessage(message)
 			}

@@ -60,6 +60,7 @@ type session struct {
 	outbox     outbox
 	proposals  proposalTable
 	recovery   recoveryState
+	lag        lagMeter
 	applied    *wire.Applied
 	membership *wire.Membership // as applied
 	// retainedBytes is the size of the applied entries that are still in the log.
@@ -84,6 +85,7 @@ const (
 	unverifiedDiskAlarm alarmType = iota
 	promotionAlarm
 	stateHashAlarm
+	lagAlarm
 )
 
 func newSession(r *Replica, opened *store.Store, contents *store.Contents) *session {
@@ -232,6 +234,7 @@ func (s *session) handleTick() {
 	deadline := time.Now().Add(-electionTimeout)
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
+	s.measureLag()
 	s.checkLeaderDisk()
 	s.retryJointExit()
 	s.compactLog()
@@ -289,7 +292,7 @@ func (s *session) publishState() {
 	s.updateLeadership(&status)
 	next := view{
 		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
-		membership: s.membership, leadership: s.leadership,
+		membership: s.membership, leadership: s.leadership, isLagging: s.lag.isLagging(),
 	}
 	if len(s.alarms) > 0 {
 		next.alarms = slices.Sorted(maps.Values(s.alarms))
@@ -304,7 +307,7 @@ func (s *session) publishState() {
 		s.reads.retryIfSentBefore(time.Now())
 	}
 	if isNewLeader || current.session != s || next.state != current.state || next.membership != current.membership ||
-		next.leadership != current.leadership || !slices.Equal(next.alarms, current.alarms) {
+		next.leadership != current.leadership || next.isLagging != current.isLagging || !slices.Equal(next.alarms, current.alarms) {
 		s.publishView(new(next))
 	}
 	s.reads.releaseThrough(s.applied.Position.GetIndex())

@@ -31,6 +31,8 @@ type Status struct {
 	LeaderlessSince time.Time
 	Term            uint64
 	AppliedIndex    uint64
+	// IsLagging is true if a committed entry recently waited over a second to be applied here.
+	IsLagging bool
 	// StateHash is the hexadecimal hash of all writes through AppliedIndex.
 	StateHash string
 	Members   []Member
@@ -48,6 +50,7 @@ type view struct {
 	leaderNodeID    uint64
 	leaderlessSince time.Time
 	term            uint64
+	isLagging       bool
 	membership      *wire.Membership
 	alarms          []string
 	leadership      context.Context // nil unless this node leads
@@ -101,6 +104,7 @@ func (r *Replica) GetStatus() Status {
 		LeaderlessSince: current.leaderlessSince,
 		Term:            current.term,
 		AppliedIndex:    applied.GetPosition().GetIndex(),
+		IsLagging:       current.isLagging,
 		StateHash:       fmt.Sprintf("%016x", applied.GetStateHash()),
 		Members:         make([]Member, len(current.membership.GetMembers())),
 		Alarms:          append([]string(nil), current.alarms...),

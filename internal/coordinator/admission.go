@@ -42,6 +42,9 @@ func (c *Coordinator) checkQuorum() error {
 	if status.LeaderID == 0 && time.Since(status.LeaderlessSince) > electionWaitDuration {
 		return api.NewProblem(api.CodeUnavailable, "node %d has no leader", c.NodeID)
 	}
+	if status.IsLagging {
+		return api.NewProblem(api.CodeUnavailable, "node %d is behind the cluster: it is catching up, or its disk is slow", c.NodeID)
+	}
 	voters, reachableCount := c.Ledger.GetView().Control.Voters, 0
 	for _, voter := range voters {
 		if c.isReachable(voter) {
@@ -129,7 +132,7 @@ func (c *Coordinator) checkPressure(clientID string, pressure float64, cause str
 	return api.NewProblem(api.CodeOverloaded, "node %d is overloaded: %s", c.NodeID, cause)
 }
 
-// watchQuorum ends the requests in progress whenever the quorum is found missing, until ctx ends.
+// watchQuorum ends the requests in progress whenever checkQuorum fails, until ctx ends.
 func (c *Coordinator) watchQuorum(ctx context.Context) {
 	for ctx.Err() == nil {
 		quorum, cancel := context.WithCancel(ctx)
@@ -141,13 +144,21 @@ func (c *Coordinator) watchQuorum(ctx context.Context) {
 	}
 }
 
-// beginRequest counts a check-in or an upload as in progress, and bounds its duration.
-func (c *Coordinator) beginRequest(ctx context.Context) (_ context.Context, end func()) {
-	c.requestsInFlight.Add(1)
+// boundRequest returns a context that ends after requestTimeout, or once checkQuorum fails.
+func (c *Coordinator) boundRequest(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	stop := context.AfterFunc(*c.quorum.Load(), cancel)
 	return ctx, func() {
 		stop()
+		cancel()
+	}
+}
+
+// beginRequest counts a check-in or an upload as in progress, and bounds its duration.
+func (c *Coordinator) beginRequest(ctx context.Context) (_ context.Context, end func()) {
+	c.requestsInFlight.Add(1)
+	ctx, cancel := c.boundRequest(ctx)
+	return ctx, func() {
 		cancel()
 		c.requestsInFlight.Add(-1)
 	}

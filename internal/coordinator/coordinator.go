@@ -56,7 +56,7 @@ type Coordinator struct {
 	// requestsInFlight counts the check-ins and uploads in progress.
 	requestsInFlight atomic.Int64
 	isDraining       atomic.Bool
-	// quorum ends when this node is next found to have no quorum.
+	// quorum ends when this node is next found to have no quorum, or to lag behind it.
 	quorum atomic.Pointer[context.Context]
 
 	encodeReference sync.Once
@@ -92,7 +92,7 @@ func (c *Coordinator) readView(ctx context.Context) (*ledger.View, error) {
 	if err := c.checkQuorum(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := c.boundRequest(ctx)
 	defer cancel()
 	return c.Ledger.ReadView(ctx)
 }

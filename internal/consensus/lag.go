@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+)
+
+// Lag is counted in heartbeat intervals of the loop's ticker, so a pause of the process is not lag.
+const (
+	maxLagIntervals = int(time.Second / heartbeatInterval)
+	// lagHoldIntervals keeps a disk that is near the limit from alternating between the two states.
+	lagHoldIntervals = 2 * maxLagIntervals
+)
+
+// lagMeter detects that committed entries wait too long to be applied here. Every committed
+// entry is durable on a majority, so fsyncs that are slow on all nodes are not lag.
+type lagMeter struct {
+	// leaderCommit is the commit index of the latest MsgApp. Raft's own never exceeds the local log.
+	leaderCommit uint64
+	// commitHistory has the commit index of each recent interval, the oldest first.
+	commitHistory [maxLagIntervals]uint64
+	holdCount     int
+}
+
+func (m *lagMeter) isLagging() bool { return m.holdCount > 0 }
+
+// measureLag runs once in each heartbeat interval.
+func (s *session) measureLag() {
+	m := &s.lag
+	if s.applied.Position.GetIndex() < m.commitHistory[0] {
+		m.holdCount = lagHoldIntervals
+		s.setAlarm(lagAlarm, fmt.Sprintf("over %v behind the cluster: this node is catching up, or its disk is slow",
+			time.Duration(maxLagIntervals)*heartbeatInterval))
+	} else if m.holdCount = max(m.holdCount-1, 0); !m.isLagging() {
+		s.setAlarm(lagAlarm, "")
+	}
+	copy(m.commitHistory[:], m.commitHistory[1:])
+	m.commitHistory[maxLagIntervals-1] = max(m.leaderCommit, s.raft.BasicStatus().GetCommit())
+}
