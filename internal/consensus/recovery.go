@@ -197,14 +197,20 @@ func (s *session) listPeerAddresses() map[uint64]string {
 	return addresses
 }
 
-// adoptMembership points the transport at membership if it is the newest known.
+// adoptMembership records membership if it is the newest known, and updates the transport's peers.
 func (s *session) adoptMembership(membership *wire.Membership) {
 	if s.recovery.newest == nil || membership.GetIndex() > s.recovery.newest.Index {
 		s.recovery.newest = membership
-		addresses := s.listPeerAddresses()
-		s.options.Transport.SetPeers(addresses)
-		s.outbox.setPeerCount(len(addresses))
 	}
+	addresses := s.listPeerAddresses()
+	// Raft asks for a removed node's vote until the removal is applied here.
+	for _, member := range s.membership.Members {
+		if member.NodeId != s.options.NodeID {
+			addresses[member.NodeId] = cmp.Or(addresses[member.NodeId], member.PeerAddress)
+		}
+	}
+	s.options.Transport.SetPeers(addresses)
+	s.outbox.setPeerCount(len(addresses))
 }
 
 // listSilentPeers returns the peers that have not answered this incarnation.
