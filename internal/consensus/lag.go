@@ -24,10 +24,10 @@ type lagMeter struct {
 
 func (m *lagMeter) isLagging() bool { return m.holdCount > 0 }
 
-// measureLag runs once in each heartbeat interval.
+// measureLag runs once in each heartbeat interval. A learner is exempt, since it has caught up by its promotion.
 func (s *session) measureLag() {
 	m := &s.lag
-	if s.applied.Position.GetIndex() < m.commitHistory[0] {
+	if s.isPromoted.Load() && s.applied.Position.GetIndex() < m.commitHistory[0] {
 		m.holdCount = lagHoldIntervals
 		s.setAlarm(lagAlarm, fmt.Sprintf("over %v behind the cluster: this node is catching up, or its disk is slow",
 			time.Duration(maxLagIntervals)*heartbeatInterval))
