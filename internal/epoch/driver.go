@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/epoch/epochpb"
@@ -175,14 +176,20 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 		return 0, errors.New("no voter is available")
 	}
 	candidates := d.suspectWorkers.selectNodes(available)
-	workers, samples, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
 		return 0, err
 	}
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, PacingMilliseconds: uint64(pacing.Milliseconds())}
+	var samples []*epochpb.Sample
+	var fetching errgroup.Group
+	fetching.Go(func() (err error) {
+		samples, err = d.fetchSamples(ctx, number, workers, timeout)
+		return err
+	})
 	advanceTime := time.Now()
 	advanced, err := d.advanceSeeds(ctx, sealed, request, d.suspectOwners.selectNodes(candidates), timeout+pacing)
-	if err != nil {
+	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return 0, err
 	}
 	pauseDuration = min(pacing, time.Since(advanceTime)-time.Duration(advanced.BusyMilliseconds)*time.Millisecond)
@@ -241,8 +248,8 @@ func (d *driver) callPeers(ctx context.Context, method transport.Method, calls [
 	return errors.Join(errs...)
 }
 
-// sumSlices returns the worker of each ingress, and the samples for the reviewer.
-func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, []*epochpb.Sample, error) {
+// sumSlices returns the worker of each ingress.
+func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, error) {
 	workers := map[uint64]uint64{}
 	var calls []peerCall
 	for ingress := range sealed.slices {
@@ -251,16 +258,9 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 			worker = candidates[ingress%uint64(len(candidates))]
 		}
 		workers[ingress] = worker
-		calls = append(calls, peerCall{worker, &epochpb.SumSliceRequest{Epoch: sealed.number, Ingress: ingress}, &epochpb.SumSliceReply{}})
+		calls = append(calls, peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress}, &epochpb.SumSliceReply{}})
 	}
-	if err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout); err != nil {
-		return nil, nil, err
-	}
-	var samples []*epochpb.Sample
-	for _, call := range calls {
-		samples = append(samples, call.reply.(*epochpb.SumSliceReply).Samples...)
-	}
-	return workers, samples, nil
+	return workers, d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
 }
 
 // advanceSeeds spreads the seeds over owners, and returns their combined replies.

@@ -13,7 +13,6 @@ import (
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/review"
-	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
@@ -83,11 +82,11 @@ func (b *backgroundReviewer) queueSamples(published *sealedEpoch, samples []*epo
 	defer b.queueMutex.Unlock()
 	freeCount := published.getSampleLimit() - len(b.queuedSamples)
 	for _, sample := range samples[:min(len(samples), freeCount)] {
-		signature, err := tensor.DecodeFloats(sample.Signature)
+		decoded, err := published.decodeSample(sample)
 		if err != nil {
 			return fmt.Errorf("decode sample: %w", err)
 		}
-		b.queuedSamples = append(b.queuedSamples, review.Sample{Update: published.updates[sample.UpdateIndex], Signature: signature})
+		b.queuedSamples = append(b.queuedSamples, decoded)
 	}
 	return nil
 }

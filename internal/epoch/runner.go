@@ -33,6 +33,7 @@ import (
 var (
 	methodSumSlice       = transport.Method{Name: "epoch.v1.SumSlice", Bulk: true}
 	methodGetPartialSums = transport.Method{Name: "epoch.v1.GetPartialSums", Bulk: true}
+	methodGetSamples     = transport.Method{Name: "epoch.v1.GetSamples", Bulk: true}
 	methodAdvanceSeeds   = transport.Method{Name: "epoch.v1.AdvanceSeeds", Bulk: true}
 	methodForgetClient   = transport.Method{Name: "epoch.v1.ForgetClient"}
 )
@@ -84,6 +85,7 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodSumSlice, runner.handleSumSlice)
 	transport.HandleProto(options.Transport, methodGetPartialSums, runner.handleGetPartialSums)
 	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.handleAdvanceSeeds)
+	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	options.Transport.Handle(methodForgetClient, runner.handleForgetClient)
 	return runner
 }

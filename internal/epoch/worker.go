@@ -55,21 +55,21 @@ type sliceSum struct {
 	samples []*epochpb.Sample
 }
 
-func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SumSliceRequest) (*epochpb.SumSliceReply, error) {
+func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	sum := sealed.getSliceSum(request.Ingress)
-	if sum == nil {
-		if sum, err = r.sumSlice(ctx, sealed, sealed.slices[request.Ingress]); err != nil {
+	if sealed.getSliceSum(request.Ingress) == nil {
+		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress])
+		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
 		sealed.mutex.Lock()
 		sealed.sums[request.Ingress] = sum
 		sealed.mutex.Unlock()
 	}
-	return &epochpb.SumSliceReply{Samples: sum.samples}, nil
+	return &epochpb.SumSliceReply{}, nil
 }
 
 func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
@@ -130,19 +130,28 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, 
 	}
 	// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
 	if isSampled && len(s.samples) < sealed.getSampleLimit() {
-		s.samples = append(s.samples, &epochpb.Sample{UpdateIndex: uint32(updateIndex), Signature: tensor.EncodeFloats(update.Signature)})
+		s.samples = append(s.samples, encodeSample(updateIndex, update.Signature))
 	}
 	return nil
 }
 
-func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
-	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
+// loadSliceSum returns the result of a slice that this node has summed.
+func (r *Runner) loadSliceSum(ctx context.Context, number, ingress uint64) (*sliceSum, error) {
+	sealed, err := r.loadSealedEpoch(ctx, number)
 	if err != nil {
 		return nil, err
 	}
-	slice := sealed.getSliceSum(request.Ingress)
+	slice := sealed.getSliceSum(ingress)
 	if slice == nil {
-		return nil, fmt.Errorf("node %d has not summed the updates of node %d in epoch %d", r.NodeID, request.Ingress, request.Epoch)
+		return nil, fmt.Errorf("node %d has not summed the updates of node %d in epoch %d", r.NodeID, ingress, number)
+	}
+	return slice, nil
+}
+
+func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
+	slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
+	if err != nil {
+		return nil, err
 	}
 	reply := &epochpb.GetPartialSumsReply{}
 	for _, seed := range request.Seeds {

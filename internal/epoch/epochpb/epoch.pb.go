@@ -22,8 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SumSliceRequest asks a worker to sum the sealed updates that entered through one node.
-type SumSliceRequest struct {
+// SliceRequest names the sealed updates that entered through one node.
+type SliceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Ingress       uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
@@ -31,20 +31,20 @@ type SumSliceRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SumSliceRequest) Reset() {
-	*x = SumSliceRequest{}
+func (x *SliceRequest) Reset() {
+	*x = SliceRequest{}
 	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SumSliceRequest) String() string {
+func (x *SliceRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SumSliceRequest) ProtoMessage() {}
+func (*SliceRequest) ProtoMessage() {}
 
-func (x *SumSliceRequest) ProtoReflect() protoreflect.Message {
+func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,19 +56,19 @@ func (x *SumSliceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SumSliceRequest.ProtoReflect.Descriptor instead.
-func (*SumSliceRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
+func (*SliceRequest) Descriptor() ([]byte, []int) {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *SumSliceRequest) GetEpoch() uint64 {
+func (x *SliceRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *SumSliceRequest) GetIngress() uint64 {
+func (x *SliceRequest) GetIngress() uint64 {
 	if x != nil {
 		return x.Ingress
 	}
@@ -77,7 +77,6 @@ func (x *SumSliceRequest) GetIngress() uint64 {
 
 type SumSliceReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Samples       []*Sample              `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,7 +111,44 @@ func (*SumSliceReply) Descriptor() ([]byte, []int) {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SumSliceReply) GetSamples() []*Sample {
+type GetSamplesReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Samples       []*Sample              `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSamplesReply) Reset() {
+	*x = GetSamplesReply{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSamplesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSamplesReply) ProtoMessage() {}
+
+func (x *GetSamplesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSamplesReply.ProtoReflect.Descriptor instead.
+func (*GetSamplesReply) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetSamplesReply) GetSamples() []*Sample {
 	if x != nil {
 		return x.Samples
 	}
@@ -121,16 +157,17 @@ func (x *SumSliceReply) GetSamples() []*Sample {
 
 // Sample is the signature of one sealed update, for the reviewer.
 type Sample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UpdateIndex   uint32                 `protobuf:"varint,1,opt,name=update_index,json=updateIndex,proto3" json:"update_index,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UpdateIndex uint32                 `protobuf:"varint,1,opt,name=update_index,json=updateIndex,proto3" json:"update_index,omitempty"`
+	// A safetensors body with the signature in I8.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +179,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +192,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sample) GetUpdateIndex() uint32 {
@@ -189,7 +226,7 @@ type AdvanceSeedsRequest struct {
 
 func (x *AdvanceSeedsRequest) Reset() {
 	*x = AdvanceSeedsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +238,7 @@ func (x *AdvanceSeedsRequest) String() string {
 func (*AdvanceSeedsRequest) ProtoMessage() {}
 
 func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +251,7 @@ func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdvanceSeedsRequest) GetEpoch() uint64 {
@@ -264,7 +301,7 @@ type AdvanceSeedsReply struct {
 
 func (x *AdvanceSeedsReply) Reset() {
 	*x = AdvanceSeedsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +313,7 @@ func (x *AdvanceSeedsReply) String() string {
 func (*AdvanceSeedsReply) ProtoMessage() {}
 
 func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +326,7 @@ func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsReply.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdvanceSeedsReply) GetSeeds() []*ledgerpb.Seed {
@@ -324,7 +361,7 @@ type GetPartialSumsRequest struct {
 
 func (x *GetPartialSumsRequest) Reset() {
 	*x = GetPartialSumsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +373,7 @@ func (x *GetPartialSumsRequest) String() string {
 func (*GetPartialSumsRequest) ProtoMessage() {}
 
 func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +386,7 @@ func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsRequest.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetPartialSumsRequest) GetEpoch() uint64 {
@@ -382,7 +419,7 @@ type GetPartialSumsReply struct {
 
 func (x *GetPartialSumsReply) Reset() {
 	*x = GetPartialSumsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +431,7 @@ func (x *GetPartialSumsReply) String() string {
 func (*GetPartialSumsReply) ProtoMessage() {}
 
 func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +444,7 @@ func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsReply.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetPartialSumsReply) GetSums() []*PartialSum {
@@ -430,7 +467,7 @@ type PartialSum struct {
 
 func (x *PartialSum) Reset() {
 	*x = PartialSum{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +479,7 @@ func (x *PartialSum) String() string {
 func (*PartialSum) ProtoMessage() {}
 
 func (x *PartialSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +492,7 @@ func (x *PartialSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSum.ProtoReflect.Descriptor instead.
 func (*PartialSum) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartialSum) GetTally() *ledgerpb.Tally {
@@ -484,11 +521,12 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a%internal/ledger/ledgerpb/ledger.proto\"A\n" +
-	"\x0fSumSliceRequest\x12\x14\n" +
+	"acfl.epoch\x1a%internal/ledger/ledgerpb/ledger.proto\">\n" +
+	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\"=\n" +
-	"\rSumSliceReply\x12,\n" +
+	"\aingress\x18\x02 \x01(\x04R\aingress\"\x0f\n" +
+	"\rSumSliceReply\"?\n" +
+	"\x0fGetSamplesReply\x12,\n" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
@@ -530,27 +568,28 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
-	(*SumSliceRequest)(nil),       // 0: acfl.epoch.SumSliceRequest
+	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
 	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
-	(*Sample)(nil),                // 2: acfl.epoch.Sample
-	(*AdvanceSeedsRequest)(nil),   // 3: acfl.epoch.AdvanceSeedsRequest
-	(*AdvanceSeedsReply)(nil),     // 4: acfl.epoch.AdvanceSeedsReply
-	(*GetPartialSumsRequest)(nil), // 5: acfl.epoch.GetPartialSumsRequest
-	(*GetPartialSumsReply)(nil),   // 6: acfl.epoch.GetPartialSumsReply
-	(*PartialSum)(nil),            // 7: acfl.epoch.PartialSum
-	nil,                           // 8: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	(*ledgerpb.Seed)(nil),         // 9: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 10: acfl.ledger.Tally
+	(*GetSamplesReply)(nil),       // 2: acfl.epoch.GetSamplesReply
+	(*Sample)(nil),                // 3: acfl.epoch.Sample
+	(*AdvanceSeedsRequest)(nil),   // 4: acfl.epoch.AdvanceSeedsRequest
+	(*AdvanceSeedsReply)(nil),     // 5: acfl.epoch.AdvanceSeedsReply
+	(*GetPartialSumsRequest)(nil), // 6: acfl.epoch.GetPartialSumsRequest
+	(*GetPartialSumsReply)(nil),   // 7: acfl.epoch.GetPartialSumsReply
+	(*PartialSum)(nil),            // 8: acfl.epoch.PartialSum
+	nil,                           // 9: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	(*ledgerpb.Seed)(nil),         // 10: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 11: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
-	2,  // 0: acfl.epoch.SumSliceReply.samples:type_name -> acfl.epoch.Sample
-	8,  // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	9,  // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	10, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	7,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	10, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
+	9,  // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	10, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	11, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	8,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	11, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -569,7 +608,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
