@@ -9,8 +9,8 @@ import (
 
 const (
 	// proposerCount is the number of AcceptBatch commands that a node has in flight.
-	// Updates that arrive meanwhile share the next one.
-	proposerCount        = 2
+	// Updates that arrive meanwhile share the next one. With few, each also waits for an earlier command (journal/tail-latency.md).
+	proposerCount        = 12
 	maxAcceptBatchLength = 1024
 )
 
