@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -27,32 +24,9 @@ const (
 	minBackoff = 100 * time.Millisecond
 	// maxBackoffDoublings caps the backoff at 3.2 s, and the silence before a probe at 8 s.
 	maxBackoffDoublings = 5
-
-	connectTimeout            = 10 * time.Second
-	idleConnectionTimeout     = 30 * time.Second
-	maxIdleConnectionsPerNode = 512
 )
 
 var errNodeNotReady = errors.New("the node failed its readiness probe")
-
-// NewTransport returns the HTTP transport that is used unless Options.HTTPClient is set.
-// It speaks HTTP/1.1: one connection for each concurrent request keeps a large upload from
-// delaying the others, and the probes.
-func NewTransport(rootCAs *x509.CertPool) *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
-		TLSClientConfig: &tls.Config{
-			RootCAs:                     rootCAs,
-			ClientSessionCache:          tls.NewLRUClientSessionCache(0),
-			DynamicRecordSizingDisabled: true,
-		},
-		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
-		IdleConnTimeout:     idleConnectionTimeout,
-		DisableCompression:  true,
-	}
-}
 
 type request struct {
 	method, path string
@@ -177,7 +151,7 @@ func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error 
 }
 
 func (s *sender) sendTo(ctx context.Context, node *endpoint, r request, body io.Reader) error {
-	outgoing, err := http.NewRequestWithContext(ctx, r.method, node.url+r.path, body)
+	outgoing, err := http.NewRequestWithContext(withCoalescing(ctx), r.method, node.url+r.path, body)
 	if err != nil {
 		return permanentError{err}
 	}

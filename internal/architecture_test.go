@@ -11,7 +11,7 @@ const modulePath = "github.com/acfl/acfl/"
 
 // layers lists the top-level packages, lowest first. docs/architecture.md has the same table.
 var layers = [][]string{
-	{"api", "client", "task", "tensor", "transport", "bufferpool", "bytecache", "textfile", "atomicfile", "syncutil", "require"},
+	{"api", "client", "task", "tensor", "transport", "bufferpool", "bytecache", "coalesce", "textfile", "atomicfile", "syncutil", "require"},
 	{"grouping", "review"},
 	{"ledger", "consensus", "payload", "blob", "segment", "holder", "storetest"},
 	{"epoch", "catalog"},

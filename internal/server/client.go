@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/coalesce"
 )
 
 const (
@@ -124,9 +126,10 @@ func (e *exchange) writeModel(model api.Model, validatorHeader string, unchanged
 		e.WriteHeader(unchangedStatus)
 		return nil
 	}
-	write := func() error { return e.writeBytes(http.StatusOK, binaryContentType, model.Body) }
-	if connection, ok := e.ctx.Value(connectionKey{}).(*socket); ok && e.request.ProtoMajor == 1 {
-		return connection.coalesceWrites(write)
+	connection, ok := e.ctx.Value(connectionKey{}).(*coalesce.Conn)
+	if !ok || e.request.ProtoMajor != 1 {
+		return e.writeBytes(http.StatusOK, binaryContentType, model.Body)
 	}
-	return write()
+	connection.BeginMessage()
+	return cmp.Or(e.writeBytes(http.StatusOK, binaryContentType, model.Body), connection.EndMessage())
 }

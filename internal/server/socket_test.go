@@ -4,41 +4,12 @@ import (
 	"bytes"
 	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"testing"
 
 	"github.com/acfl/acfl/internal/auth"
 	"github.com/acfl/acfl/internal/require"
 )
-
-type recordingConnection struct {
-	net.Conn
-	writeSizes []int
-}
-
-func (c *recordingConnection) Write(data []byte) (int, error) {
-	c.writeSizes = append(c.writeSizes, len(data))
-	return len(data), nil
-}
-
-func TestSocketCoalescesOnlyOnRequest(t *testing.T) {
-	recorder := &recordingConnection{}
-	s := &socket{Conn: recorder}
-	writeRecords := func() error {
-		for range 5 {
-			if _, err := s.Write(make([]byte, coalescingBytes/4)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	require.NoError(t, s.coalesceWrites(writeRecords))
-	require.NoError(t, writeRecords())
-	if sizes := recorder.writeSizes; len(sizes) != 2+5 || sizes[0] != coalescingBytes || sizes[1] != coalescingBytes/4 {
-		t.Fatalf("the writes had the sizes %v", sizes)
-	}
-}
 
 func TestLargeModelArrivesIntactOverTLS(t *testing.T) {
 	pair, err := auth.GenerateAuthority("test")

@@ -1,0 +1,59 @@
+// Package coalesce joins the TLS records of one HTTP/1.1 message into few writes. On its own, crypto/tls
+// makes a system call and a packet for each 16 KiB record. journal/admission.md has the gain.
+package coalesce
+
+import (
+	"bufio"
+	"net"
+	"sync"
+)
+
+// bufferBytes is the size of one write to the kernel. A connection holds such a buffer only during a message.
+const bufferBytes = 112 << 10
+
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
+
+// Conn is the connection below TLS.
+type Conn struct {
+	net.Conn
+	// mutex is contended only when TLS writes from within Read.
+	mutex  sync.Mutex
+	writer *bufio.Writer // nil outside a message
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writer == nil {
+		return c.Conn.Write(data)
+	}
+	return c.writer.Write(data)
+}
+
+// BeginMessage buffers the writes until EndMessage. The caller must not wait for
+// the peer's answer in between, which rules out HTTP/2 with its flow control.
+func (c *Conn) BeginMessage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writer == nil {
+		c.writer = writerPool.Get().(*bufio.Writer)
+		c.writer.Reset(c.Conn)
+	}
+}
+
+// EndMessage sends the buffered bytes. If that fails it closes the connection, because TLS counts them as sent.
+func (c *Conn) EndMessage() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writer == nil {
+		return nil
+	}
+	err := c.writer.Flush()
+	c.writer.Reset(nil)
+	writerPool.Put(c.writer)
+	c.writer = nil
+	if err != nil {
+		_ = c.Close()
+	}
+	return err
+}
