@@ -25,8 +25,8 @@ func dot(a, b []float32) (sum float32) {
 	return sum + dotPortable(a[n:], b[n:])
 }
 
-func dotI8(a []float32, b []byte) (sum float32) {
-	n := countVectorized(len(a))
+func dotI8(a []int16, b []byte) (sum int32) {
+	n := countVectorized(len(a)) &^ 63
 	tail := b[n:]
 	if n > 0 {
 		sum = dotI8AVX2(&a[0], &b[0], n)
@@ -128,8 +128,10 @@ func decodeI8(destination []float32, data []byte, scales []float32) {
 //go:noescape
 func dotAVX2(a, b *float32, count int) float32
 
+// dotI8AVX2 takes a positive multiple of 64.
+//
 //go:noescape
-func dotI8AVX2(a *float32, b *byte, count int) float32
+func dotI8AVX2(a *int16, b *byte, count int) int32
 
 //go:noescape
 func squaredDistanceAVX2(a, b *float32, count int) float32

@@ -56,12 +56,10 @@ done:                       \
 	VMOVUPS     OFFSET(SI)(AX*4), Y4 \
 	VFMADD231PS OFFSET(DI)(AX*4), Y4, SUM
 
-// The prefetch crosses the 4 KiB page boundaries at which the hardware's stops. It cannot fault.
-#define DOT_I8_STEP(OFFSET, SUM, UNUSED) \
-	PREFETCHT0  2048(DI)(AX*1)            \
-	VPMOVSXBD   (OFFSET/4)(DI)(AX*1), Y4 \
-	VCVTDQ2PS   Y4, Y4                   \
-	VFMADD231PS OFFSET(SI)(AX*4), Y4, SUM
+#define DOT_I8_STEP(OFFSET, SUM) \
+	VPMOVSXBW OFFSET(DI)(AX*1), Y4         \
+	VPMADDWD  (2*OFFSET)(SI)(AX*2), Y4, Y4 \
+	VPADDD    Y4, SUM, SUM
 
 #define DISTANCE_STEP(OFFSET, SUM, UNUSED) \
 	VMOVUPS     OFFSET(SI)(AX*4), Y4     \
@@ -83,14 +81,31 @@ TEXT ·dotAVX2(SB), NOSPLIT, $0-28
 	MOVSS X0, ret+24(FP)
 	RET
 
-// func dotI8AVX2(a *float32, b *byte, count int) float32
+// func dotI8AVX2(a *int16, b *byte, count int) int32
 TEXT ·dotI8AVX2(SB), NOSPLIT, $0-28
-	MOVQ a+0(FP), SI
-	MOVQ b+8(FP), DI
-	MOVQ count+16(FP), CX
-	REDUCE(DOT_I8_STEP)
+	MOVQ    a+0(FP), SI
+	MOVQ    b+8(FP), DI
+	MOVQ    count+16(FP), CX
+	VPXOR   Y0, Y0, Y0
+	VPXOR   Y1, Y1, Y1
+	XORQ    AX, AX
+	PCALIGN $32
+
+loop:
+	// The prefetch crosses the 4 KiB page boundaries at which the hardware's stops. It cannot fault.
+	PREFETCHT0 4096(DI)(AX*1)
+	DOT_I8_STEP(0, Y0)
+	DOT_I8_STEP(16, Y1)
+	DOT_I8_STEP(32, Y0)
+	DOT_I8_STEP(48, Y1)
+	ADDQ       $64, AX
+	CMPQ       AX, CX
+	JLT        loop
+	VPADDD     Y1, Y0, Y0
+	FOLD(VPADDD, Y0, X0)
+	VMOVD      X0, AX
 	VZEROUPPER
-	MOVSS X0, ret+24(FP)
+	MOVL       AX, ret+24(FP)
 	RET
 
 // func squaredDistanceAVX2(a, b *float32, count int) float32

@@ -4,7 +4,7 @@ package tensor
 
 func dot(a, b []float32) float32 { return dotPortable(a, b) }
 
-func dotI8(a []float32, b []byte) float32 { return dotI8Portable(a, b) }
+func dotI8(a []int16, b []byte) int32 { return dotI8Portable(a, b) }
 
 func squaredDistance(a, b []float32) float32 { return squaredDistancePortable(a, b) }
 

@@ -26,16 +26,16 @@ func dotPortable(a, b []float32) float32 {
 	return s0 + s1 + s2 + s3
 }
 
-func dotI8Portable(a []float32, b []byte) float32 {
-	var s0, s1, s2, s3 float32
+func dotI8Portable(a []int16, b []byte) int32 {
+	var s0, s1, s2, s3 int32
 	for ; len(a) >= 4 && len(b) >= 4; a, b = a[4:], b[4:] {
-		s0 += a[0] * float32(int8(b[0]))
-		s1 += a[1] * float32(int8(b[1]))
-		s2 += a[2] * float32(int8(b[2]))
-		s3 += a[3] * float32(int8(b[3]))
+		s0 += int32(a[0]) * int32(int8(b[0]))
+		s1 += int32(a[1]) * int32(int8(b[1]))
+		s2 += int32(a[2]) * int32(int8(b[2]))
+		s3 += int32(a[3]) * int32(int8(b[3]))
 	}
 	for i := range a {
-		s0 += a[i] * float32(int8(b[i]))
+		s0 += int32(a[i]) * int32(int8(b[i]))
 	}
 	return s0 + s1 + s2 + s3
 }

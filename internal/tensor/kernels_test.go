@@ -62,6 +62,23 @@ func TestQuantizedBoundsAreValidAndTight(t *testing.T) {
 	}
 }
 
+// Constant vectors give the largest integer sums, and rows without a quantization error.
+func TestQuantizedBoundsHoldForExtremeOperands(t *testing.T) {
+	for _, length := range []int{blockLength, 3*blockLength + 70} {
+		ones := slices.Repeat([]float32{1}, length)
+		roundedDown := append(slices.Repeat([]float32{0.49 / maxOperand}, length-1), 1)
+		rows := [][]float32{ones, slices.Repeat([]float32{-1}, length), generateValues(1, length)}
+		for _, x := range [][]float32{ones, roundedDown, make([]float32, length), generateValues(2, length)} {
+			for i, bound := range NewQuantizedMatrix(rows).AppendUpperBounds(nil, x) {
+				slack := bound - float64(Dot(x, rows[i]))
+				if limit := 0.03*math.Sqrt(float64(Dot(x, x)*Dot(rows[i], rows[i]))) + 1e-9; !(slack >= 0 && slack <= limit) {
+					t.Errorf("length %d, row %d: the bound exceeds the product by %v, expected 0 to %v", length, i, slack, limit)
+				}
+			}
+		}
+	}
+}
+
 func TestMeasureFindsNonFiniteValueAtEveryIndex(t *testing.T) {
 	for index := range 77 {
 		x := generateValues(1, 77)
