@@ -13,7 +13,6 @@ import (
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/tensor"
 )
 
 // rejectionError is the reason why an intent or an operation is dropped. It does not fail the epoch.
@@ -95,15 +94,8 @@ func (e *editor) applyIntent(ctx context.Context, intent grouping.Intent) error 
 	if err != nil {
 		return rejectionError{err}
 	}
-	if change.Successor != 0 {
-		if err := e.foldGroup(ctx, change); err != nil {
-			return fmt.Errorf("fold group %d into %d: %w", change.Group, change.Successor, err)
-		}
-	}
-	e.replacePool(pool)
-	if change.Child != 0 {
-		child, parent := e.records[change.Child], e.records[change.Group]
-		child.WorkingModel, child.ServedModel, child.ReleasedVersion = parent.WorkingModel, parent.ServedModel, parent.ReleasedVersion
+	if err := e.applyChange(ctx, pool, change); err != nil {
+		return fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
 	}
 	if change.Type != "" {
 		e.publish.Events = append(e.publish.Events, &ledgerpb.Event{
@@ -126,29 +118,35 @@ func (e *editor) replacePool(pool *grouping.Pool) {
 	}
 }
 
-// foldGroup mixes the working model of a merged or retired group into its successor's. A merge releases the result.
-func (e *editor) foldGroup(ctx context.Context, change grouping.Change) error {
-	group, successor := e.records[change.Group], e.records[change.Successor]
-	groupModel, groupErr := e.store.ReadPendingVector(ctx, &e.batch, group.WorkingModel)
-	model, successorErr := e.store.ReadPendingVector(ctx, &e.batch, successor.WorkingModel)
-	if err := errors.Join(groupErr, successorErr); err != nil {
+// applyChange installs pool, the result of change, and sets the models of the change's target.
+func (e *editor) applyChange(ctx context.Context, pool *grouping.Pool, change grouping.Change) error {
+	if change.GetTarget() == 0 {
+		e.replacePool(pool)
+		return nil
+	}
+	models, err := grouping.ComputeTargetModels(change, e.sealed.number, e.getModels, grouping.ModelStore[[]byte]{
+		ReadModel: func(digest []byte) ([]float32, error) { return e.store.ReadPendingVector(ctx, &e.batch, digest) },
+		AddModel:  e.batch.AddVector,
+	})
+	if err != nil {
 		return err
 	}
-	tensor.Scale(1-change.FoldWeight, model)
-	tensor.Axpy(change.FoldWeight, groupModel, model)
-
 	// Retirements of unused initial seeds would evict the checkpoints of real merges.
-	if state := e.pool.GetSeed(group.Id).GetState(); change.Type == api.EventMerge || state.Support+state.AbsorbedMass > 0 {
-		if err := e.addFoldCheckpoint(group, successor); err != nil {
+	state := e.pool.GetSeed(change.Group).GetState()
+	if change.Type == api.EventMerge || change.Type == api.EventRetire && state.Support+state.AbsorbedMass > 0 {
+		if err := e.addFoldCheckpoint(e.records[change.Group], e.records[change.Successor]); err != nil {
 			return err
 		}
 	}
-	var err error
-	successor.WorkingModel, err = e.batch.AddVector(model)
-	if change.Type == api.EventMerge {
-		successor.ServedModel, successor.ReleasedVersion = successor.WorkingModel, e.sealed.number
-	}
-	return err
+	e.replacePool(pool)
+	target := e.records[change.GetTarget()]
+	target.WorkingModel, target.ServedModel, target.ReleasedVersion = models.Working, models.Served, models.ReleasedVersion
+	return nil
+}
+
+func (e *editor) getModels(group uint64) grouping.Models[[]byte] {
+	record := e.records[group]
+	return grouping.Models[[]byte]{Working: record.WorkingModel, Served: record.ServedModel, ReleasedVersion: record.ReleasedVersion}
 }
 
 // addFoldCheckpoint lets a rollback of successor restore group.

@@ -66,7 +66,7 @@ func listMutations() []mutation {
 		{"update summed twice", verify.CheckMarkWeights, "kill-leader", []edit{
 			{"epoch/worker.go", addDelta, "task.ParameterCount), step.Model*map[bool]float32{false: 1, true: 2}[updateIndex == 20])"}}},
 		{"merge drops a model", verify.CheckMarks, "kill-leader", []edit{
-			{"epoch/editor.go", "tensor.Axpy(change.FoldWeight,", "tensor.Axpy(0,"}}},
+			{"grouping/models.go", "tensor.Axpy(change.FoldWeight,", "tensor.Axpy(0,"}}},
 	}
 }
 

@@ -63,13 +63,12 @@ type Estimate struct {
 	SquaredRadius float64
 }
 
-// Change describes what an applied intent does to the models.
+// Change describes what an applied intent does to the models. ComputeTargetModels carries it out.
 type Change struct {
 	// Type is empty if no group was added, removed, pinned or unpinned. There is then no event.
-	Type api.EventType
-	// A Child starts from copies of Group's models.
+	Type                    api.EventType
 	Group, Successor, Child uint64
-	// FoldWeight w sets model[Successor] = (1-w) model[Successor] + w model[Group]. Only a merge releases the result.
+	// FoldWeight w sets model[Successor] = (1-w) model[Successor] + w model[Group].
 	FoldWeight float32
 	Evidence   json.RawMessage
 }

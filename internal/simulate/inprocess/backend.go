@@ -33,7 +33,7 @@ type Backend struct {
 	options  Options
 	pool     *grouping.Pool
 	reviewer *review.Reviewer
-	groups   map[uint64]*groupModels
+	groups   map[uint64]*groupRecord
 	events   []api.Event
 	// lastIndexes holds the position of each client's last update among the acceptedCount so far.
 	lastIndexes                        map[int]uint64
@@ -44,12 +44,16 @@ type Backend struct {
 	pending []pendingUpload // guarded by mutex
 }
 
-// groupModels holds a group's two models. Clients share served, so it is replaced and never modified.
-type groupModels struct {
-	working, served []float32
-	appliedCount    uint64
-	createdVersion  uint64
-	releasedVersion uint64
+// groupRecord is what a node's catalog holds for a group. Clients and other groups share the models,
+// so they are replaced and never modified.
+type groupRecord struct {
+	grouping.Models[[]float32]
+	appliedCount, createdVersion uint64
+}
+
+var sliceStore = grouping.ModelStore[[]float32]{
+	ReadModel: func(model []float32) ([]float32, error) { return slices.Clone(model), nil },
+	AddModel:  func(model []float32) ([]float32, error) { return model, nil },
 }
 
 type pendingUpload struct {
@@ -65,17 +69,17 @@ func New(options Options) *Backend {
 	seeds := grouping.NewInitialSeeds(options.Config, options.SignatureSize, options.Seed)
 	b := &Backend{
 		options: options, pool: grouping.NewPool(options.Config, seeds), reviewer: review.New(options.Seed),
-		groups: map[uint64]*groupModels{}, lastIndexes: map[int]uint64{}, nextSeedID: uint64(len(seeds) + 1),
+		groups: map[uint64]*groupRecord{}, lastIndexes: map[int]uint64{}, nextSeedID: uint64(len(seeds) + 1),
 	}
 	for _, group := range b.pool.ListGroups() {
-		b.groups[group.ID] = &groupModels{working: slices.Clone(options.InitialParameters), served: options.InitialParameters}
+		b.groups[group.ID] = &groupRecord{Models: grouping.Models[[]float32]{Working: options.InitialParameters, Served: options.InitialParameters}}
 	}
 	return b
 }
 
 // GetServedModel returns the model of the group that Options.AssignGroup calls groupIndex.
 func (b *Backend) GetServedModel(groupIndex int) []float32 {
-	return b.groups[uint64(groupIndex+1)].served
+	return b.groups[uint64(groupIndex+1)].Served
 }
 
 func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
@@ -92,7 +96,7 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 // CheckIn returns the served model of the client's group. The ticket is that group's absorbed mass.
 func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
 	group := b.computeOutcome(checkIn).Group
-	return simulate.Assignment{Group: group, Parameters: b.groups[group].served, Ticket: b.pool.GetSeed(group).GetAbsorbedMass()}, nil
+	return simulate.Assignment{Group: group, Parameters: b.groups[group].Served, Ticket: b.pool.GetSeed(group).GetAbsorbedMass()}, nil
 }
 
 // Upload queues the update for the next Flush.
@@ -126,7 +130,9 @@ func (b *Backend) Flush(_ context.Context, advanceSeconds float64) error {
 		}
 		b.reviewer.Observe(samples, b.now)
 		for _, intent := range b.reviewer.Review(b.pool, b.now) {
-			b.applyIntent(intent)
+			if err := b.applyIntent(intent); err != nil {
+				return err
+			}
 		}
 	}
 	b.pending = nil
@@ -159,10 +165,14 @@ func (b *Backend) applyEpoch(updates []grouping.Update) {
 		}
 		tensor.Axpy(coefficient, signature, centroidSums[id])
 	}
+	isCopied := map[uint64]bool{}
 	for index, step := range plan.Steps {
-		upload, models := &b.pending[index], b.groups[step.Group]
-		tensor.Axpy(step.Model, upload.Delta, models.working)
-		models.appliedCount++
+		upload, group := &b.pending[index], b.groups[step.Group]
+		if !isCopied[step.Group] {
+			group.Working, isCopied[step.Group] = slices.Clone(group.Working), true
+		}
+		tensor.Axpy(step.Model, upload.Delta, group.Working)
+		group.appliedCount++
 		addSignature(step.Winner, step.Pull, upload.Signature)
 		addSignature(step.Rival, step.Push, upload.Signature)
 	}
@@ -170,56 +180,53 @@ func (b *Backend) applyEpoch(updates []grouping.Update) {
 	for _, seed := range b.pool.ListSeeds() {
 		next, release := plan.AdvanceSeed(seed.ID, centroidSums[seed.ID])
 		seeds = append(seeds, next)
-		if release {
-			b.releaseModel(b.groups[seed.ID])
+		if group := b.groups[seed.ID]; release {
+			group.Served, group.ReleasedVersion = group.Working, b.version
 		}
 	}
 	b.pool = grouping.NewPool(b.options.Config, seeds)
 }
 
-func (b *Backend) releaseModel(models *groupModels) {
-	models.served, models.releasedVersion = slices.Clone(models.working), b.version
-}
-
 // applyIntent drops an intent that no longer applies, as a node does.
-func (b *Backend) applyIntent(intent grouping.Intent) {
+func (b *Backend) applyIntent(intent grouping.Intent) error {
 	pool, change, err := b.pool.ApplyIntent(intent, b.nextSeedID, b.now)
 	if err != nil {
-		return
+		return nil //nolint:nilerr // err is the reason why intent is dropped.
 	}
 	b.pool, b.nextSeedID = pool, max(b.nextSeedID, pool.ListSeeds()[len(pool.ListSeeds())-1].ID+1)
 	if change.Type == "" {
-		return
+		return nil
 	}
-	models := b.groups[change.Group]
-	if change.Child != 0 {
-		b.groups[change.Child] = &groupModels{
-			working: slices.Clone(models.working), served: models.served, createdVersion: b.version, releasedVersion: b.version,
+	if target := change.GetTarget(); target != 0 {
+		models, err := grouping.ComputeTargetModels(change, b.version, b.getModels, sliceStore)
+		if err != nil {
+			return err
 		}
-	}
-	if successor := b.groups[change.Successor]; successor != nil {
-		tensor.Scale(1-change.FoldWeight, successor.working)
-		tensor.Axpy(change.FoldWeight, models.working, successor.working)
-		successor.appliedCount += models.appliedCount
-		if change.Type == api.EventMerge {
-			b.releaseModel(successor)
+		if change.Child != 0 {
+			b.groups[target] = &groupRecord{createdVersion: b.version}
+		} else {
+			b.groups[target].appliedCount += b.groups[change.Group].appliedCount
+			delete(b.groups, change.Group)
 		}
-		delete(b.groups, change.Group)
+		b.groups[target].Models = models
 	}
 	b.events = append(b.events, api.Event{
 		Sequence: uint64(len(b.events) + 1), Type: change.Type, Version: b.version, TaskTimeSeconds: b.now, Source: "reviewer",
 		Group: change.Group, Successor: change.Successor, Child: change.Child, Evidence: change.Evidence,
 	})
+	return nil
 }
+
+func (b *Backend) getModels(group uint64) grouping.Models[[]float32] { return b.groups[group].Models }
 
 // ListGroups returns the live groups, without map positions or checkpoints.
 func (b *Backend) ListGroups(context.Context) (api.GroupList, error) {
 	list := api.GroupList{Version: b.version, SpareSeedCount: len(b.pool.ListSeeds()) - len(b.groups)}
 	for _, seed := range b.pool.ListGroups() {
-		models := b.groups[seed.ID]
+		group := b.groups[seed.ID]
 		list.Groups = append(list.Groups, api.Group{
-			ID: seed.ID, AppliedUpdateCount: models.appliedCount, CreatedVersion: models.createdVersion,
-			ReleasedVersion: models.releasedVersion, GroupStatistics: seed.Summarize(b.now),
+			ID: seed.ID, AppliedUpdateCount: group.appliedCount, CreatedVersion: group.createdVersion,
+			ReleasedVersion: group.ReleasedVersion, GroupStatistics: seed.Summarize(b.now),
 		})
 	}
 	return list, nil

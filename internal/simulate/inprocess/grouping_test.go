@@ -118,7 +118,9 @@ func TestReviewerSkipsPinnedGroups(t *testing.T) {
 	config.InitialSeeds = 3
 	p := newPopulation(t, config, testSignatureSize)
 	for id := range uint64(3) {
-		p.backend.applyIntent(grouping.Intent{Type: api.EventPin, Group: id + 1})
+		if err := p.backend.applyIntent(grouping.Intent{Type: api.EventPin, Group: id + 1}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	var clients []int
 	for range 6 {
