@@ -39,7 +39,7 @@ func (b *Batch) AddVector(values []float32) ([]byte, error) {
 	if !tensor.IsFinite(values) {
 		return nil, errors.New("vector has a non-finite value")
 	}
-	return b.Add(bytes.Join([][]byte{vectorHeader, tensor.EncodeFloats(values)}, nil)), nil
+	return b.Add(bytes.Join([][]byte{vectorHeader, tensor.AliasFloats(values)}, nil)), nil
 }
 
 func decodeVector(data []byte) ([]float32, error) {

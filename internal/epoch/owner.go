@@ -122,11 +122,7 @@ func addEncodedVector(sum *[]float32, encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	values, err := tensor.DecodeFloats(encoded)
-	if err == nil {
-		tensor.Axpy(1, values, allocateVector(sum, len(values)))
-	}
-	return err
+	return tensor.AddEncodedFloats(allocateVector(sum, len(encoded)/4), encoded)
 }
 
 // advanceSeed returns the seed's next record, and adds its new blobs to batch.

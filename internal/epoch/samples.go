@@ -44,7 +44,7 @@ func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[ui
 }
 
 func (r *Runner) handleGetSamples(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.GetSamplesReply, error) {
-	slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
+	_, slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
 	if err != nil {
 		return nil, err
 	}

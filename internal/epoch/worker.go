@@ -2,7 +2,9 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -12,8 +14,13 @@ import (
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/payload"
 	"github.com/acfl/acfl/internal/review"
+	"github.com/acfl/acfl/internal/task"
 	"github.com/acfl/acfl/internal/tensor"
 )
+
+// maxSliceModelBytes bounds the model sums that a worker holds for one slice. The groups that it meets beyond
+// that limit are deferred: it reads their payloads a second time when their owner asks for the sum.
+const maxSliceModelBytes = 64 << 20
 
 // ComputeBodyDigest returns the digest by which the ledger knows the body of an update.
 func ComputeBodyDigest(body []byte) []byte {
@@ -30,6 +37,8 @@ func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 type seedSum struct {
 	tally           *ledgerpb.Tally
 	model, centroid []float32
+	// deferredUpdates are the indexes of the updates that tally counts as applied, if model is not held.
+	deferredUpdates []int
 }
 
 type seedSums map[uint64]*seedSum
@@ -53,6 +62,8 @@ func allocateVector(vector *[]float32, length int) []float32 {
 type sliceSum struct {
 	seeds   seedSums
 	samples []*epochpb.Sample
+	// freeModelBytes is what further model sums may take.
+	freeModelBytes int
 }
 
 func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
@@ -65,11 +76,15 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
-		sealed.mutex.Lock()
-		sealed.sums[request.Ingress] = sum
-		sealed.mutex.Unlock()
+		sealed.setSliceSum(request.Ingress, sum)
 	}
 	return &epochpb.SumSliceReply{}, nil
+}
+
+func (e *sealedEpoch) setSliceSum(ingress uint64, sum *sliceSum) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sums[ingress] = sum
 }
 
 func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
@@ -78,31 +93,63 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 	return e.sums[ingress]
 }
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
-	keys := make([]payload.Key, len(updateIndexes))
-	for keyIndex, updateIndex := range updateIndexes {
-		keys[keyIndex] = GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
-	}
-	sum := &sliceSum{seeds: seedSums{}}
-	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
-	view := r.Ledger.GetView()
-	var corrupt []int
-	missing, err := r.Payloads.Read(ctx, keys, view.Control.Voters, func(keyIndex int, body []byte) error {
-		updateIndex := updateIndexes[keyIndex]
-		if !bytes.Equal(ComputeBodyDigest(body), sealed.view.SealedUpdates[updateIndex].BodyDigest) {
-			corrupt = append(corrupt, keyIndex)
-			return nil
+// updateReader visits the given updates of the sealed epoch, and returns those whose payload is missing or corrupt.
+type updateReader func(updateIndexes []int, visit func(updateIndex int, update *task.Update)) (missing, corrupt []int, err error)
+
+func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updateReader {
+	return func(updateIndexes []int, visit func(int, *task.Update)) (missing, corrupt []int, err error) {
+		keys := make([]payload.Key, len(updateIndexes))
+		for keyIndex, updateIndex := range updateIndexes {
+			keys[keyIndex] = GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
 		}
-		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex])
+		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, body []byte) error {
+			updateIndex := updateIndexes[keyIndex]
+			if !bytes.Equal(ComputeBodyDigest(body), sealed.view.SealedUpdates[updateIndex].BodyDigest) {
+				corrupt = append(corrupt, updateIndex)
+				return nil
+			}
+			update, err := sealed.state.Task.ParseUpdate(body)
+			if err != nil {
+				return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
+			}
+			visit(updateIndex, update)
+			return nil
+		})
+		for _, keyIndex := range missingKeys {
+			missing = append(missing, updateIndexes[keyIndex])
+		}
+		return missing, corrupt, err
+	}
+}
+
+type unreadablePayloadsError struct{ missingCount, corruptCount int }
+
+func (e unreadablePayloadsError) Error() string {
+	return fmt.Sprintf("%d payloads are missing and %d are corrupt", e.missingCount, e.corruptCount)
+}
+
+func checkPayloads(missing, corrupt []int) error {
+	if len(missing)+len(corrupt) > 0 {
+		return unreadablePayloadsError{len(missing), len(corrupt)}
+	}
+	return nil
+}
+
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
+	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxSliceModelBytes}
+	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
+	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
+	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, update *task.Update) {
+		sum.addUpdate(sealed, updateIndex, update, isSampled[updateIndex])
 	})
+	if err == nil && !isDiscardAllowed {
+		err = checkPayloads(missing, corrupt)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(missing)+len(corrupt) > 0 && !view.IsDiscardAllowed() {
-		return nil, fmt.Errorf("%d payloads are missing and %d are corrupt", len(missing), len(corrupt))
-	}
-	for _, keyIndex := range append(missing, corrupt...) {
-		sum.countUpdate(sealed, updateIndexes[keyIndex]).DiscardedCount++
+	for _, updateIndex := range append(missing, corrupt...) {
+		sum.countUpdate(sealed, updateIndex).DiscardedCount++
 	}
 	return sum, nil
 }
@@ -114,13 +161,18 @@ func (s *sliceSum) countUpdate(sealed *sealedEpoch, updateIndex int) *ledgerpb.T
 	return tally
 }
 
-func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, isSampled bool) error {
+func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, update *task.Update, isSampled bool) {
 	task, step := sealed.state.Task, sealed.plan.Steps[updateIndex]
-	update, err := task.ParseUpdate(body)
-	if err != nil {
-		return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
+	sum := s.seeds.getSum(step.Group)
+	if modelBytes := 4 * task.ParameterCount; sum.model == nil && modelBytes <= s.freeModelBytes {
+		sum.model = make([]float32, task.ParameterCount)
+		s.freeModelBytes -= modelBytes
 	}
-	update.AddTo(allocateVector(&s.seeds.getSum(step.Group).model, task.ParameterCount), step.Model)
+	if sum.model != nil {
+		update.AddTo(sum.model, step.Model)
+	} else {
+		sum.deferredUpdates = append(sum.deferredUpdates, updateIndex)
+	}
 	s.countUpdate(sealed, updateIndex).AppliedCount++
 	if step.Winner != 0 {
 		tensor.Axpy(step.Pull, update.Signature, allocateVector(&s.seeds.getSum(step.Winner).centroid, task.SignatureSize))
@@ -132,36 +184,60 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, 
 	if isSampled && len(s.samples) < sealed.getSampleLimit() {
 		s.samples = append(s.samples, encodeSample(updateIndex, update.Signature))
 	}
-	return nil
+}
+
+// encodePartialSum adds the deferred updates, and keeps no reference to their sum.
+func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader) (*epochpb.PartialSum, error) {
+	model := s.model
+	if len(s.deferredUpdates) > 0 {
+		model = make([]float32, sealed.state.Task.ParameterCount)
+		missing, corrupt, err := readUpdates(s.deferredUpdates, func(updateIndex int, update *task.Update) {
+			update.AddTo(model, sealed.plan.Steps[updateIndex].Model)
+		})
+		if err := cmp.Or(err, checkPayloads(missing, corrupt)); err != nil {
+			return nil, err
+		}
+	}
+	return &epochpb.PartialSum{Tally: s.tally, Model: tensor.AliasFloats(model), Centroid: tensor.AliasFloats(s.centroid)}, nil
 }
 
 // loadSliceSum returns the result of a slice that this node has summed.
-func (r *Runner) loadSliceSum(ctx context.Context, number, ingress uint64) (*sliceSum, error) {
+func (r *Runner) loadSliceSum(ctx context.Context, number, ingress uint64) (*sealedEpoch, *sliceSum, error) {
 	sealed, err := r.loadSealedEpoch(ctx, number)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slice := sealed.getSliceSum(ingress)
 	if slice == nil {
-		return nil, fmt.Errorf("node %d has not summed the updates of node %d in epoch %d", r.NodeID, ingress, number)
+		return nil, nil, fmt.Errorf("node %d has not summed the updates of node %d in epoch %d", r.NodeID, ingress, number)
 	}
-	return slice, nil
+	return sealed, slice, nil
 }
 
 func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
-	slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
+	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
 	if err != nil {
 		return nil, err
 	}
+	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
+}
+
+func (s *sliceSum) encodePartialSums(sealed *sealedEpoch, request *epochpb.GetPartialSumsRequest, readUpdates updateReader) (*epochpb.GetPartialSumsReply, error) {
 	reply := &epochpb.GetPartialSumsReply{}
 	for _, seed := range request.Seeds {
-		if sum := slice.seeds[seed]; sum != nil {
-			reply.Sums = append(reply.Sums, &epochpb.PartialSum{
-				Tally:    sum.tally,
-				Model:    tensor.EncodeFloats(sum.model),
-				Centroid: tensor.EncodeFloats(sum.centroid),
-			})
+		sum := s.seeds[seed]
+		if sum == nil {
+			continue
 		}
+		partial, err := sum.encodePartialSum(sealed, readUpdates)
+		if errors.As(err, new(unreadablePayloadsError)) {
+			// The next attempt sums the slice again, and discards these payloads if an operator has allowed it.
+			sealed.setSliceSum(request.Ingress, nil)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("sum the updates of node %d for group %d: %w", request.Ingress, seed, err)
+		}
+		reply.Sums = append(reply.Sums, partial)
 	}
 	return reply, nil
 }

@@ -67,6 +67,23 @@ func EncodeFloats(x []float32) []byte {
 	return data
 }
 
+// AliasFloats is EncodeFloats without the copy: the result may share the memory of x.
+func AliasFloats(x []float32) []byte {
+	if cpu.IsBigEndian {
+		return EncodeFloats(x)
+	}
+	return viewBytes(x)
+}
+
+// AddEncodedFloats adds the little-endian values in data to sum.
+func AddEncodedFloats(sum []float32, data []byte) error {
+	if len(data) != 4*len(sum) {
+		return fmt.Errorf("float32 data has %d bytes, expected %d", len(data), 4*len(sum))
+	}
+	Floats{Tensor: Tensor{DType: F32, Data: data}, length: len(sum)}.AddTo(sum, 1)
+	return nil
+}
+
 // DecodeFloats returns a copy of the little-endian values in data.
 func DecodeFloats(data []byte) ([]float32, error) {
 	if len(data)%4 != 0 {
