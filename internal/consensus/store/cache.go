@@ -2,101 +2,59 @@ package store
 
 import (
 	"bytes"
-	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
 
 const (
-	slotPairBytes = 126 // makes a slot two cache lines
-	minSlotCount  = 1 << 8
-	maxSlotCount  = 1 << 19 // 64 MiB
+	cacheSlotCount      = 1 << 16
+	maxCachedValueBytes = 128
 )
 
-// writeCache is a direct-mapped cache of recently written small values. A hit
-// reads one slot, where Pebble follows dozens of pointers in each memtable.
-//
-// Invariant: a slot equals both the committed state and the open batch. So a
-// write evicts its key at once, and only the batch's commit inserts it. Reads
-// never insert, which could race with a write.
-type writeCache struct {
-	mutex       sync.RWMutex
-	slots       []cacheSlot // a power of two, or none
-	insertCount int         // saturates at maxSlotCount
+// readCache is a direct-mapped cache of the last point reads of the committed
+// state. A check-in and its upload read one key up to four times, and repeated
+// reads also make eviction from Pebble's block cache slow; see
+// journal/client-table.md.
+type readCache [cacheSlotCount]atomic.Pointer[cacheEntry]
+
+// cacheEntry is immutable.
+type cacheEntry struct {
+	keyHash    uint64
+	isComplete bool
+	key        string
+	value      []byte // nil if key is absent
 }
 
-// cacheSlot has no pointers, so the garbage collector does not scan the cache.
-type cacheSlot struct {
-	keyBytes   uint8 // 0 in an empty slot
-	valueBytes uint8
-	pair       [slotPairBytes]byte
-}
-
-// cacheUpdate is one write's effect on the slot of keyHash.
-type cacheUpdate struct {
-	keyHash uint64
-	slot    cacheSlot // empty after a deletion or a large value
-}
-
-func (c *writeCache) findSlot(keyHash uint64) *cacheSlot {
-	return &c.slots[keyHash&uint64(len(c.slots)-1)]
-}
-
-// getValue returns a copy of the value of key, or nil on a miss.
-func (c *writeCache) getValue(key []byte) []byte {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	if len(c.slots) == 0 || len(key) == 0 {
-		return nil
+// getValue returns a copy of the value of key. On a miss it reserves the slot
+// before it calls read, so a write that commits meanwhile cancels the insertion.
+func (c *readCache) getValue(key []byte, read func() ([]byte, error)) ([]byte, error) {
+	keyHash := xxh3.Hash(key)
+	slot := &c[keyHash%cacheSlotCount]
+	if entry := slot.Load(); entry != nil && entry.isComplete && entry.key == string(key) {
+		return bytes.Clone(entry.value), nil
 	}
-	slot := c.findSlot(xxh3.Hash(key))
-	if !bytes.Equal(slot.pair[:slot.keyBytes], key) {
-		return nil
+	reservation := &cacheEntry{keyHash: keyHash}
+	slot.Store(reservation)
+	value, err := read()
+	if err == nil && len(value) <= maxCachedValueBytes {
+		slot.CompareAndSwap(reservation, &cacheEntry{keyHash: keyHash, isComplete: true, key: string(key), value: bytes.Clone(value)})
 	}
-	return bytes.Clone(slot.pair[slot.keyBytes:][:slot.valueBytes])
+	return value, err
 }
 
-// beginWrite evicts key, and returns the update to apply once the write is
-// committed. A nil value is not cached.
-func (c *writeCache) beginWrite(key, value []byte) cacheUpdate {
-	update := cacheUpdate{keyHash: xxh3.Hash(key)}
-	if value != nil && len(key)+len(value) <= slotPairBytes {
-		update.slot.keyBytes = uint8(copy(update.slot.pair[:], key))
-		update.slot.valueBytes = uint8(copy(update.slot.pair[len(key):], value))
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.slots) > 0 {
-		c.findSlot(update.keyHash).keyBytes = 0
-	}
-	return update
-}
-
-func (c *writeCache) applyUpdates(updates []cacheUpdate) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// The cache grows with the writes, so a short-lived store stays small.
-	c.insertCount = min(c.insertCount+len(updates), maxSlotCount)
-	for len(c.slots) < max(min(2*c.insertCount, maxSlotCount), minSlotCount) {
-		c.growSlots()
-	}
-	for index := range updates {
-		*c.findSlot(updates[index].keyHash) = updates[index].slot
-	}
-}
-
-func (c *writeCache) evictAll() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	clear(c.slots)
-}
-
-func (c *writeCache) growSlots() {
-	previous := c.slots
-	c.slots = make([]cacheSlot, max(2*len(previous), minSlotCount))
-	for index := range previous {
-		if slot := &previous[index]; slot.keyBytes > 0 {
-			*c.findSlot(xxh3.Hash(slot.pair[:slot.keyBytes])) = *slot
+// evictKeys must follow the commit of the writes to those keys.
+func (c *readCache) evictKeys(keyHashes []uint64) {
+	for _, keyHash := range keyHashes {
+		slot := &c[keyHash%cacheSlotCount]
+		if entry := slot.Load(); entry != nil && entry.keyHash == keyHash {
+			slot.Store(nil)
 		}
+	}
+}
+
+func (c *readCache) evictAll() {
+	for index := range c {
+		c[index].Store(nil)
 	}
 }

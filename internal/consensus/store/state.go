@@ -65,29 +65,22 @@ func (s *Store) runRead(read func() error) error {
 // Get returns the applied value of key, or nil.
 func (s *Store) Get(key []byte) (value []byte, err error) {
 	err = s.runRead(func() error {
-		value, err = s.readLatest(s.db, key)
-		return err
+		value, err = s.cache.getValue(key, func() ([]byte, error) { return readValue(s.db, formatStateKey(key)) })
+		return s.checkResult(err)
 	})
 	return value, err
-}
-
-// readLatest reads key from the committed state or the open batch.
-func (s *Store) readLatest(reader pebble.Reader, key []byte) (value []byte, err error) {
-	if value = s.cache.getValue(key); value == nil {
-		value, err = readValue(reader, formatStateKey(key))
-	}
-	return value, s.checkResult(err)
 }
 
 // Batch is the kv.Store of a run of log entries. It chains every write into
 // the state hash, so the hash at an index does not depend on batch boundaries.
 type Batch struct {
-	store        *Store
-	batch        *pebble.Batch
-	stateHash    uint64
-	baseIndex    uint64
-	cacheUpdates []cacheUpdate
-	err          error
+	store            *Store
+	batch            *pebble.Batch
+	stateHash        uint64
+	baseIndex        uint64
+	keyHashes        []uint64 // of the written keys
+	hasRangeDeletion bool
+	err              error
 }
 
 // NewBatch starts a batch on the current state, which applied describes.
@@ -97,7 +90,8 @@ func (s *Store) NewBatch(applied *wire.Applied) *Batch {
 
 // Get implements kv.Reader.
 func (b *Batch) Get(key []byte) ([]byte, error) {
-	return b.store.readLatest(b.batch, key)
+	value, err := readValue(b.batch, formatStateKey(key))
+	return value, b.store.checkResult(err)
 }
 
 // Scan implements kv.Reader.
@@ -108,14 +102,14 @@ func (b *Batch) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 // Set implements kv.Store.
 func (b *Batch) Set(key, value []byte) {
 	b.stateHash = xxh3.HashSeed(value, xxh3.HashSeed(key, b.stateHash))
-	b.cacheUpdates = append(b.cacheUpdates, b.store.cache.beginWrite(key, value))
+	b.keyHashes = append(b.keyHashes, xxh3.Hash(key))
 	b.err = errors.Join(b.err, b.batch.Set(formatStateKey(key), value, nil))
 }
 
 // Delete implements kv.Store.
 func (b *Batch) Delete(key []byte) {
 	b.stateHash = xxh3.HashSeed(key, ^b.stateHash)
-	b.cacheUpdates = append(b.cacheUpdates, b.store.cache.beginWrite(key, nil))
+	b.keyHashes = append(b.keyHashes, xxh3.Hash(key))
 	b.err = errors.Join(b.err, b.batch.Delete(formatStateKey(key), nil))
 }
 
@@ -131,8 +125,7 @@ func (b *Batch) DeleteRange(start, end []byte) {
 		return
 	}
 	b.stateHash = xxh3.HashSeed(end, xxh3.HashSeed(start, ^b.stateHash))
-	b.store.cache.evictAll()
-	b.cacheUpdates = nil
+	b.hasRangeDeletion = true
 	b.err = errors.Join(b.err, b.batch.DeleteRange(formatStateKey(start), formatStateKey(end), nil))
 }
 
@@ -151,8 +144,9 @@ func (b *Batch) Commit(position *wire.Position) (*wire.Applied, error) {
 	err := b.store.commitBatch(b.batch, pebble.NoSync, errors.Join(b.err,
 		setRecord(b.batch, []byte(appliedKey), applied),
 		b.batch.Merge([]byte(counterKey), encodeCounter(position.Index-b.baseIndex), nil)))
-	if err == nil {
-		b.store.cache.applyUpdates(b.cacheUpdates)
+	b.store.cache.evictKeys(b.keyHashes)
+	if b.hasRangeDeletion {
+		b.store.cache.evictAll()
 	}
 	return applied, err
 }

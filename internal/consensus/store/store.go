@@ -41,11 +41,16 @@ const (
 	// bad checksum before the tail from a torn tail.
 	pebbleFormat = pebble.FormatWALSyncChunks
 
-	blockCacheBytes    = 192 << 20
+	blockCacheBytes    = 192 << 20 // includes the memtables
 	memTableBytes      = 32 << 20
 	maxMemTableCount   = 4
 	bloomBitsPerKey    = 10
 	maxL0SublevelCount = 100
+	// Client keys are uniformly random, so each compaction of level 0 rewrites
+	// all of the next level. Twice Pebble's threshold halves their number.
+	l0CompactionThreshold = 8
+	// maxIndexBlockBytes gives a table one index block instead of two levels.
+	maxIndexBlockBytes = 256 << 10
 	// A table's Bloom filter is one block, which must be small beside a shard
 	// of the block cache (4 MiB at least) to stay cached.
 	maxTableBytes = 16 << 20
@@ -83,7 +88,7 @@ type Store struct {
 	directory string
 	options   *pebble.Options
 	db        *pebble.DB
-	cache     writeCache
+	cache     readCache
 	hardState *raftpb.HardState // owned by the writer of the log
 
 	failure       context.Context
@@ -142,6 +147,7 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 		CacheSize:                   blockCacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       l0CompactionThreshold,
 		L0StopWritesThreshold:       maxL0SublevelCount,
 		Merger:                      counterMerger,
 		Logger:                      pebbleLogger{logger},
@@ -150,6 +156,9 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].IndexBlockSize = maxIndexBlockBytes
+	// Most stored bytes are hashes and random IDs.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	for level, tableBytes := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(tableBytes, maxTableBytes)

@@ -63,7 +63,7 @@ func listPairs(t require.TestingT, reader kv.Reader, start, end []byte) (pairs [
 // the batches end.
 func TestStateMatchesMemory(t *testing.T) {
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
-	valueSizes := rapid.OneOf(rapid.IntRange(0, slotPairBytes+1), rapid.IntRange(0, minPageBytes))
+	valueSizes := rapid.IntRange(0, minPageBytes)
 	rapid.Check(t, func(t *rapid.T) {
 		s, contents := createStore(t, vfs.NewMem())
 		defer s.Close()
@@ -264,6 +264,8 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 	batch = target.NewBatch(contents.Applied)
 	batch.Set([]byte("obsolete"), []byte("cached"))
 	_, err = batch.Commit(&wire.Position{Term: 2, Index: 2})
+	require.NoError(t, err)
+	_, err = target.Get([]byte("obsolete"))
 	require.NoError(t, err)
 	earlier, err := target.NewSnapshot()
 	require.NoError(t, err)

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/require"
+	"github.com/acfl/acfl/internal/storetest"
 )
 
 var (
@@ -47,7 +47,7 @@ func BenchmarkClientTable(b *testing.B) {
 	r := newTableReplica(b)
 	var inFlight []*ledgerpb.Accept
 	var readDuration time.Duration
-	startTime, startCPU, updateCount := time.Now(), measureCPUTime(b), 0
+	startTime, startCPU, updateCount := time.Now(), storetest.ReadCPUTime(b), 0
 	for ; b.Loop(); updateCount++ {
 		accept := r.buildAccept()
 		if updateCount%nodeCount == 0 {
@@ -69,15 +69,9 @@ func BenchmarkClientTable(b *testing.B) {
 			r.publishEpoch()
 		}
 	}
-	for unit, duration := range map[string]time.Duration{"cpu": measureCPUTime(b) - startCPU, "apply": r.applyDuration, "ingress-read": readDuration} {
+	for unit, duration := range map[string]time.Duration{"cpu": storetest.ReadCPUTime(b) - startCPU, "apply": r.applyDuration, "ingress-read": readDuration} {
 		b.ReportMetric(float64(duration.Microseconds())/float64(updateCount), unit+"-µs/update")
 	}
-}
-
-func measureCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // tableReplica is a ledger on a consensus store, without Raft.
