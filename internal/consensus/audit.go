@@ -21,7 +21,7 @@ const (
 
 	firstScrubDelay     = time.Minute
 	scrubInterval       = 6 * time.Hour
-	scrubPagesPerSecond = 8
+	scrubPagesPerSecond = 1
 )
 
 // hashHistory holds the state hashes after the latest entries.

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/consensus/store"
 	"github.com/acfl/acfl/internal/consensus/wire"
@@ -23,6 +24,10 @@ const (
 	snapshotChunkTimeout = time.Minute
 	// maxReadAheadPages is how far reading a snapshot may run ahead of sending it.
 	maxReadAheadPages = 4
+	// Every request waits for the leader, so it sends a snapshot at snapshotPagesPerSecond, of about 1 MiB each.
+	// After maxSnapshotPacing it sends at full speed, so that the transfer ends before the retained log is dropped.
+	snapshotPagesPerSecond = 16
+	maxSnapshotPacing      = 90 * time.Second
 )
 
 // beginSnapshotTransfer streams the state in place of Raft's MsgSnap, on the
@@ -72,7 +77,16 @@ func (s *session) sendSnapshot(trailer *wire.SnapshotTrailer) error {
 	}
 	stages.Go(func() error {
 		defer close(chunks)
-		if err := snapshot.ScanPages(func(pairs []byte) error { return queueChunk(&wire.SnapshotChunk{Pairs: pairs}) }); err != nil {
+		limiter, startTime := rate.NewLimiter(snapshotPagesPerSecond, maxReadAheadPages), time.Now()
+		err := snapshot.ScanPages(func(pairs []byte) error {
+			if time.Since(startTime) < maxSnapshotPacing {
+				if err := limiter.Wait(ctx); err != nil {
+					return err
+				}
+			}
+			return queueChunk(&wire.SnapshotChunk{Pairs: pairs})
+		})
+		if err != nil {
 			return err
 		}
 		return queueChunk(&wire.SnapshotChunk{Trailer: trailer})
