@@ -27,7 +27,7 @@ const (
 	// An epoch moves every changed model to every node, however few updates it holds. So when epochs are slow
 	// the interval stretches, up to maxStretchedInterval, until they take 1/intervalPerDuration of the time.
 	intervalPerDuration  = 5
-	maxStretchedInterval = 6 * time.Second
+	maxStretchedInterval = 8 * time.Second
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32

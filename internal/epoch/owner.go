@@ -21,7 +21,7 @@ import (
 
 // maxChunkBytes bounds the vectors that an owner advances at a time, unless one seed's are larger. A chunk is
 // received from every worker and sent to every voter, so a small one keeps check-ins from queuing behind it.
-const maxChunkBytes = 512 << 10
+const maxChunkBytes = 256 << 10
 
 // splitIntoChunks groups seeds by the size of the vectors that the epoch changes.
 func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
