@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math"
 	"net/http"
 	"os"
@@ -54,6 +56,37 @@ func TestTrainedModelArrivesInEveryEncoding(t *testing.T) {
 					h.Errorf("the upload has no %s tensor", encoding)
 				}
 			})
+		})
+	}
+}
+
+func TestSignatureIsQuantizedUnlessOutliersSetItsScale(t *testing.T) {
+	for name, test := range map[string]struct {
+		encoding               api.Encoding
+		firstValue, otherValue float32
+		expected               tensor.DType
+	}{
+		"default": {"", 100, -1, tensor.I8},
+		"sparse":  {"", 100, 0, tensor.I8},
+		"zero":    {"", 0, 0, tensor.I8},
+		"outlier": {"", -300, 1, tensor.F32},
+		"f32":     {api.EncodingF32, 100, -1, tensor.F32},
+	} {
+		runWithHarness(t, Options{Encoding: test.encoding}, func(h *harness) {
+			c, update := h.newClient(nil), h.newUpdate()
+			update.Signature = slices.Repeat([]float32{test.otherValue}, len(update.Signature))
+			update.Signature[0] = test.firstValue
+			var dtypes []tensor.DType
+			h.setFault("/clients/", -1, func(w http.ResponseWriter, r *http.Request) error {
+				body := require.Value(io.ReadAll(r.Body))
+				signature, _ := require.Value(tensor.Parse(body)).FindTensor(api.SignatureTensor)
+				dtypes, r.Body = append(dtypes, signature.DType), io.NopCloser(bytes.NewReader(body))
+				return h.serve(w, r)
+			})
+			require.Value(c.Upload(h.Context(), require.Value(c.CheckIn(h.Context(), update.Signature)), update))
+			if !slices.Equal(dtypes, []tensor.DType{test.expected, test.expected}) {
+				h.Errorf("%s: signature dtypes of the check-in and the upload = %v, expected %s", name, dtypes, test.expected)
+			}
 		})
 	}
 }

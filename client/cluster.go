@@ -28,7 +28,7 @@ import (
 const (
 	DefaultUploadEncoding    = api.EncodingI8
 	DefaultDownloadEncoding  = api.EncodingI8
-	DefaultSignatureEncoding = api.EncodingF32
+	DefaultSignatureEncoding = api.EncodingI8
 	DefaultAttemptTimeout    = time.Minute
 	DefaultRetryTimeout      = 2 * time.Minute
 )

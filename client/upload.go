@@ -155,6 +155,6 @@ func (c *Cluster) addSignature(builder *tensor.Builder, signature []float32) err
 	if err := validateValues(api.SignatureTensor, signature, c.task.Load().SignatureSize); err != nil {
 		return err
 	}
-	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, c.signatureDType)
+	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, tensor.SelectSignatureDType(c.signatureDType, signature))
 	return nil
 }

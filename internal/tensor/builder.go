@@ -19,6 +19,8 @@ const (
 	minScaledRowLength = 16
 	// minI8Scale keeps the reciprocal of a scale finite.
 	minI8Scale = 1e-30
+	// maxZeroedShare of normally distributed elements round to zero when rounding adds 3% to their variance.
+	maxZeroedShare = 0.25
 )
 
 // GetDType returns the element type of a wire encoding. The empty encoding is F32.
@@ -44,6 +46,31 @@ func SelectModelDType(dtype DType, shape []int) DType {
 		return F16
 	}
 	return dtype
+}
+
+// SelectSignatureDType returns the element type of a signature that is sent as dtype.
+// It is F32 if I8 would round more than maxZeroedShare of the nonzero elements to zero,
+// which means that a few outliers set the scale.
+func SelectSignatureDType(dtype DType, signature []float32) DType {
+	if dtype != I8 {
+		return dtype
+	}
+	// The bits of non-negative floats are ordered as their values are.
+	halfScaleBits := math.Float32bits(computeI8Scale(Measure(signature)) / 2)
+	zeroCount, smallCount := 0, 0
+	for _, value := range signature {
+		magnitudeBits := math.Float32bits(value) &^ (1 << 31)
+		if magnitudeBits == 0 {
+			zeroCount++
+		}
+		if magnitudeBits <= halfScaleBits {
+			smallCount++
+		}
+	}
+	if float64(smallCount-zeroCount) > maxZeroedShare*float64(len(signature)-zeroCount) {
+		return F32
+	}
+	return I8
 }
 
 func hasRowScales(shape []int) bool {

@@ -16,6 +16,8 @@ import safetensors.numpy
 
 import acfl
 import mean_learner
+from acfl._encoding import decode_values
+from acfl._safetensors import decode_tensors
 from mean_learner import TASK_FILE, MeanLearner
 
 SIGNATURE = np.ones(16, dtype=np.float32)
@@ -252,6 +254,38 @@ def test_encoding_preserves_values_in_both_directions(cluster, node_url, encodin
     for name in shapes:
         np.testing.assert_allclose(served[name], initial[name], atol=tolerance)
         np.testing.assert_allclose(steps[name], coefficient * deltas[name], atol=tolerance)
+
+
+@pytest.mark.parametrize(
+    ("options", "first_value", "other_value", "expected_dtype"),
+    [
+        ({}, 100, -1, np.int8),
+        ({}, 100, 0, np.int8),
+        ({}, 0, 0, np.int8),
+        ({}, -300, 1, np.float32),
+        ({"upload_encoding": "f32"}, 100, -1, np.float32),
+    ],
+)
+def test_signature_is_quantized_unless_outliers_set_its_scale(
+    cluster, proxy, options, first_value, other_value, expected_dtype
+):
+    cluster.create_task(TASK_FILE)
+    signature = np.float32([first_value] + [other_value] * 15)
+    with acfl.Cluster(proxy.url) as proxied_cluster:
+        client = acfl.Client(proxied_cluster, "a", None, **options)
+        assignment = client.check_in(signature)
+        client.upload(assignment, assignment.parameters, 1)
+    check_in_body, upload_body = (request.content for request in proxy.requests if request.content)
+    for body in (check_in_body, upload_body):
+        tensors, _ = decode_tensors(body)
+        assert tensors["__signature__"].dtype == expected_dtype
+        np.testing.assert_allclose(decode_values("__signature__", tensors), signature, atol=0.4)
+
+
+def test_quantization_does_not_hide_nan_in_signature(cluster):
+    cluster.create_task(TASK_FILE)
+    with pytest.raises(acfl.RefusedError, match="NaN"):
+        acfl.Client(cluster, "a", None).check_in(SIGNATURE * np.nan)
 
 
 @pytest.mark.parametrize(

@@ -11,12 +11,12 @@ import httpx
 import numpy as np
 
 from acfl._cluster import Cluster
-from acfl._encoding import Encoding, Parameters
+from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Signature
 from acfl._state import State
-from acfl._task import SIGNATURE_TENSOR, Task
+from acfl._task import Task
 
 _Self = TypeVar("_Self", bound="Client")
 _ModelType = TypeVar("_ModelType", bound="Model")
@@ -68,7 +68,7 @@ class Client:
         client_id: The identifier of this device.
         state_file: The file that holds the outbox, the version floor and local tensors across
             restarts. None keeps them in memory, which suits only simulations.
-        upload_encoding: The element type of updates.
+        upload_encoding: The element type of updates. "i8" also applies to signatures.
         download_encoding: The element type in which the trainable tensors of models arrive.
     """
 
@@ -118,7 +118,7 @@ class Client:
         body = b""
         if signature is not None:
             signature = np.array(signature, dtype=np.float32)
-            body = encode_tensors({SIGNATURE_TENSOR: signature})
+            body = encode_tensors(encode_signature(signature, self._upload_encoding))
 
         def parse_assignment(reply: httpx.Response) -> Assignment:
             model = self._parse_model(reply)

@@ -12,10 +12,13 @@ Encoding = Literal["f32", "f16", "bf16", "i8"]
 Parameters = Mapping[str, Array]
 """A model's tensors by name."""
 
+_SIGNATURE_TENSOR = "__signature__"
 _SCALE_PREFIX = "__scale__."
 _MAX_INT8 = 127
 # A shorter row does not repay the four bytes of its own scale.
 _MIN_SCALED_ROW_LENGTH = 16
+# This share of normal variates rounds to zero when rounding adds 3% to their variance.
+_MAX_ZEROED_SHARE = 0.25
 
 
 def encode_values(
@@ -29,6 +32,22 @@ def encode_values(
     if encoding == "bf16":
         return {name: BFloat16.from_float32(values)}
     return _quantize_to_int8(name, values)
+
+
+def encode_signature(
+    signature: NDArray[np.float32], encoding: Encoding
+) -> dict[str, Array | BFloat16]:
+    """Return the wire tensors of signature: I8 if encoding is "i8", and otherwise F32.
+
+    A signature also stays F32 if a few outliers would set its I8 scale, or if it is not finite,
+    because quantization would hide a NaN from the cluster's validation.
+    """
+    if encoding == "i8" and np.isfinite(signature).all():
+        magnitudes = np.abs(signature[signature != 0])
+        half_scale = magnitudes.max(initial=0) / (2 * _MAX_INT8)
+        if np.count_nonzero(magnitudes <= half_scale) <= _MAX_ZEROED_SHARE * len(magnitudes):
+            return _quantize_to_int8(_SIGNATURE_TENSOR, signature)
+    return {_SIGNATURE_TENSOR: signature}
 
 
 def _convert_to_float16(values: NDArray[np.float32]) -> NDArray[np.float16]:

@@ -9,10 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from acfl._encoding import Encoding, Parameters, decode_values, encode_values
-from acfl._safetensors import Array, BFloat16, encode_tensors
+from acfl._encoding import Encoding, Parameters, decode_values, encode_signature, encode_values
+from acfl._safetensors import encode_tensors
 
-SIGNATURE_TENSOR = "__signature__"
 _SIGNATURE_SCALE_PREFIX = "__signature_scale__."
 
 
@@ -94,7 +93,7 @@ class Task:
         encoding: Encoding,
     ) -> bytes:
         """Return the body of an upload. Losses that are None or not finite are left out."""
-        tensors: dict[str, Array | BFloat16] = {SIGNATURE_TENSOR: signature}
+        tensors = encode_signature(signature, encoding)
         for name, values in self.select_trainable(trained):
             delta = np.asarray(values - served[name])
             magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
