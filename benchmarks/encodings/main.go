@@ -1,9 +1,11 @@
 // Command encodings measures what the wire encodings cost each community, in nats a token.
 //
-//	go run ./benchmarks/encodings [-true-groups] [-seeds N] WORKLOAD_DIRECTORY UPLOAD,DOWNLOAD,SIGNATURE...
+//	go run ./benchmarks/encodings [FLAGS] WORKLOAD_DIRECTORY UPLOAD,DOWNLOAD,SIGNATURE...
 //
 // It replays the workload in process, which is deterministic, once in F32 and once for each triple
-// of encodings. Every difference in the losses is therefore caused by the encodings.
+// of encodings. One reassigned client can reorder the merges and splits, so the cost of a signature
+// encoding varies widely between seeds. The F32 replay therefore also measures the direct cost of
+// I8 signatures, which is free of that variance.
 package main
 
 import (
@@ -11,19 +13,17 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"gonum.org/v1/gonum/stat"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/simulate"
 	"github.com/acfl/acfl/internal/simulate/inprocess"
-	"github.com/acfl/acfl/internal/simulate/model"
 	"github.com/acfl/acfl/internal/simulate/workload"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -31,19 +31,27 @@ import (
 const referenceTriple = "f32,f32,f32"
 
 type experiment struct {
-	directory     string
-	triples       []string
-	hasTrueGroups bool
+	directory                string
+	triples                  []string
+	hasTrueGroups            bool
+	hasImages, hasUnitScales bool
+	// commonMean and outlier are multiples of the root mean square of a signature element.
+	commonMean, outlier float64
 }
 
 func main() {
-	hasTrueGroups := flag.Bool("true-groups", false, "assign clients to their communities, which excludes the noise of group discovery")
+	var e experiment
+	flag.BoolVar(&e.hasTrueGroups, "true-groups", false, "assign clients to their communities, which excludes the noise of group discovery")
+	flag.BoolVar(&e.hasImages, "images", false, "the directory holds Fashion-MNIST's IDX files")
+	flag.BoolVar(&e.hasUnitScales, "unit-scales", false, "use no signature scales")
+	flag.Float64Var(&e.commonMean, "common-mean", 0, "add one random vector to all signatures, of this `multiple` of their norm")
+	flag.Float64Var(&e.outlier, "outlier", 0, "add this `multiple` of the root mean square element to one element of all signatures")
 	seedCount := flag.Uint("seeds", 1, "number of random seeds to average over")
 	flag.Parse()
-	if flag.NArg() < 2 || *seedCount == 0 {
-		log.Fatal("expected a positive -seeds, a workload directory and at least one triple such as i8,i8,f16")
+	if flag.NArg() == 0 || *seedCount == 0 {
+		log.Fatal("expected a positive -seeds, a workload directory and any number of triples such as i8,i8,f16")
 	}
-	e := experiment{flag.Arg(0), append([]string{referenceTriple}, flag.Args()[1:]...), *hasTrueGroups}
+	e.directory, e.triples = flag.Arg(0), append([]string{referenceTriple}, flag.Args()[1:]...)
 	reports := make([][]*simulate.Report, *seedCount)
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -57,13 +65,13 @@ func main() {
 		log.Fatal(err)
 	}
 	for index := 1; index < len(e.triples); index++ {
-		printCosts(e.triples[index], reports, index)
+		printCosts(fmt.Sprintf("%s %s averaged over seeds", reports[0][0].Workload, e.triples[index]), reports, index)
 	}
 }
 
 // replayTriples returns one report for each triple.
 func (e experiment) replayTriples(ctx context.Context, seed uint64) (reports []*simulate.Report, err error) {
-	w, err := workload.Read(e.directory, seed)
+	w, err := e.readWorkload(seed)
 	if err != nil {
 		return nil, err
 	}
@@ -71,37 +79,74 @@ func (e experiment) replayTriples(ctx context.Context, seed uint64) (reports []*
 	if err != nil {
 		return nil, err
 	}
-	for _, triple := range e.triples {
-		backend := &encodedBackend{Backend: newBackend(w, e.hasTrueGroups, seed), tensors: w.Tensors}
+	codec := signatureCodec{offset: e.drawOffset(population, seed)}
+	for index, triple := range e.triples {
+		backend := &encodedBackend{Backend: newBackend(w, e.hasTrueGroups, seed), tensors: w.Tensors, signature: codec}
 		if err := backend.setEncodings(triple); err != nil {
 			return nil, err
 		}
-		run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{})
+		label := fmt.Sprintf("%s %s seed %d", w.Name, triple, seed)
+		var run *simulate.Run
+		if index == 0 {
+			run, err = measureDirectCost(ctx, label, population, backend)
+		} else {
+			run, err = simulate.Replay(ctx, population, backend, simulate.ReplayOptions{})
+		}
 		if err != nil {
 			return nil, err
 		}
-		reports = append(reports, simulate.NewReport(w, run, nil))
+		report := simulate.NewReport(w, run, nil)
+		reports = append(reports, report)
+		printCosts(fmt.Sprintf("%s, recovered %d, loss %.4f", label, report.RecoveredCount, report.MeanLoss), [][]*simulate.Report{reports}, index)
 	}
 	return reports, nil
 }
 
-// printCosts compares reports[seed][tripleIndex] with reports[seed][0], for each seed and on average.
-func printCosts(triple string, reports [][]*simulate.Report, tripleIndex int) {
-	printLine := func(label string, costs []float64) {
-		fmt.Printf("%s %s %s: cost mean %+.5f, best %+.5f, worst %+.5f\n",
-			reports[0][0].Workload, triple, label, stat.Mean(costs, nil), slices.Min(costs), slices.Max(costs))
+func (e experiment) readWorkload(seed uint64) (*workload.Workload, error) {
+	if e.hasImages {
+		return workload.ReadRotatedImages(e.directory, workload.ResizeMixture(workload.RotationCount).Traffic, seed)
 	}
-	meanCosts := make([]float64, len(reports[0][0].Communities))
-	for seedIndex, seedReports := range reports {
-		reference, report := seedReports[0], seedReports[tripleIndex]
-		costs := make([]float64, len(meanCosts))
-		for i, community := range report.Communities {
-			costs[i] = community.Loss - reference.Communities[i].Loss
-			meanCosts[i] += costs[i] / float64(len(reports))
+	w, err := workload.Read(e.directory, seed)
+	if err == nil && e.hasUnitScales {
+		w.SignatureScales = slices.Repeat([]float32{1}, len(w.SignatureScales))
+	}
+	return w, err
+}
+
+// drawOffset returns the vector that commonMean and outlier add to every signature, or nil.
+// It changes no distance between signatures, but it enlarges their I8 scale.
+func (e experiment) drawOffset(population *simulate.Population, seed uint64) []float32 {
+	if e.commonMean == 0 && e.outlier == 0 {
+		return nil
+	}
+	var sumOfSquares, elementCount float64
+	for client := range population.Workload.Clients {
+		signature := population.NewCheckIn(client, 0).Signature
+		sumOfSquares += float64(tensor.Dot(signature, signature))
+		elementCount += float64(len(signature))
+	}
+	rootMeanSquare := math.Sqrt(sumOfSquares / elementCount)
+	offset := tensor.DrawNormal(rand.New(rand.NewPCG(seed, 0)), simulate.SignatureSize, e.commonMean*rootMeanSquare)
+	offset[0] += float32(e.outlier * rootMeanSquare)
+	return offset
+}
+
+// printCosts compares reports[seed][tripleIndex] with reports[seed][0], on average over the seeds.
+func printCosts(label string, reports [][]*simulate.Report, tripleIndex int) {
+	var means, standardErrors []float64
+	for community := range reports[0][0].Communities {
+		var costs []float64
+		for _, seedReports := range reports {
+			costs = append(costs, seedReports[tripleIndex].Communities[community].Loss-seedReports[0].Communities[community].Loss)
 		}
-		printLine(fmt.Sprintf("seed %d, recovered %d (f32: %d)", seedIndex+1, report.RecoveredCount, reference.RecoveredCount), costs)
+		mean, deviation := stat.MeanStdDev(costs, nil)
+		means, standardErrors = append(means, mean), append(standardErrors, stat.StdErr(deviation, float64(len(costs))))
 	}
-	printLine("averaged over seeds", meanCosts)
+	line := fmt.Sprintf("%s: cost mean %+.5f, best %+.5f, worst %+.5f", label, stat.Mean(means, nil), slices.Min(means), slices.Max(means))
+	if len(reports) > 1 {
+		line += fmt.Sprintf(" (standard error %.5f)", standardErrors[slices.Index(means, slices.Max(means))])
+	}
+	fmt.Println(line)
 }
 
 func newBackend(w *workload.Workload, hasTrueGroups bool, seed uint64) simulate.Backend {
@@ -123,77 +168,4 @@ func newBackend(w *workload.Workload, hasTrueGroups bool, seed uint64) simulate.
 		}
 	}
 	return inprocess.New(options)
-}
-
-// encodedBackend passes every vector through its wire encoding.
-type encodedBackend struct {
-	simulate.Backend
-	tensors                     []model.Tensor
-	upload, download, signature tensor.DType
-	// downloads maps the first element of a served model to its decoded copy, for one epoch.
-	downloads sync.Map
-}
-
-func (b *encodedBackend) setEncodings(triple string) (err error) {
-	names := strings.Split(triple, ",")
-	if len(names) != 3 {
-		return fmt.Errorf("%q is not UPLOAD,DOWNLOAD,SIGNATURE", triple)
-	}
-	for i, dtype := range []*tensor.DType{&b.upload, &b.download, &b.signature} {
-		if *dtype, err = tensor.GetDType(api.Encoding(names[i])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
-	checkIn.Signature = roundTrip(checkIn.Signature, []int{len(checkIn.Signature)}, b.signature)
-	assignment, err := b.Backend.CheckIn(ctx, checkIn)
-	if err != nil {
-		return assignment, err
-	}
-	served := assignment.Parameters
-	decode, _ := b.downloads.LoadOrStore(&served[0], sync.OnceValue(func() []float32 {
-		return b.roundTripModel(served, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape) })
-	}))
-	assignment.Parameters = decode.(func() []float32)()
-	return assignment, nil
-}
-
-func (b *encodedBackend) Upload(ctx context.Context, upload simulate.Upload) error {
-	upload.Signature = roundTrip(upload.Signature, []int{len(upload.Signature)}, b.signature)
-	upload.Delta = b.roundTripModel(upload.Delta, func([]int) tensor.DType { return b.upload })
-	return b.Backend.Upload(ctx, upload)
-}
-
-func (b *encodedBackend) Flush(ctx context.Context, advanceSeconds float64) error {
-	b.downloads.Clear()
-	return b.Backend.Flush(ctx, advanceSeconds)
-}
-
-func (b *encodedBackend) roundTripModel(values []float32, selectDType func(shape []int) tensor.DType) []float32 {
-	result := make([]float32, 0, len(values))
-	for _, t := range b.tensors {
-		result = append(result, roundTrip(values[len(result):][:t.CountElements()], t.Shape, selectDType(t.Shape))...)
-	}
-	return result
-}
-
-func roundTrip(values []float32, shape []int, dtype tensor.DType) []float32 {
-	if dtype == tensor.F32 || values == nil {
-		return values
-	}
-	const name = "values"
-	var builder tensor.Builder
-	builder.AddFloats(name, shape, values, dtype)
-	file, err := tensor.Parse(builder.Encode())
-	if err != nil {
-		panic(err)
-	}
-	view, err := file.GetFloats(name, shape)
-	if err != nil {
-		panic(err)
-	}
-	return view.Decode()
 }
