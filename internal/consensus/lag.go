@@ -13,7 +13,7 @@ const (
 )
 
 // lagMeter detects that committed entries wait too long to be applied here. Every committed
-// entry is durable on a majority, so fsyncs that are slow on all nodes are not lag.
+// entry is durable on a majority, so the wait that all nodes share is not lag.
 type lagMeter struct {
 	// leaderCommit is the commit index of the latest MsgApp. Raft's own never exceeds the local log.
 	leaderCommit uint64

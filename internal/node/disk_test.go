@@ -2,6 +2,7 @@ package node
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -30,6 +31,8 @@ func runWithSlowDisks(t *testing.T, test func(c *testCluster, setSyncDelay func(
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")
+		// The task is durable on a majority only. The other node must not sync it at the test's speed.
+		time.Sleep(time.Second)
 		test(c, func(nodeID uint64, delay time.Duration) { delays[nodeID].Store(int64(delay)) })
 	})
 }
@@ -81,5 +84,30 @@ func TestNodesWithEquallySlowDisksStayReady(t *testing.T) {
 			c.contributeUpdate(id, 0, int(id))
 			require.NoError(c, c.getCoordinator(id).CheckReady())
 		}
+	})
+}
+
+// Under load the nodes' fsyncs are out of phase, so a node is up to one fsync behind the majority.
+func TestNodesWithSubsecondFsyncsStayReadyUnderLoad(t *testing.T) {
+	runWithSlowDisks(t, func(c *testCluster, setSyncDelay func(uint64, time.Duration)) {
+		var requests []api.UploadRequest
+		for marker := range testParameterCount {
+			requests = append(requests, c.prepareUpload(1, 0, marker))
+		}
+		for id := range c.nodes {
+			setSyncDelay(id, time.Duration(750+20*id)*time.Millisecond)
+			defer setSyncDelay(id, 0)
+		}
+		var uploads sync.WaitGroup
+		for index, request := range requests {
+			coordinator := c.getCoordinator(uint64(1 + index%testNodeCount))
+			uploads.Go(func() {
+				if _, err := coordinator.Upload(c.ctx, request); err != nil || coordinator.CheckReady() != nil {
+					c.Errorf("upload %d returned %v, and CheckReady %v", index, err, coordinator.CheckReady())
+				}
+			})
+			time.Sleep(330 * time.Millisecond)
+		}
+		uploads.Wait()
 	})
 }
