@@ -22,6 +22,18 @@ next entry. After a power loss the nodes were back in the joint configuration, w
 Now the leader commits one more entry before it reports any change as done. The same 2,000 seeds pass.
 The first hint was a single failure during a mutation test, which 360 reruns did not reproduce and which was tempting to blame on the mutation.
 
+**Reading Raft's source found two more liveness bugs**, which 2,000 random schedules had not. Each has a test that forces it.
+
+- Raft proposes the exit from a joint configuration only when it applies an entry, and drops proposals during a leadership transfer.
+  After a failed transfer an idle cluster stayed joint. The leader now repeats the proposal at each heartbeat.
+- A removed node stopped as soon as it applied its removal. A leader that then lost power restarted in the old configuration,
+  and with two nodes never had a quorum again. The removed node now votes until a majority has synced the removal. That alone
+  still failed: the leader learned the new membership from a poll and closed its connection to the voter that it needed.
+
+The same reading found no mismatch in `pendingConfIndex`, learner promotion, the `ConfState` of snapshots, or the order of
+asynchronous appends and their responses. With asynchronous writes a candidate can win before its own term is durable, and could win
+the same term again after a crash; abstention at every start already excludes that.
+
 ## One round of polls was not enough
 
 The first version polled once, and passed every test. Writing the model showed the hole, which comes from asynchronous log
@@ -50,6 +62,15 @@ that error after every commit. A full disk is then an in-process restart. Tests 
 Pebble's source reads a damaged MANIFEST record as the end of the file. That can drop a flushed memtable and keep the later WAL,
 so the applied index would be right and the state wrong, and a hash over the writes would not notice. A merge counter
 that must equal the applied index detects it.
+
+Pebble v2.1.7 tells damage from a torn tail by a synced offset in later chunks. Its writer adds only partial blocks to that offset
+(`flushLoop` in `record/log_writer.go`), so it falls further behind with every block. With appends of 20 KB, a bad byte 500 KB before the end
+of the WAL dropped 25 synced entries without an error; with 2 KB appends one 150 KB before the end was detected. The old test's WAL had 200 KB, too few to show it.
+The store now scans the newest WAL before Pebble opens it, and counts the *changes* of that offset after a bad chunk (`store/wal.go`).
+A file with the last synced index would be simpler, but costs a write for each append.
+
+A wrong guess from the same reading: that a torn WAL without any complete record stays in the replay set, and is damage at the start after next.
+Pebble flushes an empty memtable at every start, which retires it. `TestTwoPowerLossesAreNotDamage` passed at once, and now guards the scan against false alarms.
 
 ## Who has diverged
 

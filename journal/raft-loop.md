@@ -49,6 +49,22 @@ With 7 of 12 alive every vote is needed, so two simultaneous candidates both los
 Simulated nodes tick in phase, which overstates the first row. A shorter timeout for every candidate was rejected: votes wait
 for an fsync, so slow disks would never elect anyone.
 
+### A leader that can send but not receive
+
+The log of a failed run showed four waits in a row. CheckQuorum needs a whole silent period, so the leader lasted 1.2 s, and its heartbeats
+stopped only at 1 s, when the transport closed its connections. The followers then waited their own timeout. Three campaigned in one tick,
+and each got six refusals. Raft makes such a candidate a follower, whose clock the rule above did not speed up.
+
+| Variant, 12 nodes, simulated time | Runs | Over 2 s | Median | p99 | Maximum |
+|---|---|---|---|---|---|
+| Before | 2,000 | 2 | 1.47 s | 1.75 s | over 2 s |
+| The faster clock also after a lost election | 1,000 | 0 | 1.47 s | 1.73 s | 1.93 s |
+| And the leader steps down after 0.6 s without a majority | 1,000 | 0 | 1.25 s | 1.50 s | 1.67 s |
+| **And it sends `MsgTimeoutNow` to one follower** | 5,000 | 0 | 0.61 s | 0.62 s | 0.62 s |
+
+Raft's own transfer cannot do this under load: it waits for an acknowledgment of the whole log, which this leader never receives.
+If the chosen follower is down, the third row applies.
+
 Log writes are asynchronous so that heartbeats never wait for a disk. No paced benchmark run had an election.
 
 ## Point reads
