@@ -24,6 +24,13 @@ const (
 	// extraBytesPerSecond limits the bytes that a node adds to avoid holders that are
 	// reachable but stalled. In an overload many holders stall, and more bytes make it worse.
 	extraBytesPerSecond = 64 << 20
+
+	// Below lightBytesPerSecond of payloads, averaged over about loadMeterBytes, the link has bandwidth to spare.
+	// The same holders then get larger shards, so that the slowest are not waited for. That would only
+	// delay a payload above maxLightPayloadBytes, whose time is spent on the link. See journal/tail-latency.md.
+	lightBytesPerSecond  = 16 << 20
+	loadMeterBytes       = 4 << 20
+	maxLightPayloadBytes = 512 << 10
 )
 
 // A round tries to make a payload durable with one encoding. It succeeds when
@@ -133,10 +140,22 @@ func (p *replication) chooseDataShardCount(ranking holder.Ranking, limit int) in
 	return forReachable
 }
 
-func (p *replication) startRound(dataShardLimit int) error {
+// meterPayload counts a payload towards the node's load, and reports whether that load is light.
+func (s *Store) meterPayload(size int) (isLight bool) {
+	s.loadMeter.AllowN(time.Now(), size)
+	return size <= maxLightPayloadBytes && s.loadMeter.Tokens() >= loadMeterBytes/2
+}
+
+// startRound asks the holders of a new encoding. If isLight, two fifths of its data shards become surplus holders.
+func (p *replication) startRound(dataShardLimit int, isLight bool) error {
 	ranking := p.store.sender.selector.RankNodes(p.voters)
 	r := &round{encoding: p.encoding, candidates: ranking.Nodes}
 	r.code = code{dataShardCount: p.chooseDataShardCount(ranking, dataShardLimit), shardCount: len(p.voters)}
+	surplusCount := 0
+	if isLight {
+		surplusCount = r.dataShardCount * 2 / 5
+		r.dataShardCount -= surplusCount
+	}
 	var err error
 	if r.shards, r.scratch, err = p.store.coder.encodeShards(r.encoding, p.data); err != nil {
 		return err
@@ -149,13 +168,13 @@ func (p *replication) startRound(dataShardLimit int) error {
 	r.startTime = time.Now()
 	r.referenceCount.Store(1)
 	p.rounds = append(p.rounds, r)
-	p.askCandidates(r)
+	p.askCandidates(r, r.neededCount+surplusCount)
 	return nil
 }
 
-// askCandidates brings the number of timely holders up to the number needed.
-func (p *replication) askCandidates(r *round) {
-	count := min(r.neededCount-len(r.timely), len(r.candidates))
+// askCandidates brings the number of timely holders up to targetCount.
+func (p *replication) askCandidates(r *round, targetCount int) {
+	count := min(targetCount-len(r.timely), len(r.candidates))
 	if count <= 0 {
 		return
 	}
@@ -174,7 +193,7 @@ func (p *replication) getHedgeDelay() time.Duration {
 }
 
 func (p *replication) waitUntilDurable(ctx context.Context) error {
-	err := p.startRound(p.store.dataShardLimit)
+	err := p.startRound(p.store.dataShardLimit, p.store.meterPayload(len(p.data)))
 	for err == nil {
 		select {
 		case <-ctx.Done():
@@ -202,7 +221,7 @@ func (p *replication) handleFailure(r *round, cause error) error {
 	if r != p.rounds[len(p.rounds)-1] {
 		return nil
 	}
-	if p.askCandidates(r); len(r.timely)+len(r.late) >= r.neededCount {
+	if p.askCandidates(r, r.neededCount); len(r.timely)+len(r.late) >= r.neededCount {
 		return nil
 	}
 	if r.dataShardCount == 1 {
@@ -220,7 +239,7 @@ func (p *replication) handleTimeout() error {
 		}
 		p.store.metrics.lateFragments.Add(float64(len(r.timely)))
 		r.late, r.timely = append(r.late, r.timely...), r.timely[:0]
-		p.askCandidates(r)
+		p.askCandidates(r, r.neededCount)
 		return nil
 	}
 	// Unless a majority has answered, which leaves neededCount below dataShardCount,
@@ -241,5 +260,5 @@ func (p *replication) handleTimeout() error {
 
 func (p *replication) reencodePayload(previous *round) error {
 	p.store.metrics.reencodings.Inc()
-	return p.startRound(previous.dataShardCount - 1)
+	return p.startRound(previous.dataShardCount-1, false)
 }

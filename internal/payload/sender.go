@@ -27,6 +27,8 @@ const (
 	pausePerFragment  = 350 * time.Microsecond
 	maxPausePerHolder = 2 * time.Millisecond
 	maxPause          = 20 * time.Millisecond
+	// The pause ends once each holder has flushBytes to receive. A larger request saves little more.
+	flushBytes = 112 << 10
 )
 
 // A delivery is one shard on its way to one holder.
@@ -49,15 +51,17 @@ type sender struct {
 	// payloadCount is the number of calls of Replicate in progress.
 	payloadCount atomic.Int64
 	// pause is the latest pause, in nanoseconds.
-	pause   atomic.Int64
-	hasWork chan struct{}
+	pause           atomic.Int64
+	hasWork, isFull chan struct{}
 
 	mutex  sync.Mutex
 	queues map[uint64]*holderQueue
+	// unflushedBytes counts one fragment for each call of enqueueDeliveries since the last flush.
+	unflushedBytes int
 }
 
 func newSender(selector *holder.Selector) *sender {
-	return &sender{selector: selector, hasWork: make(chan struct{}, 1), queues: map[uint64]*holderQueue{}}
+	return &sender{selector: selector, hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{}}
 }
 
 // enqueueDeliveries leads to one call of round.finishDelivery for each delivery, unless run has returned.
@@ -77,6 +81,9 @@ func (s *sender) enqueueDeliveries(deliveries []delivery) {
 		queue.deliveries = append(queue.deliveries, d)
 		queue.queuedBytes += d.round.fragmentBytes
 	}
+	if s.unflushedBytes += deliveries[0].round.fragmentBytes; s.unflushedBytes >= flushBytes {
+		syncutil.Notify(s.isFull)
+	}
 	syncutil.Notify(s.hasWork)
 }
 
@@ -90,7 +97,10 @@ func (s *sender) run(ctx context.Context) {
 		case <-s.hasWork:
 		}
 		s.flushQueues(ctx, &requests)
-		time.Sleep(s.getPause())
+		select {
+		case <-time.After(s.getPause()):
+		case <-s.isFull:
+		}
 	}
 }
 
@@ -102,6 +112,7 @@ func (s *sender) getPause() time.Duration {
 func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.unflushedBytes = 0
 	holderCount := 0
 	for node, queue := range s.queues {
 		if len(queue.deliveries) > 0 {

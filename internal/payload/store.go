@@ -72,6 +72,7 @@ type Store struct {
 	cache          *cache
 	dataShardLimit int
 	extraBytes     *rate.Limiter
+	loadMeter      *rate.Limiter
 	coder          coder
 	sender         *sender
 	fetchSelector  *holder.Selector
@@ -99,6 +100,7 @@ func Open(options Options) (*Store, error) {
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: maxDataShards,
 		extraBytes:     rate.NewLimiter(extraBytesPerSecond, extraBytesPerSecond),
+		loadMeter:      rate.NewLimiter(lightBytesPerSecond, loadMeterBytes),
 		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),

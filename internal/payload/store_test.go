@@ -36,9 +36,20 @@ func runWithOptions(t *testing.T, nodeCount uint64, options Options, test func(t
 	})
 }
 
-// runWithCluster runs test once with fragments and once with whole copies.
+// runUnderHeavyLoad runs test on stores that never count as lightly loaded.
+func runUnderHeavyLoad(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
+	runWithOptions(t, nodeCount, Options{}, func(t *testing.T, c *testCluster) {
+		for _, id := range c.Voters {
+			c.Nodes[id].Store.loadMeter.SetBurst(0)
+		}
+		test(t, c)
+	})
+}
+
+// runWithCluster runs test with fragments, under light and under heavy load, and with whole copies.
 func runWithCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
-	t.Run("fragments", func(t *testing.T) { runWithOptions(t, nodeCount, Options{}, test) })
+	t.Run("light load", func(t *testing.T) { runWithOptions(t, nodeCount, Options{}, test) })
+	t.Run("heavy load", func(t *testing.T) { runUnderHeavyLoad(t, nodeCount, test) })
 	t.Run("copies", func(t *testing.T) { runWithOptions(t, nodeCount, Options{WholeCopies: true}, test) })
 }
 
@@ -150,7 +161,7 @@ func delaySyncs(disk *storetest.Disk, delay time.Duration) {
 }
 
 func TestDataShardCountFallsAsNodesFail(t *testing.T) {
-	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+	runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
 		for downCount, expected := range []int{5, 4, 3, 2, 1, 1} {
 			c.replicatePayloads(1, 1)
 			if count := c.getDataShardCount(); count != expected {
@@ -161,9 +172,38 @@ func TestDataShardCountFallsAsNodesFail(t *testing.T) {
 	})
 }
 
+func TestLightLoadDoesNotWaitForTwoSlowHolders(t *testing.T) {
+	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+		for _, id := range c.Voters[4:6] {
+			delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
+		}
+		startTime := time.Now()
+		c.replicatePayloads(1, 1)
+		if elapsed := time.Since(startTime); elapsed >= c.Nodes[1].Store.sender.selector.GetHedgeDelay() || c.getDataShardCount() != 3 {
+			t.Fatalf("the payload took %v of simulated time, with %d data shards", elapsed, c.getDataShardCount())
+		}
+		c.expectSurvival()
+	})
+}
+
+func TestLoadMeterFollowsPayloadRate(t *testing.T) {
+	runWithOptions(t, 1, Options{}, func(t *testing.T, c *testCluster) {
+		for _, bytesPerSecond := range []int{lightBytesPerSecond / 2, 2 * lightBytesPerSecond, lightBytesPerSecond / 2} {
+			var isLight bool
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				isLight = c.Nodes[1].Store.meterPayload(bytesPerSecond / 1000)
+			}
+			if isLight != (bytesPerSecond < lightBytesPerSecond) {
+				t.Fatalf("at %d bytes a second isLight is %t", bytesPerSecond, isLight)
+			}
+		}
+	})
+}
+
 func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
 	for slowCount, expected := range map[int]int{1: 5, 2: 4, 5: 1, 6: 5, 11: 5} {
-		runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+		runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
 			for _, id := range c.Voters[1 : 1+slowCount] {
 				delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
 			}
@@ -177,7 +217,7 @@ func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
 }
 
 func TestStalledHoldersAreAwaitedWhenExtraBytesAreExhausted(t *testing.T) {
-	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+	runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
 		c.Nodes[1].Store.extraBytes.SetBurst(0)
 		for _, id := range c.Voters[1:6] {
 			delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
