@@ -14,11 +14,14 @@ import (
 )
 
 const (
-	// A paced node flushes once per flushIntervalPerPeer times its peer count,
-	// which is 2,500 envelopes a second for a leader, whatever the load. An
-	// idle one has flushBurst flushes without delay.
-	flushIntervalPerPeer = 400 * time.Microsecond
+	// A paced node flushes once per flushIntervalPerPeer times its peer count, up to maxFlushInterval.
+	// An idle one has flushBurst flushes without delay.
+	flushIntervalPerPeer = 350 * time.Microsecond
+	maxFlushInterval     = 5 * time.Millisecond
 	flushBurst           = 16
+	// Each of the leader's flushes costs every node an fsync. Under heavy
+	// load that delays requests more than a longer interval does.
+	heavyLoadIntervalFactor = 2
 
 	// A node is lightly loaded below lightRequestRate proposals and read
 	// batches a second, averaged over about requestMeterBurst requests.
@@ -65,10 +68,22 @@ func newOutbox() outbox {
 }
 
 func (o *outbox) setPeerCount(peerCount int) {
-	o.limiter.SetLimit(rate.Every(time.Duration(peerCount) * flushIntervalPerPeer))
+	o.limiter.SetLimit(rate.Every(min(time.Duration(peerCount)*flushIntervalPerPeer, maxFlushInterval)))
 }
 
 func (o *outbox) isLightlyLoaded() bool { return o.requestMeter.Tokens() >= requestMeterBurst/2 }
+
+// reserveFlush returns the time until the next flush.
+func (o *outbox) reserveFlush(isLeader bool) time.Duration {
+	switch {
+	case !o.isLightlyLoaded():
+		return o.limiter.ReserveN(time.Now(), heavyLoadIntervalFactor).Delay()
+	case isLeader:
+		return o.limiter.Reserve().Delay()
+	default:
+		return 0
+	}
+}
 
 // noteRequest records a follower's MsgProp or MsgReadIndex on the leader.
 func (o *outbox) noteRequest(message *raftpb.Message, isLightlyLoaded bool) {
@@ -136,12 +151,10 @@ func (s *session) scheduleFlush() {
 	if s.outbox.isScheduled || (len(s.outbox.queues) == 0 && (!hasRequests || !s.hasLeader())) {
 		return
 	}
-	if s.isLeader() || !s.outbox.isLightlyLoaded() {
-		if delay := s.outbox.limiter.Reserve().Delay(); delay > 0 {
-			s.outbox.isScheduled = true
-			s.outbox.timer.Reset(delay)
-			return
-		}
+	if delay := s.outbox.reserveFlush(s.isLeader()); delay > 0 {
+		s.outbox.isScheduled = true
+		s.outbox.timer.Reset(delay)
+		return
 	}
 	s.flushOutbox()
 }
