@@ -24,16 +24,16 @@ const (
 	maxStepTimeout     = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxRetryDelay      = 2 * time.Second
-	// An epoch moves every changed model to every node, however few updates it holds. So when epochs are slow
-	// the interval stretches, up to maxStretchedInterval, until they take 1/intervalPerDuration of the time.
-	intervalPerDuration  = 5
+	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
+	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
+	intervalPerDuration  = 12
 	maxStretchedInterval = 8 * time.Second
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
 	// At full speed, the transfer of the models delays uploads. So in an epoch that nobody waits for, the owners
-	// spread it over pacingPerDuration times the last epoch's duration, up to maxPacing.
-	pacingPerDuration = 3
+	// spread it over pacingPerDuration times its last duration, up to maxPacing.
+	pacingPerDuration = 8
 	maxPacing         = 4 * time.Second
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
@@ -50,6 +50,8 @@ type driver struct {
 	lastSealTime time.Time
 	// lastDuration is how long the last successful attempt took, without the owners' pauses.
 	lastDuration time.Duration
+	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
+	lastTransferDuration time.Duration
 	// periodicEpoch is the last epoch that was sealed only because the interval had passed.
 	periodicEpoch uint64
 }
@@ -107,7 +109,7 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 // sealEpoch seals the open epoch when the interval has passed or an operation waits, unless a flush seals it first.
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
-	interval := max(d.Interval, min(intervalPerDuration*d.lastDuration, maxStretchedInterval))
+	interval := max(d.Interval, min(intervalPerDuration*d.lastTransferDuration, maxStretchedInterval))
 	waitContext, cancel := context.WithTimeout(ctx, max(interval-time.Since(d.lastSealTime), d.lastDuration/durationPerPause))
 	defer cancel()
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
@@ -138,7 +140,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
 		var pacing time.Duration
 		if attempt == 1 && number == d.periodicEpoch {
-			pacing = min(pacingPerDuration*d.lastDuration, maxPacing)
+			pacing = min(pacingPerDuration*d.lastTransferDuration, maxPacing)
 		}
 		attemptTime := time.Now()
 		pauseDuration, err := d.attemptEpoch(ctx, number, timeout, pacing)
@@ -192,7 +194,8 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return 0, err
 	}
-	pauseDuration = min(pacing, time.Since(advanceTime)-time.Duration(advanced.BusyMilliseconds)*time.Millisecond)
+	d.lastTransferDuration = time.Duration(advanced.BusyMilliseconds) * time.Millisecond
+	pauseDuration = min(pacing, time.Since(advanceTime)-d.lastTransferDuration)
 	publish, err := d.editCatalog(ctx, sealed, advanced, control)
 	if err != nil {
 		return 0, err
