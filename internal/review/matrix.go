@@ -6,10 +6,10 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-// tileRows is the number of rows that stay in the cache while all others stream past them.
-const tileRows = 16
+// blockRows is the number of rows that stay in the cache while all others stream past them.
+const blockRows = 6 * tensor.TileRows
 
-// matrix is a dense float32 matrix, by rows. The two cubic operations are written on tensor.Dot
+// matrix is a dense float32 matrix, by rows. The cubic operations are written on tensor's kernels
 // because gonum's are float64 and use every core, and the reviewer has a budget of half of one.
 type matrix [][]float32
 
@@ -23,10 +23,10 @@ func newMatrix(rowCount, columnCount int) matrix {
 }
 
 // visitLowerTriangle visits every pair column <= row < size, after all pairs that are above it or
-// to its left, in an order that reuses tileRows rows at a time.
+// to its left, in an order that reuses blockRows rows at a time.
 func visitLowerTriangle(size int, visit func(row, column int)) {
-	for start := 0; start < size; start += tileRows {
-		end := min(start+tileRows, size)
+	for start := 0; start < size; start += blockRows {
+		end := min(start+blockRows, size)
 		for column := range end {
 			for row := max(start, column); row < end; row++ {
 				visit(row, column)
@@ -38,11 +38,38 @@ func visitLowerTriangle(size int, visit func(row, column int)) {
 // computeGram returns the inner products of the rows.
 func (m matrix) computeGram() matrix {
 	gram := newMatrix(len(m), len(m))
-	visitLowerTriangle(len(m), func(row, column int) {
-		product := tensor.Dot(m[row], m[column])
-		gram[row][column], gram[column][row] = product, product
-	})
+	gram.setProducts(m, false)
 	return gram
+}
+
+// setProducts sets m to the inner products of the rows of factor. If isUpperTriangular is set, it
+// skips the zeros below factor's diagonal.
+func (m matrix) setProducts(factor matrix, isUpperTriangular bool) {
+	var rows [tensor.TileRows][]float32
+	var columns [tensor.TileColumns][]float32
+	for start := 0; start < len(m); start += blockRows {
+		last, offset := min(start+blockRows, len(m))-1, 0
+		if isUpperTriangular {
+			offset = start
+		}
+		// A tile that extends beyond the block repeats its last row.
+		for column := 0; column <= last; column += len(columns) {
+			for j := range columns {
+				columns[j] = factor[min(column+j, last)][offset:]
+			}
+			for row := start; row <= last; row += len(rows) {
+				for i := range rows {
+					rows[i] = factor[min(row+i, last)][offset:]
+				}
+				for i, products := range tensor.DotTile(&rows, &columns) {
+					for j, product := range products {
+						first, second := min(row+i, last), min(column+j, last)
+						m[first][second], m[second][first] = product, product
+					}
+				}
+			}
+		}
+	}
 }
 
 // invertInPlace inverts a symmetric matrix whose eigenvalues are at least minEigenvalue > 0,
@@ -65,8 +92,5 @@ func (m matrix) invertInPlace(minEigenvalue float32) {
 			transposed[column][row] = -tensor.Dot(m[row][column:row], transposed[column][column:row]) / m[row][row]
 		}
 	})
-	visitLowerTriangle(len(m), func(row, column int) {
-		product := tensor.Dot(transposed[row][row:], transposed[column][row:])
-		m[row][column], m[column][row] = product, product
-	})
+	m.setProducts(transposed, true)
 }

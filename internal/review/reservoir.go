@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // member is the latest signature of one client, quantized to 8 bits.
 type member struct {
 	client       grouping.ClientKey
-	values       []int8
+	values       []byte
 	scale        float32
 	seenAt       float64
 	exampleCount uint32
@@ -32,7 +33,7 @@ type member struct {
 	isRetained bool
 }
 
-func quantizeSignature(signature []float32) (values []int8, scale float32) {
+func quantizeSignature(signature []float32) (values []byte, scale float32) {
 	var largest float32
 	for _, value := range signature {
 		if magnitude := math.Float32frombits(math.Float32bits(value) &^ (1 << 31)); magnitude > largest {
@@ -40,17 +41,15 @@ func quantizeSignature(signature []float32) (values []int8, scale float32) {
 		}
 	}
 	scale = max(largest/math.MaxInt8, minVariance)
-	values = make([]int8, len(signature))
+	values = make([]byte, len(signature))
 	for index, value := range signature {
-		values[index] = int8(int32(value/scale+128.5) - 128) // The offset makes truncation round to nearest.
+		values[index] = byte(int32(value/scale+128.5) - 128) // The offset makes truncation round to nearest.
 	}
 	return values, scale
 }
 
 func (m *member) decodeSignature(signature []float32) {
-	for index, value := range m.values {
-		signature[index] = m.scale * float32(value)
-	}
+	tensor.ScaleI8(signature, m.values, m.scale)
 }
 
 // decodeSignatures returns one row for each of members, which is not empty.

@@ -43,6 +43,39 @@ func Dot(a, b []float32) float32 {
 	return dot(a, b)
 }
 
+// The dimensions of a Tile. Its 12 sums and 4 operands fill the AVX2 registers.
+const (
+	TileRows    = 3
+	TileColumns = 4
+)
+
+// Tile holds the inner products of TileRows vectors with TileColumns others.
+type Tile [TileRows][TileColumns]float32
+
+// DotTile returns the inner product of each of rows with each of columns. All must have equal lengths.
+// It loads 7 vectors where separate calls of Dot would load 24.
+func DotTile(rows *[TileRows][]float32, columns *[TileColumns][]float32) (tile Tile) {
+	for _, row := range rows {
+		for _, column := range columns {
+			checkLengths(len(row), len(column))
+		}
+	}
+	if n := dotTilePrefix(&tile, rows, columns); n < len(rows[0]) {
+		for i, row := range rows {
+			for j, column := range columns {
+				tile[i][j] += dotPortable(row[n:], column[n:])
+			}
+		}
+	}
+	return tile
+}
+
+// ScaleI8 sets destination to scale times the signed bytes of data. Both must have equal lengths.
+func ScaleI8(destination []float32, data []byte, scale float32) {
+	checkLengths(len(destination), len(data))
+	decodeI8(destination, data, []float32{scale})
+}
+
 // SquaredDistance returns the squared Euclidean distance of a and b, which must have equal lengths.
 func SquaredDistance(a, b []float32) float32 {
 	checkLengths(len(a), len(b))

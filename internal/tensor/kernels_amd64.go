@@ -25,6 +25,15 @@ func dot(a, b []float32) (sum float32) {
 	return sum + dotPortable(a[n:], b[n:])
 }
 
+// dotTilePrefix sets tile to the products of the leading elements, and returns their count.
+func dotTilePrefix(tile *Tile, rows *[TileRows][]float32, columns *[TileColumns][]float32) int {
+	n := countVectorized(len(rows[0]))
+	if n > 0 {
+		dotTileAVX2(tile, rows, columns, n)
+	}
+	return n
+}
+
 func dotI8(a []int16, b []byte) (sum int32) {
 	n := countVectorized(len(a)) &^ 63
 	tail := b[n:]
@@ -127,6 +136,9 @@ func decodeI8(destination []float32, data []byte, scales []float32) {
 
 //go:noescape
 func dotAVX2(a, b *float32, count int) float32
+
+//go:noescape
+func dotTileAVX2(tile *Tile, rows *[TileRows][]float32, columns *[TileColumns][]float32, count int)
 
 // dotI8AVX2 takes a positive multiple of 64.
 //

@@ -81,6 +81,55 @@ TEXT ·dotAVX2(SB), NOSPLIT, $0-28
 	MOVSS X0, ret+24(FP)
 	RET
 
+// TILE_STEP multiplies the rows in Y12 to Y14 by one column.
+#define TILE_STEP(COLUMN, FIRST, SECOND, THIRD) \
+	VMOVUPS     (COLUMN)(AX*4), Y15 \
+	VFMADD231PS Y15, Y12, FIRST     \
+	VFMADD231PS Y15, Y13, SECOND    \
+	VFMADD231PS Y15, Y14, THIRD
+
+// STORE_TILE_ROW stores the sum of the lanes of each of four accumulators.
+#define STORE_TILE_ROW(OFFSET, FIRST, SECOND, THIRD, FOURTH) \
+	VHADDPS      SECOND, FIRST, Y12 \
+	VHADDPS      FOURTH, THIRD, Y13 \
+	VHADDPS      Y13, Y12, Y12      \
+	VEXTRACTF128 $1, Y12, X13       \
+	VADDPS       X13, X12, X12      \
+	VMOVUPS      X12, OFFSET(DI)
+
+// func dotTileAVX2(tile *Tile, rows *[TileRows][]float32, columns *[TileColumns][]float32, count int)
+TEXT ·dotTileAVX2(SB), NOSPLIT, $0-32
+	MOVQ tile+0(FP), DI
+	MOVQ rows+8(FP), AX     // A slice header has 24 bytes.
+	MOVQ 0(AX), SI
+	MOVQ 24(AX), BX
+	MOVQ 48(AX), DX
+	MOVQ columns+16(FP), AX
+	MOVQ 0(AX), R8
+	MOVQ 24(AX), R9
+	MOVQ 48(AX), R10
+	MOVQ 72(AX), R11
+	MOVQ count+24(FP), CX
+	XORQ AX, AX
+	VZEROALL
+
+loop:
+	VMOVUPS (SI)(AX*4), Y12
+	VMOVUPS (BX)(AX*4), Y13
+	VMOVUPS (DX)(AX*4), Y14
+	TILE_STEP(R8, Y0, Y4, Y8)
+	TILE_STEP(R9, Y1, Y5, Y9)
+	TILE_STEP(R10, Y2, Y6, Y10)
+	TILE_STEP(R11, Y3, Y7, Y11)
+	ADDQ    $8, AX
+	CMPQ    AX, CX
+	JLT     loop
+	STORE_TILE_ROW(0, Y0, Y1, Y2, Y3)
+	STORE_TILE_ROW(16, Y4, Y5, Y6, Y7)
+	STORE_TILE_ROW(32, Y8, Y9, Y10, Y11)
+	VZEROUPPER
+	RET
+
 // func dotI8AVX2(a *int16, b *byte, count int) int32
 TEXT ·dotI8AVX2(SB), NOSPLIT, $0-28
 	MOVQ    a+0(FP), SI

@@ -4,6 +4,8 @@ package tensor
 
 func dot(a, b []float32) float32 { return dotPortable(a, b) }
 
+func dotTilePrefix(*Tile, *[TileRows][]float32, *[TileColumns][]float32) int { return 0 }
+
 func dotI8(a []int16, b []byte) int32 { return dotI8Portable(a, b) }
 
 func squaredDistance(a, b []float32) float32 { return squaredDistancePortable(a, b) }

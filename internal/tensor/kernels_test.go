@@ -50,6 +50,21 @@ func TestKernelsMatchFloat64Arithmetic(t *testing.T) {
 	}
 }
 
+func TestDotTileMatchesDot(t *testing.T) {
+	for length := range 40 {
+		var vectors [TileRows + TileColumns][]float32
+		for i := range vectors {
+			vectors[i] = generateValues(uint64(i), length+i)[i:]
+		}
+		rows, columns := [TileRows][]float32(vectors[:]), [TileColumns][]float32(vectors[TileRows:])
+		for i, products := range DotTile(&rows, &columns) {
+			for j, product := range products {
+				assertNear(t, "DotTile", product, float64(Dot(rows[i], columns[j])))
+			}
+		}
+	}
+}
+
 func TestQuantizedBoundsAreValidAndTight(t *testing.T) {
 	for length := 1; length < 100; length++ {
 		x, rows := generateValues(1, length), [][]float32{generateValues(2, length), make([]float32, length), generateValues(3, length)}
