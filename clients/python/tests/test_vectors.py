@@ -67,8 +67,8 @@ def test_official_library_accepts_update(task, reference, encoding):
 def test_signature_scales_follow_variance():
     gradients = [{"a": np.array([1, 5]), "b": np.array(x)} for x in (-3, 3)]
     scales = acfl.compute_signature_scales(gradients)
-    np.testing.assert_allclose(scales["a"], [3**-0.5] * 2)
-    np.testing.assert_allclose(scales["b"], 12**-0.5)
+    np.testing.assert_allclose(scales["a"], [30**-0.5] * 2)
+    np.testing.assert_allclose(scales["b"], 39**-0.5)
     with pytest.raises(ValueError, match="at least 2 chunks"):
         acfl.compute_signature_scales(gradients[:1])
 

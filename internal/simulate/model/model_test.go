@@ -116,8 +116,8 @@ func TestPretrainApproachesEntropy(t *testing.T) {
 		t.Fatalf("loss is %g, expected about the entropy %g", loss, math.Log(3))
 	}
 	scales := ComputeSignatureScales(parameters, data)
-	if low, high := slices.Min(scales), slices.Max(scales); !(low > 0 && low < 1 && high > 1 && high <= math.Sqrt2) {
-		t.Fatalf("scales range from %g to %g, expected values on both sides of 1 within (0, sqrt 2]", low, high)
+	if low, high := slices.Min(scales), slices.Max(scales); !(low > 0 && low < 1 && high > 1 && high < 1.05) {
+		t.Fatalf("scales range from %g to %g, expected values on both sides of 1 within (0, 1.05)", low, high)
 	}
 }
 

@@ -50,10 +50,15 @@ func Pretrain(initial []float32, data Dataset) []float32 {
 	return best
 }
 
-// scaleChunkCount is the number of chunks over which the gradient variance is estimated.
-const scaleChunkCount = 160
+const (
+	// scaleChunkCount is the number of chunks over which the gradient variance is estimated.
+	scaleChunkCount = 160
+	// varianceFloor is a multiple of the mean variance. A lower one amplifies rarely used parameters,
+	// which add more noise than signal to the sketch (journal/split-test.md).
+	varianceFloor = 10
+)
 
-// ComputeSignatureScales returns 1 / sqrt(v + mean(v)), where v is each parameter's gradient variance
+// ComputeSignatureScales returns 1 / sqrt(v + 10 mean(v)), where v is each parameter's gradient variance
 // at reference over equal chunks of data. The scales are normalized to 1 where v is the mean.
 func ComputeSignatureScales(reference []float32, data Dataset) []float32 {
 	exampleCount := data.CountExamples()
@@ -73,7 +78,7 @@ func ComputeSignatureScales(reference []float32, data Dataset) []float32 {
 	}
 	scales := make([]float32, len(reference))
 	for i, variance := range variances {
-		scales[i] = float32(math.Sqrt(2 * meanVariance / (variance + meanVariance)))
+		scales[i] = float32(math.Sqrt((1 + varianceFloor) / (variance/meanVariance + varianceFloor)))
 	}
 	return scales
 }

@@ -15,6 +15,8 @@ _BUCKET_PREFIX = "__bucket__."
 _WEIGHT_PREFIX = "__weight__."
 # bincount widens both arguments to 64 bits. In blocks of this length the copies stay in the cache.
 _BLOCK_LENGTH = 1 << 15
+# A multiple of the mean variance. Rarely used parameters add more noise than signal to the sketch.
+_VARIANCE_FLOOR = 10
 
 
 class Reference:
@@ -53,7 +55,7 @@ class Reference:
 
 
 def compute_signature_scales(gradients: Iterable[Parameters]) -> dict[str, Array]:
-    """Return 1 / sqrt(v + mean(v)), where v is each parameter's variance across gradients.
+    """Return 1 / sqrt(v + 10 mean(v)), where v is each parameter's variance across gradients.
 
     Each gradient is the mean gradient, at the initial model, of one chunk of public data. The
     scales keep the parameters with the noisiest gradients from dominating a signature.
@@ -79,6 +81,6 @@ def compute_signature_scales(gradients: Iterable[Parameters]) -> dict[str, Array
             f"the mean gradient variance is {mean_variance}, expected a positive value"
         )
     return {
-        name: np.asarray(1 / np.sqrt(variance + mean_variance), dtype=np.float32)
+        name: np.asarray(1 / np.sqrt(variance + _VARIANCE_FLOOR * mean_variance), dtype=np.float32)
         for name, variance in variances.items()
     }
