@@ -35,11 +35,13 @@ type cohort struct {
 	members []*member
 	center  []float32
 	units   matrix
-	// radii are relative to medianRadius.
-	radii        []float64
-	medianRadius float64
-	gram         matrix
-	precision    matrix
+	// radii are relative to medianRadius, and weights are their inverse squares.
+	radii, weights []float64
+	medianRadius   float64
+	gram           matrix
+	precision      matrix
+	// errorFactors[i] is radii[i] / precision[i][i].
+	errorFactors []float64
 	// interceptBasis is the unit vector proportional to 1 / radii.
 	interceptBasis []float64
 	// affinities[i] is client i's largest partial correlation with another client, relative to
@@ -56,7 +58,7 @@ func newCohort(members []*member, signatures matrix) *cohort {
 	estimate, squaredRadii := estimateCentroid(signatures)
 	c := &cohort{
 		members: members, center: estimate.Centroid, units: signatures, medianRadius: math.Sqrt(estimate.SquaredRadius),
-		radii: make([]float64, size), interceptBasis: make([]float64, size),
+		radii: make([]float64, size), weights: make([]float64, size), interceptBasis: make([]float64, size),
 	}
 	totalWeight := 0.0
 	for index, signature := range signatures {
@@ -64,10 +66,11 @@ func newCohort(members []*member, signatures matrix) *cohort {
 		tensor.Axpy(-1, c.center, signature)
 		tensor.Scale(float32(1/radius), signature)
 		c.radii[index] = radius / c.medianRadius
-		totalWeight += c.getWeight(index)
+		c.weights[index] = 1 / (c.radii[index] * c.radii[index])
+		totalWeight += c.weights[index]
 	}
 	for index := range size {
-		c.interceptBasis[index] = math.Sqrt(c.getWeight(index) / totalWeight)
+		c.interceptBasis[index] = math.Sqrt(c.weights[index] / totalWeight)
 	}
 	c.gram = c.units.computeGram()
 	c.precision = newMatrix(size, size)
@@ -78,6 +81,10 @@ func newCohort(members []*member, signatures matrix) *cohort {
 		values[row] += ridge
 	}
 	c.precision.invertInPlace(ridge)
+	c.errorFactors = make([]float64, size)
+	for index, radius := range c.radii {
+		c.errorFactors[index] = radius / float64(c.precision[index][index])
+	}
 	c.affinities = c.measureAffinities()
 	c.chanceVariance = c.measureChanceVariance() * totalWeight / float64(size)
 	return c
@@ -118,7 +125,15 @@ func applyRadiusFloor(squaredRadii []float64) float64 {
 	return median
 }
 
-func (c *cohort) getWeight(index int) float64 { return 1 / (c.radii[index] * c.radii[index]) }
+// changeLabel updates coefficients, which are precision times the targets, for a change of one client's label.
+func (c *cohort) changeLabel(coefficients []float32, index int, change float64) {
+	tensor.Axpy(float32(change/c.radii[index]), c.precision[index], coefficients)
+}
+
+// computeHeldOutError returns a client's label minus its prediction from all other clients.
+func (c *cohort) computeHeldOutError(coefficients []float32, index int) float64 {
+	return c.errorFactors[index] * float64(coefficients[index])
+}
 
 // visitPartialCorrelations passes each client's row of partial correlations, in a reused slice.
 func (c *cohort) visitPartialCorrelations(visit func(index int, correlations []float32)) {

@@ -32,8 +32,10 @@ type evidence struct {
 	// Separation is the gap between the sides' mean scores over the mean of their deviations.
 	Separation float64 `json:"separation"`
 	// Dependence is 1 for independent clients. It is larger if the typical client has close
-	// neighbors, as when several clients share each topic.
+	// neighbors, as when several clients share each topic, unless Novelty is at least minNovelty.
 	Dependence float64 `json:"dependence"`
+	// Novelty is large if the smaller side's clients all began to report later than the other's.
+	Novelty float64 `json:"novelty"`
 	// Strength is Separation times the square root of the number of independent clients on the
 	// smaller side.
 	Strength float64 `json:"evidence"`
@@ -50,30 +52,51 @@ type evidence struct {
 }
 
 // measureEvidence evaluates a fitted partition, whose cohort was chosen from populationSize clients.
-func (p *partition) measureEvidence(populationSize int) evidence {
+// novelty is that of the inside, or 0 if the order of arrival says nothing.
+func (p *partition) measureEvidence(populationSize int, novelty float64) evidence {
 	absoluteResiduals, squaredShift := p.measureResiduals()
 	residuals := p.normalizeBySide(absoluteResiduals)
-	getWeight := func(index int) float64 { return 1 / residuals[index] }
+	weights := make([]float64, len(residuals))
+	for index, residual := range residuals {
+		weights[index] = 1 / residual
+	}
 	smallerSide := p.inside.count <= p.outside.count
-	smaller, larger := p.measureSide(smallerSide, getWeight), p.measureSide(!smallerSide, getWeight)
+	smaller, larger := p.measureSide(smallerSide, weights), p.measureSide(!smallerSide, weights)
 	gap := math.Abs(smaller.mean - larger.mean)
-	smallerDeviation, largerDeviation := math.Sqrt(smaller.variance), math.Sqrt(larger.variance)
 
 	var affinities []float64
 	for _, index := range p.listSide(!smallerSide) {
 		affinities = append(affinities, p.cohort.affinities[index])
 	}
-	dependence := max(grouping.ComputeMedian(affinities), 1)
-	separation := 2 * gap / (smallerDeviation + largerDeviation)
+	dependence := computeDependence(grouping.ComputeMedian(affinities), novelty)
+	separation := computeSeparation(smaller, larger)
 	return evidence{
 		ClientCount: smaller.count, OtherClientCount: larger.count,
 		Separation:     separation,
 		Dependence:     dependence,
-		Strength:       separation * math.Sqrt(float64(smaller.count-minSideClients+1)) / dependence,
-		EffectSize:     squaredShift / max(squaredShift+p.estimatePersonalVariance(absoluteResiduals, !smallerSide), minVariance),
+		Novelty:        novelty,
+		Strength:       computeStrength(separation, smaller.count, dependence),
+		EffectSize:     p.measureEffectSize(absoluteResiduals, squaredShift, smallerSide),
 		ValleyRatio:    p.measureValley(residuals, smaller, larger, dependence),
 		SelectionRatio: gap / p.cohort.computeChanceGap(smaller.count, populationSize),
 	}
+}
+
+func computeSeparation(a, b sideMoments) float64 {
+	return 2 * math.Abs(a.mean-b.mean) / (math.Sqrt(a.variance) + math.Sqrt(b.variance))
+}
+
+// computeDependence takes the typical client's affinity. Clients of sufficient novelty cannot be one of
+// the topics that raise it.
+func computeDependence(affinity, novelty float64) float64 {
+	if novelty >= minNovelty {
+		return 1
+	}
+	return max(affinity, 1)
+}
+
+func computeStrength(separation float64, clientCount int, dependence float64) float64 {
+	return separation * math.Sqrt(float64(clientCount-minSideClients+1)) / dependence
 }
 
 // computeChanceGap bounds the gap that the best choice of count clients would have if all were
@@ -117,19 +140,23 @@ func (e evidence) supportsSplit(c grouping.Config) bool {
 // supportsConfirming reports whether the sides are two communities, to the standard of a new group.
 func (e evidence) supportsConfirming(c grouping.Config) bool {
 	return e.isSeparatedBy(c.SplitSeparation) && e.Strength >= c.SplitEvidence &&
-		e.ValleyRatio < 1 && e.SelectionRatio > minSelectionRatio && (e.EffectSize >= c.SplitEffectSize || e.isClear(c))
+		e.ValleyRatio < 1 && e.SelectionRatio > minSelectionRatio && e.exceedsHabit(c.SplitEffectSize, c)
 }
 
 // supportsKeeping applies the lower standard of an existing group, so that decisions do not oscillate.
 func (e evidence) supportsKeeping(c grouping.Config) bool {
-	return e.isSeparatedBy(c.MergeSeparation) && e.Strength >= c.MergeEvidence &&
-		(e.EffectSize >= c.MergeEffectSize || e.isClear(c))
+	return e.isSeparatedBy(c.MergeSeparation) && e.Strength >= c.MergeEvidence && e.exceedsHabit(c.MergeEffectSize, c)
 }
 
 // isSeparatedBy raises threshold for dependent clients: a client's close neighbors help to predict
 // its label under any partition that keeps them together.
 func (e evidence) isSeparatedBy(threshold float64) bool {
 	return e.Separation >= threshold*math.Sqrt(e.Dependence)
+}
+
+// exceedsHabit reports whether the sides differ by more than a habit that some clients have in common.
+func (e evidence) exceedsHabit(minEffectSize float64, c grouping.Config) bool {
+	return e.EffectSize >= minEffectSize || e.Novelty >= minNovelty || e.isClear(c)
 }
 
 // isClear reports whether the sides are so far apart that no finer test is needed.

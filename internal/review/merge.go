@@ -42,7 +42,11 @@ func (r *round) testPair(group *grouping.Seed) {
 		mark.neighborArrivalCount = r.getSample(nearest.ID).arrivalCount
 		mark.isUndecided = !r.isRepresentative(group) || !r.isRepresentative(nearest)
 	}
-	if sample.pair = mark; nearest == nil || mark.isUndecided {
+	if sample.pair = mark; nearest == nil {
+		r.refitLargestGroup(group)
+		return
+	}
+	if mark.isUndecided {
 		return
 	}
 	var comparisons []comparison
@@ -64,8 +68,24 @@ func (r *round) testPair(group *grouping.Seed) {
 		}
 		comparisons[index] = c
 	}
-	sample.expiredCount = 0
 	r.refitGroup(group, comparisons[:min(len(comparisons), grouping.MaxBoundaries)])
+}
+
+// refitLargestGroup renews the boundaries of a group that has outgrown all its neighbors. They may
+// have been fitted when either side held other communities too.
+func (r *round) refitLargestGroup(group *grouping.Seed) {
+	var comparisons []comparison
+	for _, boundary := range group.GetState().Boundaries {
+		if neighbor := r.pool.GetSeed(boundary.Neighbor); neighbor != nil {
+			if !r.isRepresentative(group) || !r.isRepresentative(neighbor) {
+				return
+			}
+			comparisons = append(comparisons, r.compareGroups(group, neighbor, quickTestClients))
+		}
+	}
+	if len(comparisons) > 0 && !slices.ContainsFunc(comparisons, func(c comparison) bool { return !c.passes }) {
+		r.refitGroup(group, comparisons)
+	}
 }
 
 // isEstablished reports whether group has passed a test, after which it is held to a lower standard.
@@ -73,8 +93,10 @@ func isEstablished(group *grouping.Seed) bool { return len(group.GetState().Boun
 
 // compareGroups tests the latest sideLimit clients of each group.
 func (r *round) compareGroups(group, neighbor *grouping.Seed, sideLimit int) comparison {
-	inside := r.getSample(group.ID).getLatest(min(sideLimit, r.getCohortLimit()/4))
-	result := r.comparePair(inside, r.getSample(neighbor.ID).getLatest(min(sideLimit, r.getCohortLimit()-len(inside))))
+	sample := r.getSample(group.ID)
+	inside := sample.getLatest(min(sideLimit, r.getCohortLimit()/4))
+	outside := r.getSample(neighbor.ID).getLatest(min(sideLimit, r.getCohortLimit()-len(inside)))
+	result := r.comparePair(inside, outside, len(inside) == len(sample.members))
 	passes := result != nil && (result.evidence.supportsConfirming(r.config) || isEstablished(group) && result.evidence.supportsKeeping(r.config))
 	return comparison{neighbor, result, passes}
 }
@@ -113,12 +135,12 @@ func (r *round) refitGroup(group *grouping.Seed, comparisons []comparison) {
 
 func (r *round) mergeGroup(group, successor *grouping.Seed, result *candidate) {
 	sample := r.getSample(group.ID)
-	clientCount := len(sample.members)
+	clientCount, absentCount := len(sample.members), r.countAbsentMembers(group)
 	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID}
 	switch {
-	case clientCount < max(minSideClients, sample.expiredCount):
+	case clientCount-absentCount < max(minSideClients, absentCount+sample.expiredCount):
 		intent.Type = api.EventRetire
-		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": clientCount})
+		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": clientCount - absentCount})
 	case result == nil:
 		intent.Evidence = encodeEvidence(map[string]any{"reason": "no separation", "client_count": clientCount})
 	default:

@@ -4,10 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
-	"gonum.org/v1/gonum/stat"
-
-	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -16,11 +12,6 @@ const (
 	minSideClients = 4
 	// maxRelabelPasses bounds the search for a self-consistent partition.
 	maxRelabelPasses = 15
-	// minExampleCountVariation is the least squared coefficient of variation that supports a regression.
-	minExampleCountVariation = 0.01
-	// minorityErrorCost is the cost of giving a small group's client to a large one, relative to the
-	// reverse error. The aim is the worst community's loss, not the mean client's.
-	minorityErrorCost = 4
 )
 
 // partition labels some clients of a cohort as inside, and holds the regression of those labels.
@@ -62,9 +53,9 @@ func (p *partition) getPriorOdds() float64 { return float64(p.inside.count) / fl
 
 // relabelClients gives every client the more probable label, and reports whether any changed.
 func (p *partition) relabelClients(logPrior float64) (hasChanged bool) {
-	slope, midpoint := p.getDecisionLine()
+	slope, midpoint := computeDecisionLine(p.inside, p.outside)
 	for index, score := range p.scores {
-		if isInside := slope*(score-midpoint)*p.cohort.getWeight(index)+logPrior > 0; isInside != p.labels[index] {
+		if isInside := slope*(score-midpoint)*p.cohort.weights[index]+logPrior > 0; isInside != p.labels[index] {
 			p.toggleLabel(index)
 			hasChanged = true
 		}
@@ -85,30 +76,30 @@ func (c *cohort) newPartition(indexes []int) *partition {
 }
 
 func (p *partition) toggleLabel(index int) {
-	change := float32(1 / p.cohort.radii[index])
+	change := 1.0
 	if p.labels[index] {
-		change = -change
+		change = -1
 	}
 	p.labels[index] = !p.labels[index]
-	tensor.Axpy(change, p.cohort.precision[index], p.coefficients)
+	p.cohort.changeLabel(p.coefficients, index, change)
 }
 
 func (p *partition) updateScores() {
 	for index, label := range p.labels {
-		p.scores[index] = -p.cohort.radii[index] * float64(p.coefficients[index]/p.cohort.precision[index][index])
+		p.scores[index] = -p.cohort.computeHeldOutError(p.coefficients, index)
 		if label {
 			p.scores[index]++
 		}
 	}
-	p.inside, p.outside = p.measureSide(true, p.cohort.getWeight), p.measureSide(false, p.cohort.getWeight)
+	p.inside, p.outside = p.measureSide(true, p.cohort.weights), p.measureSide(false, p.cohort.weights)
 }
 
-func (p *partition) measureSide(side bool, getWeight func(index int) float64) sideMoments {
+func (p *partition) measureSide(side bool, weights []float64) sideMoments {
 	var count int
 	var totalWeight, sum, squareSum float64
 	for index, score := range p.scores {
 		if p.labels[index] == side {
-			weight := getWeight(index)
+			weight := weights[index]
 			count, totalWeight, sum, squareSum = count+1, totalWeight+weight, sum+weight*score, squareSum+weight*score*score
 		}
 	}
@@ -123,14 +114,14 @@ func (p *partition) isSeparated() bool {
 	return min(p.inside.count, p.outside.count) > 1 && p.inside.mean > p.outside.mean
 }
 
-// getDecisionLine returns the terms of the log-likelihood ratio slope * (score - midpoint) / radius^2.
+// computeDecisionLine returns the terms of the log-likelihood ratio slope * (score - midpoint) / radius^2.
 // It uses the variance of the larger side, whose errors would dominate the smaller one.
-func (p *partition) getDecisionLine() (slope, midpoint float64) {
-	variance := p.outside.variance
-	if p.inside.count > p.outside.count {
-		variance = p.inside.variance
+func computeDecisionLine(inside, outside sideMoments) (slope, midpoint float64) {
+	variance := outside.variance
+	if inside.count > outside.count {
+		variance = inside.variance
 	}
-	return (p.inside.mean - p.outside.mean) / variance, (p.inside.mean + p.outside.mean) / 2
+	return (inside.mean - outside.mean) / variance, (inside.mean + outside.mean) / 2
 }
 
 // listSide returns the indexes of the clients whose label equals side.
@@ -142,36 +133,6 @@ func (p *partition) listSide(side bool) []int {
 		}
 	}
 	return indexes
-}
-
-// makeFit expresses the decision line in signature space. priorOdds is the ratio of the inside's
-// population to the outside's.
-func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {
-	c := p.cohort
-	logPrior := math.Log(priorOdds)
-	logPrior -= min(max(logPrior, -math.Log(minorityErrorCost)), math.Log(minorityErrorCost))
-	// The discriminant reproduces the labels of the clients that it was fitted to, so they must use
-	// the same prior.
-	if relabeled := c.newPartition(p.listSide(true)); relabeled.relabelClients(logPrior) && relabeled.isSeparated() {
-		p = relabeled
-	}
-	slope, midpoint := p.getDecisionLine()
-	discriminant := make([]float32, len(c.center))
-	intercept := 0.0
-	for index, coefficient := range p.coefficients {
-		tensor.Axpy(coefficient, c.units[index], discriminant)
-		intercept += float64(coefficient) * c.interceptBasis[index]
-	}
-	intercept *= interceptVariance * c.interceptBasis[0] * c.radii[0]
-	// So far, score(x) = discriminant . (x - center) / medianRadius + intercept.
-	tensor.Scale(float32(slope*c.medianRadius), discriminant)
-	offset := float64(tensor.Dot(discriminant, c.center)) + slope*c.medianRadius*c.medianRadius*(midpoint-intercept)
-	return &grouping.Fit{
-		Boundary:            &grouping.Boundary{Neighbor: neighbor, Offset: offset, LogPrior: logPrior},
-		Discriminant:        discriminant,
-		ClientCount:         p.inside.count,
-		NeighborClientCount: p.outside.count,
-	}
 }
 
 // measureResiduals returns each client's squared distance from its own side's centroid, which
@@ -186,7 +147,7 @@ func (p *partition) measureResiduals() (residuals []float64, squaredShift float6
 	for side, indexes := range sides {
 		totalWeight := 0.0
 		for _, index := range indexes {
-			totalWeight += c.getWeight(index)
+			totalWeight += c.weights[index]
 		}
 		products[side] = make([]float32, len(p.labels))
 		for _, index := range indexes {
@@ -201,7 +162,8 @@ func (p *partition) measureResiduals() (residuals []float64, squaredShift float6
 			radius := c.radii[index]
 			residuals[index] = radius*radius*float64(c.gram[index][index]) - 2*radius*float64(products[side][index]) + squaredNorm
 			residuals[index] = max(residuals[index], minVariance)
-			squaredShift -= residuals[index] * math.Pow(c.getWeight(index)/totalWeight, 2)
+			share := c.weights[index] / totalWeight
+			squaredShift -= residuals[index] * share * share
 		}
 		squaredShift += squaredNorm - 2*float64(side)*crossProduct
 	}
@@ -223,28 +185,6 @@ func (p *partition) normalizeBySide(residuals []float64) []float64 {
 		}
 	}
 	return normalized
-}
-
-// estimatePersonalVariance returns a lower bound on the part of a residual that does not shrink with
-// the client's example count: the intercept of residual = a / examples + b, less two standard errors.
-// It is 0 if the example counts vary too little for the regression.
-func (p *partition) estimatePersonalVariance(residuals []float64, side bool) float64 {
-	var inverseCounts, values, weights []float64
-	totalWeight := 0.0
-	for _, index := range p.listSide(side) {
-		weight := p.cohort.getWeight(index) * p.cohort.getWeight(index)
-		inverseCounts = append(inverseCounts, 1/float64(p.cohort.members[index].exampleCount))
-		values, weights, totalWeight = append(values, residuals[index]), append(weights, weight), totalWeight+weight
-	}
-	count := float64(len(values))
-	floats.Scale(count/totalWeight, weights)
-	mean, variance := stat.MeanVariance(inverseCounts, weights)
-	if variance < minExampleCountVariation*mean*mean {
-		return 0
-	}
-	intercept, slope := stat.LinearRegression(inverseCounts, values, weights, false)
-	errorVariance := max(stat.Variance(values, weights)-slope*slope*variance, 0)
-	return max(intercept-2*math.Sqrt(errorVariance/count*(1+mean*mean/variance)), 0)
 }
 
 // hasOverlap reports whether at least half of the inside is among indexes, which are sorted.

@@ -48,6 +48,20 @@ func (g *generator) drawCommunity(count int, squaredShift float64) []Sample {
 	return g.drawSamples(count, func() []float32 { return shift })
 }
 
+// drawTopics returns clients in random order, of whom every four share a topic.
+func (g *generator) drawTopics(topicCount int) (samples []Sample) {
+	for range topicCount {
+		samples = append(samples, g.drawCommunity(4, 0.5)...)
+	}
+	return g.shuffleSamples(samples)
+}
+
+func (g *generator) shuffleSamples(lists ...[]Sample) []Sample {
+	samples := slices.Concat(lists...)
+	g.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
+	return samples
+}
+
 func buildTestCohort(samples ...[]Sample) *cohort {
 	r := New(1)
 	r.Observe(slices.Concat(samples...), 0)
@@ -65,7 +79,7 @@ func listRange(count int) []int {
 
 // findSupported returns the candidates of a search that would cause a split.
 func findSupported(c *cohort) []candidate {
-	return selectSupported(c.searchCandidates(len(c.members)), grouping.DefaultConfig())
+	return selectSupported(c.searchCandidates(len(c.members), grouping.DefaultConfig()), grouping.DefaultConfig())
 }
 
 func TestScoresEqualExplicitLeaveOneOut(t *testing.T) {
@@ -162,13 +176,73 @@ func TestVariationWithinCommunitySupportsNoSplit(t *testing.T) {
 func TestSharedTopicsRaiseDependence(t *testing.T) {
 	g := newGenerator()
 	dialect := g.drawCommunity(20, 1)
-	var topical [][]Sample
-	for range 100 {
-		topical = append(topical, g.drawCommunity(4, 0.5))
-	}
-	independent := buildTestCohort(dialect, g.drawSamples(400, nil)).newPartition(listRange(20)).measureEvidence(0)
-	dependent := buildTestCohort(dialect, slices.Concat(topical...)).newPartition(listRange(20)).measureEvidence(0)
+	independent := buildTestCohort(dialect, g.drawSamples(400, nil)).newPartition(listRange(20)).measureEvidence(0, 0)
+	dependent := buildTestCohort(dialect, g.drawTopics(100)).newPartition(listRange(20)).measureEvidence(0, 0)
 	if independent.Dependence > 1.1 || dependent.Dependence < 2 || dependent.Strength > independent.Strength/2 {
 		t.Errorf("the evidence is %+v among independent clients and %+v among topics", independent, dependent)
+	}
+}
+
+func TestLateArrivalDistinguishesCommunityFromTopic(t *testing.T) {
+	g := newGenerator()
+	topical, cluster := g.drawTopics(150), g.drawCommunity(14, 0.3)
+	if supported := findSupported(buildTestCohort(g.shuffleSamples(topical, cluster))); len(supported) > 0 {
+		t.Errorf("clients that arrived among the topics support a split with %+v", supported[0].evidence)
+	}
+	supported := findSupported(buildTestCohort(topical[:540], g.shuffleSamples(topical[540:], cluster)))
+	if len(supported) != 1 || supported[0].inside.count != len(cluster) {
+		t.Errorf("%d candidates support a split; expected one with the %d late clients", len(supported), len(cluster))
+	}
+}
+
+func TestShiftOfFewElementsIsTakenForHabit(t *testing.T) {
+	const squaredShift, habitSize = 0.15, 16
+	g := newGenerator()
+	habit := make([]float32, testSignatureSize)
+	for index := range habitSize {
+		habit[index] = float32(math.Sqrt(squaredShift / habitSize))
+	}
+	measureEffectSize := func(shift []float32, personalVariance float64) float64 {
+		samples := g.drawSamples(600, func() []float32 { return g.drawVector(personalVariance) })
+		for _, sample := range samples[:30] {
+			tensor.Axpy(1, shift, sample.Signature)
+		}
+		return buildTestCohort(samples).newPartition(listRange(30)).measureEvidence(0, 0).EffectSize
+	}
+	threshold := grouping.DefaultConfig().SplitEffectSize
+	if narrow, broad := measureEffectSize(habit, 0.2), measureEffectSize(g.drawVector(squaredShift), 0.2); narrow >= threshold || broad < threshold {
+		t.Errorf("the effect sizes are %.2f for %d elements and %.2f for all; expected %v between them", narrow, habitSize, broad, threshold)
+	}
+	if effectSize := measureEffectSize(habit, 0); effectSize < threshold {
+		t.Errorf("the effect size is %.2f among clients without personal differences; expected at least %v", effectSize, threshold)
+	}
+}
+
+func TestStablePartGrowsToWholeCommunity(t *testing.T) {
+	g := newGenerator()
+	community, shift := slices.Concat(g.drawCommunity(10, 0.3), g.drawSamples(10, nil)), g.drawVector(0.3)
+	for _, sample := range community {
+		tensor.Axpy(1, shift, sample.Signature)
+	}
+	part := buildTestCohort(community, g.drawSamples(400, nil)).fitPartition(listRange(10))
+	if part == nil || part.inside.count != 10 {
+		t.Fatal("the first 10 clients are not a stable partition")
+	}
+	if grown := part.growInside(); grown == nil || !slices.Equal(grown.listSide(true), listRange(20)) {
+		t.Error("the part did not grow to the community's 20 clients")
+	}
+}
+
+func TestSoftLabelsCorrectMisassignedClients(t *testing.T) {
+	g := newGenerator()
+	p := buildTestCohort(g.drawCommunity(30, 0.12), g.drawSamples(500, nil)).newPartition(listRange(45)[10:])
+	errorCount := 0
+	for index, logRatio := range p.estimateLogLikelihoodRatios() {
+		if (logRatio+math.Log(p.getPriorOdds()) > 0) != (index < 30) {
+			errorCount++
+		}
+	}
+	if errorCount > 3 {
+		t.Errorf("%d clients are misassigned, of 25 at the start; expected at most 3", errorCount)
 	}
 }

@@ -27,6 +27,9 @@ type member struct {
 	scale        float32
 	seenAt       float64
 	exampleCount uint32
+	// arrivalIndex orders the members by their first report, from 1. It is 0 for a client that had
+	// reported shortly before it entered the sample.
+	arrivalIndex int
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
 	group, spare uint64
 	// isRetained protects the member from eviction, because it resembles another member unusually well.
@@ -68,7 +71,7 @@ type groupSample struct {
 	arrivalCount int
 	// departureCount counts the members that moved to another group or expired.
 	departureCount int
-	// expiredCount counts the members that have expired since the group last passed a pair test.
+	// expiredCount counts the members that have expired, less those that have arrived since.
 	expiredCount int
 	// isKnown is set once a review has seen the group in its pool.
 	isKnown      bool
@@ -107,13 +110,17 @@ func (r *reservoir) addSample(sample *Sample, now float64) {
 	values, scale := quantizeSignature(sample.Signature)
 	m, isKnown := r.members[sample.Client]
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
+		arrivalIndex := 0
 		if isKnown {
+			arrivalIndex = m.arrivalIndex
 			if m.group != sample.Group {
 				r.groups[m.group].departureCount++
 			}
 			r.removeMember(m)
+		} else if sample.Balance == grouping.BalanceOne {
+			arrivalIndex = r.newcomerCount + 1
 		}
-		m = &member{client: sample.Client, values: values, scale: scale, exampleCount: max(sample.ExampleCount, 1)}
+		m = &member{client: sample.Client, values: values, scale: scale, exampleCount: max(sample.ExampleCount, 1), arrivalIndex: arrivalIndex}
 		r.members[m.client] = m
 		if isKnown || sample.Balance == grouping.BalanceOne {
 			r.newcomers = append(r.newcomers, m)
@@ -148,6 +155,7 @@ func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
 	m.group, m.isRetained = outcome.Group, false
 	sample.members = append(sample.members, m)
 	sample.arrivalCount++
+	sample.expiredCount = max(sample.expiredCount-1, 0)
 }
 
 // reassignMembers lets members compete in pool, whose seeds may have changed since they reported.

@@ -25,6 +25,17 @@ func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
 	return max(r.config.RetireAfterSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*r.outageSeconds)
 }
 
+// countAbsentMembers counts the members of group that have left but not yet expired.
+func (r *round) countAbsentMembers(group *grouping.Seed) (count int) {
+	limit := r.getAbsenceLimit(group)
+	for _, m := range r.getSample(group.ID).members {
+		if r.lastSeenAt-m.seenAt > limit {
+			count++
+		}
+	}
+	return count
+}
+
 // retireAbsentGroups expires old members, and retires the groups that have had no update for their
 // absence limit. Absence is measured up to the last update of any group.
 func (r *round) retireAbsentGroups() {

@@ -19,6 +19,9 @@ const (
 	// reviewGrowth is the share of new signatures in a sample that makes its tests due again. The
 	// total work is then a constant multiple of the last test's.
 	reviewGrowth = 0.25
+	// A large sample is searched sooner, once minSearchArrivals signatures and minSearchGrowth of it are new.
+	minSearchArrivals = 64
+	minSearchGrowth   = 0.1
 	// maxReviewInterval is the number of calls after which a test is due however slowly its sample changes.
 	maxReviewInterval = 300
 	// pairRecheckInterval is the number of calls between checks that a group has the same neighbor.
@@ -188,11 +191,12 @@ func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.S
 
 func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	return r.measureUrgency(group, sample, sample.search)
+	growth := min(max(minSearchArrivals/float64(len(sample.members)+1), minSearchGrowth), reviewGrowth)
+	return r.measureUrgency(group, sample, sample.search, growth)
 }
 
-func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark reviewMark) float64 {
-	urgency := r.measureGrowth(sample, mark.arrivalCount)
+func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark reviewMark, growth float64) float64 {
+	urgency := r.measureGrowth(sample, mark.arrivalCount, growth)
 	if sample.arrivalCount-mark.arrivalCount >= minReviewArrivals {
 		urgency += float64(r.reviewCount-mark.reviewCount) / maxReviewInterval
 	}
@@ -203,8 +207,7 @@ func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark r
 }
 
 // measureGrowth returns 1 when the sample has changed enough since its arrivalCount was as given.
-func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
-	growth := reviewGrowth
+func (r *round) measureGrowth(sample *groupSample, arrivalCount int, growth float64) float64 {
 	if len(sample.members) >= r.getCohortLimit()-1 {
 		growth = 1 - maxRetainedShare // A full sample gains no power; each signature is examined once.
 	}
@@ -214,7 +217,7 @@ func (r *round) measureGrowth(sample *groupSample, arrivalCount int) float64 {
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
 	departureShare := float64(sample.departureCount-sample.pair.departureCount) / float64(len(sample.members)/2+minReviewArrivals)
-	urgency := r.measureUrgency(group, sample, sample.pair) + departureShare
+	urgency := r.measureUrgency(group, sample, sample.pair, reviewGrowth) + departureShare
 	if (r.reviewCount-sample.pair.reviewCount)%pairRecheckInterval == 0 {
 		// Supports and centroids move without any new signature.
 		neighbor := r.findLargerNeighbor(group)
@@ -228,7 +231,7 @@ func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	if neighbor := r.pool.GetSeed(sample.pair.neighbor); neighbor == nil || neighbor.GetState().Revision != sample.pair.neighborRevision {
 		return urgency + 1
 	}
-	return max(urgency, r.measureGrowth(r.getSample(sample.pair.neighbor), sample.pair.neighborArrivalCount)/2)
+	return max(urgency, r.measureGrowth(r.getSample(sample.pair.neighbor), sample.pair.neighborArrivalCount, reviewGrowth)/2)
 }
 
 // refreshSample reassigns the group's members and returns its sample with a mark of that state.
@@ -253,8 +256,9 @@ func (r *round) buildCohort(members []*member, signatures matrix) *cohort {
 
 // comparePair measures inside against outside, which are disjoint, both as given and relabeled, and
 // returns the better separated. It returns nil if a set is too small, or if the clients are no
-// nearer to their own set than to the other.
-func (r *round) comparePair(inside, outside []*member) *candidate {
+// nearer to their own set than to the other. Unless inside is a whole group, it may have been
+// selected by arrival, and so has no novelty.
+func (r *round) comparePair(inside, outside []*member, isWholeGroup bool) *candidate {
 	if min(len(inside), len(outside)) < minSideClients {
 		return nil
 	}
@@ -267,7 +271,11 @@ func (r *round) comparePair(inside, outside []*member) *candidate {
 	var best *candidate
 	for _, p := range []*partition{c.newPartition(start), c.fitPartition(start)} {
 		if p != nil && p.isSeparated() && p.hasOverlap(start) {
-			if e := p.measureEvidence(len(members)); best == nil || e.Separation > best.evidence.Separation {
+			novelty := 0.0
+			if isWholeGroup {
+				novelty = p.measureNovelty()
+			}
+			if e := p.measureEvidence(len(members), novelty); best == nil || e.Separation > best.evidence.Separation {
 				best = &candidate{p, e}
 			}
 		}

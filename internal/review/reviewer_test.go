@@ -32,6 +32,30 @@ func TestEachClientCountsOnce(t *testing.T) {
 	}
 }
 
+func TestChangedSignatureKeepsArrivalIndex(t *testing.T) {
+	g, r := newGenerator(), New(1)
+	samples := g.drawSamples(10, nil)
+	r.Observe(samples, 0)
+	samples[2].Signature = g.drawVector(1)
+	r.Observe(samples[2:3], 0)
+	if index := r.members[samples[2].Client].arrivalIndex; index != 3 {
+		t.Errorf("the third client has the arrival index %d after its second report; expected 3", index)
+	}
+}
+
+func TestFailedGroupRetiresIfMostClientsHaveLeft(t *testing.T) {
+	for activeCount, expected := range map[int]api.EventType{6: api.EventRetire, 14: api.EventMerge} {
+		r, pool, samples := New(1), newSingleGroupPool(testSignatureSize), newGenerator().drawSamples(20, nil)
+		r.Observe(samples, 0)
+		r.Observe(samples[:activeCount], 1.2*pool.GetConfig().RetireAfterSeconds)
+		current := r.newRound(pool)
+		current.mergeGroup(pool.GetSeed(1), &grouping.Seed{ID: 2}, nil)
+		if actual := current.intents[0].Type; actual != expected {
+			t.Errorf("a group with %d active clients of 20 has the intent %q; expected %q", activeCount, actual, expected)
+		}
+	}
+}
+
 func TestUnappliedSplitIsNotRepeated(t *testing.T) {
 	g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
 	r.Observe(slices.Concat(g.drawCommunity(30, 0.5), g.drawSamples(100, nil)), 0)

@@ -3,10 +3,12 @@ package review
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
 
+	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -16,6 +18,10 @@ const (
 	largeNeighborhood = 20
 	// startsPerKind is the number of disjoint neighborhoods that are tried, for each kind.
 	startsPerKind = 32
+	// maxGrowingClients is the largest inside that a search tries to double.
+	maxGrowingClients = 24
+	// screeningShare is the share of merge_evidence below which an estimate of it rejects a partition.
+	screeningShare = 0.75
 )
 
 // candidate is a partition whose inside is the smaller side, with its evidence.
@@ -24,24 +30,68 @@ type candidate struct {
 	evidence evidence
 }
 
-// searchCandidates returns the distinct stable partitions that grow from the tightest
-// neighborhoods and from the clients of each spare, strongest first.
-func (c *cohort) searchCandidates(populationSize int) []candidate {
+// searchCandidates returns the distinct stable partitions that could pass the tests of config, strongest first.
+func (c *cohort) searchCandidates(populationSize int, config grouping.Config) []candidate {
 	var candidates []candidate
-	for _, start := range c.listStarts() {
-		p := c.fitPartition(start)
-		if p == nil {
-			continue
-		}
-		if p.inside.count > p.outside.count {
-			p = c.newPartition(p.listSide(false))
-		}
-		if !slices.ContainsFunc(candidates, func(other candidate) bool { return slices.Equal(other.labels, p.labels) }) {
-			candidates = append(candidates, candidate{p, p.measureEvidence(populationSize)})
+	affinity := grouping.ComputeMedian(c.affinities)
+	for _, p := range c.listStablePartitions() {
+		// Most partitions are far too weak, which their moments show without the cost of measureEvidence.
+		novelty := p.measureNovelty()
+		strength := computeStrength(computeSeparation(p.inside, p.outside), p.inside.count, computeDependence(affinity, novelty))
+		if strength >= screeningShare*config.MergeEvidence {
+			candidates = append(candidates, candidate{p, p.measureEvidence(populationSize, novelty)})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.evidence.Strength, a.evidence.Strength) })
 	return candidates
+}
+
+// listStablePartitions fits and grows every start. The inside of each result is its smaller side.
+func (c *cohort) listStablePartitions() (partitions []*partition) {
+	for _, start := range c.listStarts() {
+		for p := c.fitPartition(start); p != nil; p = p.growInside() {
+			if p.inside.count > p.outside.count {
+				p = c.newPartition(p.listSide(false))
+			}
+			if slices.ContainsFunc(partitions, func(other *partition) bool {
+				return other.inside.count == p.inside.count && slices.Equal(other.labels, p.labels)
+			}) {
+				break
+			}
+			partitions = append(partitions, p)
+		}
+	}
+	return partitions
+}
+
+// growInside doubles a small inside with the most similar clients, and relabels. A part of a community is
+// often stable by itself, because the other clients are labeled against it. It returns nil unless the inside has grown.
+func (p *partition) growInside() *partition {
+	if p.inside.count > min(maxGrowingClients, p.outside.count/3) {
+		return nil
+	}
+	grown := p.cohort.fitPartition(append(p.listSide(true), p.selectHighest(false, p.inside.count)...))
+	if grown == nil || grown.inside.count <= p.inside.count {
+		return nil
+	}
+	return grown
+}
+
+// selectHighest returns the count clients of one side whose scores are the most deviations above the
+// outside's mean. The side must have that many.
+func (p *partition) selectHighest(side bool, count int) []int {
+	deviations := make([]float32, len(p.scores))
+	for index, score := range p.scores {
+		deviations[index] = -math.MaxFloat32
+		if p.labels[index] == side {
+			deviations[index] = float32((score - p.outside.mean) / p.cohort.radii[index])
+		}
+	}
+	indexes := make([]int, count)
+	for position, n := range findNeighbors(-1, deviations, count) {
+		indexes[position] = n.index
+	}
+	return indexes
 }
 
 func (c *cohort) listStarts() [][]int {
@@ -54,7 +104,8 @@ func (c *cohort) listStarts() [][]int {
 	starts := slices.Concat(
 		selectTightest(whitened, smallNeighborhood),
 		selectTightest(plain, smallNeighborhood),
-		selectTightest(plain, largeNeighborhood))
+		selectTightest(plain, largeNeighborhood),
+		c.listRecentStarts())
 	// Halving breaks up a group of many communities in a logarithmic number of splits.
 	starts = append(starts, c.bisectClients(0))
 	bySpare := map[uint64][]int{}

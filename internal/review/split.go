@@ -39,7 +39,7 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	retainClosePairs(c)
 	isTaken := make([]bool, len(c.members))
 	var splits []grouping.Intent
-	for _, found := range selectSupported(c.searchCandidates(sample.arrivalCount), r.config) {
+	for _, found := range selectSupported(c.searchCandidates(sample.arrivalCount, r.config), r.config) {
 		intent := makeSplit(group, &found)
 		if !r.isNewCommunity(group, &found, intent.ChildEstimate) {
 			continue
@@ -117,7 +117,7 @@ func (r *round) compareWithGroup(members []*member, group *grouping.Seed) *candi
 	others := slices.DeleteFunc(slices.Clone(r.getSample(group.ID).getLatest(limit)), func(m *member) bool {
 		return slices.Contains(members, m)
 	})
-	return r.comparePair(members, others)
+	return r.comparePair(members, others, false)
 }
 
 // searchNewcomers looks for a community among the latest new clients of all groups. Its clients
@@ -139,7 +139,7 @@ func (r *round) searchNewcomers() {
 	for index, m := range members {
 		tensor.Axpy(-1, r.pool.GetSeed(m.group).GetCentroid(), residuals[index])
 	}
-	candidates := r.buildCohort(members, residuals).searchCandidates(len(members))
+	candidates := r.buildCohort(members, residuals).searchCandidates(len(members), r.config)
 	// Residuals from different centroids blur a community, so these are only proposals.
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
 		return c.inside.count < r.config.MinGroupClients || !c.evidence.supportsKeeping(r.config) || c.evidence.ValleyRatio >= 1 || c.evidence.SelectionRatio < 1
@@ -211,14 +211,14 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	}
 	c := newCohort(slices.Clone(sample.members), decodeSignatures(sample.members))
 	var found candidate
-	if candidates := selectSupported(c.searchCandidates(len(c.members)), pool.GetConfig()); len(candidates) > 0 {
+	if candidates := selectSupported(c.searchCandidates(len(c.members), pool.GetConfig()), pool.GetConfig()); len(candidates) > 0 {
 		found = candidates[0]
 	} else if group.GetState().Composite {
 		// Both halves would follow the one cluster that the sample shows, and the others would have no group.
 		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d do not yet cover the groups that were merged into it", len(c.members), id)
 	} else {
 		found.partition = c.newPartition(c.bisectClients(r.random.IntN(len(c.members))))
-		found.evidence = found.measureEvidence(len(c.members))
+		found.evidence = found.measureEvidence(len(c.members), 0)
 	}
 	if !found.isSeparated() {
 		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d have no direction along which to split", len(c.members), id)
