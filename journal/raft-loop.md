@@ -80,7 +80,7 @@ A node's profile showed 8% of its CPU in Pebble's `Get` with only 40,000 keys. I
 
 It holds half a million records, so it does little for 20 million uniformly drawn keys. There a `Get` costs about 65 µs, spread over
 the skiplist, the block cache and one `pread`: 0.45 of a core at 7,000 a second, on the one goroutine that applies.
-That is the next limit. Reading a batch's keys in parallel before applying it would lift it, and is not built.
+`client-table.md` removes that read, and this cache with it.
 
 ## Reads on a sole voter
 

@@ -42,4 +42,7 @@ that turn out lowest, so the outcome is the same. `BenchmarkCompeteByPoolCount`,
 Quantization gains nothing in cache, where the conversion to float32 is the limit. A worry that real centroids, which share a large common component, would make the bounds
 too loose was unfounded: a competition rescored 2.3 to 3.0 seeds on average, on `languages` (20 to 36 seeds) and on a generated mixture (58 to 245 seeds). So the centroids are not centred.
 
-**What is left.** A 16-bit signature with integer multiply-add should lower the in-cache floor, but was not tried. arm64 runs the portable kernels.
+**Integer products.** The signature is now rounded to 13 bits, so the scan needs no conversion, and its rounding error is added to the bound. In five alternating runs the
+competition went from 61 (49-73) to 34 (32-53) µs in cache, but only from 62 (59-107) to 57 (57-70) out of cache. On a loaded node it gained a fifth (`epoch-traffic.md`).
+
+**What is left.** The scan is now limited by memory. arm64 runs the portable kernels.

@@ -41,8 +41,6 @@ const (
 
 // BenchmarkClientTable measures what one of 12 nodes spends on its log and its ledger for each update
 // of the cluster, compactions included. 20% of the clients send 70% of the updates.
-//
-//	CGO_ENABLED=0 go test ./benchmarks/population -run '^$' -bench . -benchtime 3000000x
 func BenchmarkClientTable(b *testing.B) {
 	r := newTableReplica(b)
 	var inFlight []*ledgerpb.Accept
