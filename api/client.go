@@ -15,6 +15,8 @@ const (
 	HeaderExampleCount = "Acfl-Example-Count"
 	// HeaderSettingsVersion changes when the client_config of GET /v1/task may have changed.
 	HeaderSettingsVersion = "Acfl-Settings-Version"
+	// HeaderCost is the relative cost of a request to the node that answers. It rises when that node's processors or disk are saturated.
+	HeaderCost = "Acfl-Cost"
 )
 
 // Reserved tensor names and prefixes in safetensors bodies.

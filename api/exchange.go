@@ -24,6 +24,7 @@ type CheckInReply struct {
 	Ticket          string
 	LastSequence    uint64
 	SettingsVersion uint64
+	Cost            uint64
 }
 
 // UploadRequest is PUT /v1/clients/{client_id}/updates/{sequence}.

@@ -82,6 +82,7 @@ paths:
             Acfl-Ticket: {description: Opaque; valid on every node for limits.ticket_lifetime_s, schema: {type: string}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
+            Acfl-Cost: {description: The relative cost of a request to this node, schema: {type: integer, minimum: 1}}
           content:
             application/octet-stream: {}
         "204":

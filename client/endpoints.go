@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,8 @@ const (
 
 type endpoint struct {
 	url string
+	// cost is the node's latest api.HeaderCost, or 0 if it has sent none.
+	cost atomic.Uint64
 
 	// The fields below are guarded by endpointPool.mutex.
 	inFlightCount int
@@ -92,12 +95,17 @@ func (p *endpointPool) acquireEndpoint(preferred *endpoint) *endpoint {
 	selected := preferred
 	if selected == nil || selected.isDown {
 		selected = candidates[rand.N(len(candidates))]
-		if other := candidates[rand.N(len(candidates))]; other.inFlightCount < selected.inFlightCount {
+		if other := candidates[rand.N(len(candidates))]; other.computeLoad() < selected.computeLoad() {
 			selected = other
 		}
 	}
 	selected.inFlightCount++
 	return selected
+}
+
+// computeLoad returns the cost of the requests in flight and one more. It requires endpointPool.mutex.
+func (e *endpoint) computeLoad() float64 {
+	return float64(e.inFlightCount+1) * float64(max(e.cost.Load(), 1))
 }
 
 // releaseEndpoint ends an attempt. A positive downTime marks the node down for at least that long.

@@ -10,9 +10,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/syncutil"
 )
 
@@ -170,6 +172,9 @@ func (s *sender) sendTo(ctx context.Context, node *endpoint, r request, body io.
 		return err
 	}
 	defer reply.Body.Close()
+	if cost, err := strconv.ParseUint(reply.Header.Get(api.HeaderCost), 10, 64); err == nil {
+		node.cost.Store(cost)
+	}
 	// net/http follows a 301, 302 or 303 with a GET, whose reply is not the outcome of r.
 	if final := reply.Request; final != nil && final.Method != r.method {
 		return permanentError{fmt.Errorf("a redirect to %s changed the method to %s; expected status 307 or 308", final.URL.Redacted(), final.Method)}

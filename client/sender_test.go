@@ -57,6 +57,22 @@ func TestUploadFailsOverFromBadNode(t *testing.T) {
 	}
 }
 
+func TestCostlyNodeGetsFewerCheckIns(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		h.setFault("checkins", -1, func(w http.ResponseWriter, r *http.Request) error {
+			w.Header().Set(api.HeaderCost, map[string]string{"a.test": "9000", "b.test": "1500", "c.test": "1500"}[r.URL.Host])
+			return h.serve(w, r)
+		})
+		for range 900 {
+			h.checkIn(h.newClient(nil))
+		}
+		// The node is selected only if it is drawn twice: 100 times on average, instead of 300.
+		if count := len(h.findRequests("a.test/v1")); count == 0 || count > 190 {
+			h.Errorf("the costly node got %d of 900 check-ins", count)
+		}
+	})
+}
+
 func TestSlowReadyNodeGetsNoSecondUpload(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		c := h.newClient(nil)

@@ -2,12 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/ticket"
 )
+
+// baseCost keeps differences of sync time that delay no request from unbalancing the load.
+const baseCost = time.Millisecond
 
 // CheckIn returns the model of the group that is nearest to the client's signature.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
@@ -27,7 +31,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if client.Blocked {
 		return api.CheckInReply{}, newBlockedProblem()
 	}
-	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion}
+	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
 	var group uint64
 	if len(request.Body) == 0 {
 		group = state.Pool.GetDefaultGroup()
@@ -43,6 +47,12 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	}
 	reply.Model, err = c.Catalog.GetServedModel(ctx, state, state.View.FindSeed(group), request.Encoding)
 	return reply, err
+}
+
+// computeCost returns the value of api.HeaderCost. Every upload waits for the slowest holders, so a client
+// sees the same latency on every node, and could not otherwise tell which one to relieve. See journal/tail-latency.md.
+func (c *Coordinator) computeCost() uint64 {
+	return uint64((baseCost + c.Payloads.GetSyncDuration()).Microseconds())
 }
 
 func (c *Coordinator) issueTicket(state *catalog.State, group uint64, clientID string) (string, error) {

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -153,6 +154,9 @@ func (s *Store) CheckWritable() error {
 	}
 	return err
 }
+
+// GetSyncDuration returns the recent mean time that this node takes to sync fragments.
+func (s *Store) GetSyncDuration() time.Duration { return s.records.GetSyncDuration() }
 
 // handleStore syncs the fragments whose stamp is at least the one that it replies with.
 func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {

@@ -186,6 +186,18 @@ func TestLightLoadDoesNotWaitForTwoSlowHolders(t *testing.T) {
 	})
 }
 
+func TestSyncDurationFollowsDisk(t *testing.T) {
+	runWithOptions(t, 1, Options{}, func(t *testing.T, c *testCluster) {
+		for _, delay := range []time.Duration{10 * time.Millisecond, time.Millisecond} {
+			delaySyncs(c.Nodes[1].Disk, delay)
+			c.replicatePayloads(1, 200)
+			if duration := c.Nodes[1].Store.GetSyncDuration(); (duration - delay).Abs() > delay/10 {
+				t.Fatalf("GetSyncDuration returned %v, expected about %v", duration, delay)
+			}
+		}
+	})
+}
+
 func TestLoadMeterFollowsPayloadRate(t *testing.T) {
 	runWithOptions(t, 1, Options{}, func(t *testing.T, c *testCluster) {
 		for _, bytesPerSecond := range []int{lightBytesPerSecond / 2, 2 * lightBytesPerSecond, lightBytesPerSecond / 2} {

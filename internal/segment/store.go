@@ -36,7 +36,10 @@ import (
 	"github.com/acfl/acfl/internal/syncutil"
 )
 
-const defaultSegmentBytes = 32 << 20
+const (
+	defaultSegmentBytes = 32 << 20
+	syncHistoryLength   = 32
+)
 
 var (
 	// ErrNotFound is returned for a record that is absent or was found corrupt.
@@ -125,6 +128,8 @@ type Store struct {
 	// writeError is the result of the latest batch.
 	writeError error
 	diskUsage  vfs.DiskUsage
+	// syncDuration is the mean duration of about the last syncHistoryLength batches.
+	syncDuration time.Duration
 }
 
 // Open recovers the records in options.Directory, which it creates if necessary.
@@ -290,6 +295,13 @@ func (s *Store) Collect(throughStamp uint64, live map[Key]bool) {
 		}
 	}
 	syncutil.Notify(s.hasReclaimable)
+}
+
+// GetSyncDuration returns the recent mean time to write and sync a batch, waits for a processor included.
+func (s *Store) GetSyncDuration() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.syncDuration
 }
 
 // GetDiskState returns the recent usage of the file system, which is zero if

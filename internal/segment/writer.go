@@ -128,7 +128,7 @@ func (w *writer) commitBatch(batch []*writeRequest) error {
 	}
 	start := time.Now()
 	err := w.writeRecords(records)
-	s.metrics.batchSeconds.Observe(time.Since(start).Seconds())
+	s.recordDuration(time.Since(start))
 	if err != nil {
 		err = fmt.Errorf("write to %s store: %w", s.options.Name, err)
 		s.metrics.writeFailures.Inc()
@@ -144,6 +144,13 @@ func (w *writer) commitBatch(batch []*writeRequest) error {
 		w.sealActive()
 	}
 	return err
+}
+
+func (s *Store) recordDuration(duration time.Duration) {
+	s.metrics.batchSeconds.Observe(duration.Seconds())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.syncDuration += (duration - s.syncDuration) / syncHistoryLength
 }
 
 // recordOutcome indexes records if they were written, and returns the error of the previous batch.

@@ -55,6 +55,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	}
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)
+	e.setIntegerHeader(api.HeaderCost, reply.Cost)
 	return e.writeModel(reply.Model, api.HeaderHave, http.StatusNoContent)
 }
 

@@ -50,7 +50,7 @@ func (*fakeCoordinator) AdmitUpload(_ context.Context, clientID string, _ uint64
 }
 
 func (*fakeCoordinator) CheckIn(_ context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
-	return api.CheckInReply{Model: testModel, Ticket: string(request.Body), SettingsVersion: 3}, nil
+	return api.CheckInReply{Model: testModel, Ticket: string(request.Body), SettingsVersion: 3, Cost: 1000}, nil
 }
 
 // Upload reports the length and the capacity of the body as Index and Epoch, unless f.upload is set.
