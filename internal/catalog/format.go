@@ -34,6 +34,18 @@ func (b *Batch) Add(data []byte) []byte {
 	return digest[:]
 }
 
+// Split returns batches of at most maxBytes each, or of one larger blob.
+func (b *Batch) Split(maxBytes int) (parts []*Batch) {
+	byteCount := 0
+	for digest, data := range b.blobs {
+		if byteCount += len(data); len(parts) == 0 || byteCount > maxBytes {
+			parts, byteCount = append(parts, &Batch{blobs: map[blob.Digest][]byte{}}), len(data)
+		}
+		parts[len(parts)-1].blobs[digest] = data
+	}
+	return parts
+}
+
 // AddVector adds the blob of a centroid or a model and returns its digest. It refuses non-finite values.
 func (b *Batch) AddVector(values []float32) ([]byte, error) {
 	if !tensor.IsFinite(values) {

@@ -189,15 +189,10 @@ func (s *Store) ReadPendingVector(ctx context.Context, batch *Batch, digest []by
 
 // Replicate makes the blobs of batch durable on a majority of voters, for the catalog of that version.
 func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, voters []uint64) error {
-	for remaining := slices.Collect(maps.Values(batch.blobs)); len(remaining) > 0; {
-		count, byteCount := 1, len(remaining[0])
-		for ; count < len(remaining) && byteCount+len(remaining[count]) <= maxReplicationBytes; count++ {
-			byteCount += len(remaining[count])
-		}
-		if _, err := s.blobs.Replicate(ctx, version, remaining[:count], voters); err != nil {
+	for _, part := range batch.Split(maxReplicationBytes) {
+		if _, err := s.blobs.Replicate(ctx, version, slices.Collect(maps.Values(part.blobs)), voters); err != nil {
 			return fmt.Errorf("replicate blobs of version %d: %w", version, err)
 		}
-		remaining = remaining[count:]
 	}
 	return nil
 }

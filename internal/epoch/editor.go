@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/syncutil"
 )
+
+// maxEditChunkInterval is several times the duration of a chunk's transfer to 12 voters.
+const maxEditChunkInterval = 60 * time.Millisecond
 
 // rejectionError is the reason why an intent or an operation is dropped. It does not fail the epoch.
 type rejectionError struct{ error }
@@ -32,7 +37,7 @@ type editor struct {
 }
 
 // editCatalog returns the Publish command of the epoch, after replicating the blobs that its events create.
-func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control) (*ledgerpb.Publish, error) {
+func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, pacing time.Duration) (*ledgerpb.Publish, error) {
 	publish := &ledgerpb.Publish{
 		Epoch:      sealed.number,
 		Generation: control.Generation,
@@ -77,7 +82,23 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	if err := e.finishSeeds(advancedPool); err != nil {
 		return nil, err
 	}
-	return publish, d.Catalog.Replicate(ctx, &e.batch, sealed.number, control.Voters)
+	return publish, d.replicateEdits(ctx, &e.batch, sealed.number, control.Voters, pacing)
+}
+
+// replicateEdits spreads the transfer of batch over at most pacing, because every request waits for the leader's link.
+func (d *driver) replicateEdits(ctx context.Context, batch *catalog.Batch, version uint64, voters []uint64, pacing time.Duration) error {
+	if pacing == 0 {
+		return d.Catalog.Replicate(ctx, batch, version, voters)
+	}
+	chunks, startTime := batch.Split(maxChunkBytes), time.Now()
+	interval := min(pacing/time.Duration(max(len(chunks), 1)), maxEditChunkInterval)
+	for index, chunk := range chunks {
+		syncutil.Sleep(ctx, time.Duration(index)*interval-time.Since(startTime))
+		if err := d.Catalog.Replicate(ctx, chunk, version, voters); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func compareSeeds(left, right *ledgerpb.Seed) int {

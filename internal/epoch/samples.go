@@ -11,10 +11,10 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-// encodeSample uses I8, which is the precision that the reviewer stores.
+// encodeSample uses the encoding that clients use by default.
 func encodeSample(updateIndex int, signature []float32) *epochpb.Sample {
 	var builder tensor.Builder
-	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, tensor.I8)
+	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, tensor.SelectSignatureDType(tensor.I8, signature))
 	return &epochpb.Sample{UpdateIndex: uint32(updateIndex), Signature: builder.Encode()}
 }
 

@@ -159,7 +159,7 @@ func (x *GetSamplesReply) GetSamples() []*Sample {
 type Sample struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	UpdateIndex uint32                 `protobuf:"varint,1,opt,name=update_index,json=updateIndex,proto3" json:"update_index,omitempty"`
-	// A safetensors body with the signature in I8.
+	// A safetensors body with the signature.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
