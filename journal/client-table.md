@@ -68,6 +68,7 @@ and flushes from 6.7 to 5.2. The reads did not change. The store of 20 million c
 
 A snapshot is now sent at 16 MiB/s, after the experiment in `scale.md`. The limit ends after 90 s, because a much larger table would otherwise outlast
 the log that the leader retains. The scrub, which was 6% of a node's CPU after each start, reads 1 MiB/s instead of 8. Neither gain was measured by itself.
+The cost was: in `BenchmarkLargeState`, with 1.6 GB at 7,000 writes a second, an empty node votes after 134 and 136 s on 3 cores, against 25 s on 4 before.
 
 One verified run had three local nodes, 20 million clients, up to 292 groups and 500 check-ins a second. The leader was ready 1.1 s after its
 restart from SIGKILL. With an empty disk it was ready after 71 s, and meanwhile the p99 of each 5 s stayed under 125 ms. The peak memory was 1.9 GB.
