@@ -22,7 +22,7 @@ and the cluster keeps F32. Stochastic rounding and error feedback were therefore
 
 These models have no normalization layers. One scale for a vector of BatchNorm variances would round the small ones to zero, so a served I8 model now keeps its vectors in F16.
 
-## Signatures
+## Signatures, first attempt
 
 The guess was that I8 would be free here too, since its rounding is far below a signature's own noise. With the groups discovered, I8 deltas and models, and one seed:
 
@@ -40,10 +40,61 @@ dialect gets its group. To separate that noise from a real cost, I8 was run over
 | `dialects` | 8 | +0.00003 | -0.0037, +0.0033 | 240 and 240 |
 | `dialects-hard` | 9 | +0.0007 | -0.0049, **+0.016** | 269 and 268 |
 
-The worst community of `dialects-hard` stays three times over the limit, and the mean rose in 7 seeds of 9. That may still be noise, but it does not show that the limit holds.
-F16 and BF16 were not run over several seeds.
+The worst community of `dialects-hard` was three times over the limit, so signatures stayed F32 at first. That test had no control and no standard error,
+and it took the maximum of 30 noisy averages.
+
+## Signatures, second attempt
+
+Deltas and models are F32 here. The figures precede the grouping changes of commit 40813cc, unless stated.
+
+**The reviewer's input hardly changes**, because it stores signatures at 8 bits. From an I8 signature it derived the same scale for every client,
+and the same values for 97% of them. The others differ in one element of 4,096, rarely more.
+
+**Direct cost.** During an F32 replay each signature also competes in I8, against the same seeds. At 12 times, each client whose group differs is scored under both models.
+The last column is the squared shift of a community's centroid, relative to that centroid's sampling variance.
+
+| Workload | Check-ins that change group | Worst community at any time, nats | Added centroid variance, worst community |
+|---|---|---|---|
+| `dialects` | 5 of 66,000 | 0.0006 | 0.04% |
+| `dialects-hard`, worst of 14 seeds | 14 of 72,000 | 0.0021 | 0.02% |
+| `languages` | 4 of 71,818 | 0.0008 | 0.13% |
+| `languages`, `-unit-scales` | 4 of 71,818 | 0.0005 | 0.26% |
+| `languages-topical` | 3 of 71,838 | 0.0007 | 0.12% |
+| `single` | 5 of 66,000 | 0.0000 | 0.02% |
+| Rotated Fashion-MNIST, `-images` | 3 of 62,400 | 0.0000 | 0.07% |
+
+After 40813cc, one seed of the first three rows gave 0.0001, 0.0016 and 0.0001 nats. The other rows were not repeated.
+
+**End to end, with a control.** Flipping the last bit of each F32 element changed no loss on `dialects` or `dialects-hard`, so it is useless as a control.
+F16, whose rounding is far finer than I8's, serves instead. On `dialects-hard`, with standard errors:
+
+| Signature | Seeds in which a community loses over 0.005 | Mean over communities | Worst community, averaged over seeds | p | Recovered, and with F32 |
+|---|---|---|---|---|---|
+| F16 | 10 of 13 | -0.0000 ± 0.0003 | +0.0015 ± 0.0011 | 0.88 | 387 and 389 |
+| I8 | 13 of 14 | +0.0004 ± 0.0003 | **+0.0056** ± 0.0050 | 0.24 | 418 and 419 |
+
+p is the share of random sign flips of the seeds' differences that give a worst average at least as large. I8's worst average is just over the limit, but within the noise:
+one seed contributes 0.065, and the other 13 average 0.001. With this many seeds the test cannot resolve 0.005 for one community, so the choice rests on the direct cost.
+
+**Other models.** One scale covers the whole signature. `-outlier` and `-common-mean` add one vector to all signatures, which changes no distance but enlarges the scale.
+One seed, without the fallback below:
+
+| Added | Direct cost, worst community | Recovered, I8 and F32 | With a 16-bit reviewer sample: direct cost, and recovered with F32 |
+|---|---|---|---|
+| A mean of 10 times the norm, `dialects-hard` | 0.0016 | 30 and 30 | |
+| 30 times, `dialects` | 0.0008 | 30 and 30 | |
+| 100 times, `dialects` | **0.017** | 16 and 14 | **0.007**, 30 |
+| One element of 400 times the root mean square, `dialects` | **0.013** | 9 and 8 | **0.049**, 30 |
+
+Where I8 failed, F32 signatures failed too, because of the reviewer's 8-bit sample. A client can detect outliers, so it sends F32 if I8 would round more than a quarter
+of the nonzero elements to zero. No signature of the workloads in the first table exceeded 19%, and the median with the outlier was 92%. A client cannot detect a common mean.
+
+On a real node, I8 and F32 gave the same partition for `examples/next_word.py` with and without scales, for the Flower client of the tests, and for a Flower logistic regression
+with one unnormalized feature of size 1, 100 or 1,000. At 1,000 both merged the two communities; from 100 on, the fallback applies.
+Without that feature, a community's mean signature was at most 2.6 times its clients' deviation.
 
 ## Choice
 
-I8 deltas, I8 models, F32 signatures: about 140 KB a check-in. I8 signatures would save another 24 KB, and remain an option.
+I8 deltas, models and signatures, with the F32 fallback for signatures with outliers: about 116 KB a check-in, against 140 KB with F32 signatures.
+The fallback's test takes 7 µs for 4,096 elements.
 On 3 real nodes with I8 throughout, `dialects` recovered 30 of 30 communities, and applied all 60,000 acknowledged updates.

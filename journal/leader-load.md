@@ -35,6 +35,6 @@ ordinary latency, and each refusal costs a client a second or more: p99 was 3.1 
 
 ## Not tried
 
-- Signatures are a quarter of an I8 upload. Smaller ones failed the quality limit (`encodings.md`), possibly by chance.
+- F32 signatures were a quarter of an I8 upload. They have since become I8 (`encodings.md`).
 - Ordering first and replicating one sum for many updates. In one 20 ms batch a node sees about 11 updates of 30 to 200 groups,
   and a float32 sum is four times an I8 update, so by calculation it sends more bytes unless clients are routed by group.
