@@ -23,8 +23,9 @@ That misses an update summed twice within its own epoch, because one rise looks 
 a group and a base model. Removing deduplication showed why it is needed: `marks` found nothing, since the parallel copies all landed in one epoch.
 
 Wrong guess: that the coefficient is at most proportional to the balance weight. A fault-free run gave 132 violations in 1,294 pairs.
-An update's own weight is left out of its staleness, so the heavier update's rate is up to 1 + 1/`step_damping` times the lighter's.
+An update's own weight was left out of its staleness, so the heavier update's rate was up to 1 + 1/`step_damping` times the lighter's.
 The check now bounds the ratio of rates on both sides, which detects a doubling of either update.
+Since the step rule gives like updates equal rates (`step-rule.md`), the bounds are 0.99 and 1.01; they were 0.99 and 1.75.
 
 ## The fence model
 

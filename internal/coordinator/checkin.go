@@ -59,7 +59,7 @@ func (c *Coordinator) issueTicket(state *catalog.State, group uint64, clientID s
 	return c.TicketKeys.Sign(ticket.Ticket{
 		Group:                group,
 		Version:              state.GetVersion(),
-		AbsorbedMass:         state.Pool.GetSeed(group).GetAbsorbedMass(),
+		AbsorbedMass:         state.Pool.GetSeed(group).GetReleasedMass(),
 		TaskTimeMilliseconds: state.View.Catalog.TaskTimeMilliseconds,
 		IssueTimeUnixSeconds: c.Now().Unix(),
 	}, state.Task.ID, clientID)

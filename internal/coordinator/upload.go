@@ -100,6 +100,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		LocalLoss:        parsed.LocalLoss,
 	}
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
+	update.Alignment = new(state.Pool.MeasureAlignment(evaluated.Group, parsed.Signature, state.Task.SketchUpdate(parsed)))
 	return nil
 }
 

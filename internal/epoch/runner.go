@@ -152,7 +152,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		}
 		update.Client = grouping.ClientKey(record.Client)
 		update.Group = view.ResolveGroup(record.Group).Id
-		update.Balance = record.Balance
+		update.Balance, update.Alignment = record.Balance, record.Alignment
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	sealed.plan = state.Pool.PlanEpoch(sealed.updates, sealed.getTaskTime())

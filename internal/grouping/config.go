@@ -37,7 +37,7 @@ type Config struct {
 	// MinGroupClients is the fewest distinct clients that a split puts on either side.
 	MinGroupClients int `toml:"min_group_clients" json:"min_group_clients"`
 
-	// StepSize is eta in the model step eta * b / (StepDamping + s), for balance b and staleness s.
+	// StepSize is eta in the model step eta * w / (StepDamping + s), for weight w and staleness s.
 	// Below pi/2 the step is stable under any fixed delay, even if clients train to convergence.
 	StepSize float64 `toml:"step_size" json:"step_size"`
 	// StepDamping is the balanced mass that is added to every update's staleness.
@@ -66,7 +66,7 @@ func DefaultConfig() Config {
 		MergeEffectSize:        0.18,
 		MinGroupClients:        8,
 		StepSize:               1.5,
-		StepDamping:            2,
+		StepDamping:            1.5,
 		ClipMultiple:           3,
 		MinReleaseClients:      5,
 	}

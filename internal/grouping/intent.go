@@ -118,7 +118,7 @@ func (p *Pool) getGroup(id uint64) (*Seed, error) {
 // It must accompany any step that drops the group's unreleased updates.
 func (p *Pool) ClearContributors(id uint64) *Pool {
 	next := p.GetSeed(id).clone()
-	next.state.Contributors = nil
+	next.state.Contributors, next.state.UnreleasedMass = nil, 0
 	return p.replaceSeeds(0, next)
 }
 
@@ -170,7 +170,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
 	to.Support += from.Support
 	if change.Type == api.EventMerge {
-		to.Contributors = nil
+		to.Contributors, to.UnreleasedMass = nil, 0
 	} else {
 		// A retired group may have had one client or none, so the result waits for an ordinary release.
 		to.Contributors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(to.Contributors, from.Contributors))))
@@ -220,7 +220,8 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	parent := group.clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
 		CreatedAt: now, FadedAt: now, ActiveAt: now,
-		DeltaNorm: group.state.DeltaNorm, LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
+		DeltaNorm: group.state.DeltaNorm, ExampleCount: group.state.ExampleCount,
+		LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++

@@ -9,15 +9,6 @@ import (
 	"github.com/acfl/acfl/internal/tensor"
 )
 
-const (
-	// maxRateMultiple bounds an update's step rate relative to its group's median in the epoch.
-	maxRateMultiple = 4
-	// priorNormCount is the weight, in updates, of the task's median norm in a new group's.
-	priorNormCount = 4
-	// minModelCoefficient keeps every accepted update's weight above zero in float32.
-	minModelCoefficient = 1e-30
-)
-
 // Step holds the coefficients of one update. The caller computes
 //
 //	model[Group]        += Model * delta
@@ -35,11 +26,12 @@ type Plan struct {
 	// Steps[i] belongs to the i-th update.
 	Steps []Step
 
-	config           Config
-	updates          []Update
-	now              float64
-	seeds            map[uint64]*seedPlan
-	getTaskDeltaNorm func() float64
+	config                Config
+	updates               []Update
+	now                   float64
+	seeds                 map[uint64]*seedPlan
+	getTaskDeltaNorm      func() float64
+	isAlignmentConclusive bool
 }
 
 // seedPlan is the part of a Plan that concerns one seed.
@@ -57,8 +49,9 @@ type seedPlan struct {
 func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	plan := &Plan{
 		Steps: make([]Step, len(updates)), config: p.config, updates: updates, now: now,
-		seeds:            make(map[uint64]*seedPlan, len(p.seeds)),
-		getTaskDeltaNorm: sync.OnceValue(func() float64 { return p.estimateDeltaNorm(updates) }),
+		seeds:                 make(map[uint64]*seedPlan, len(p.seeds)),
+		getTaskDeltaNorm:      sync.OnceValue(func() float64 { return p.estimateDeltaNorm(updates) }),
+		isAlignmentConclusive: p.isAlignmentConclusive(),
 	}
 	for _, seed := range p.seeds {
 		plan.seeds[seed.ID] = &seedPlan{next: seed.clone(), retention: 1}
@@ -84,20 +77,6 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		plan.recordReports(seed)
 	}
 	return plan
-}
-
-// estimateDeltaNorm returns the median over the groups' median norms and the norms of updates.
-func (p *Pool) estimateDeltaNorm(updates []Update) float64 {
-	var norms []float64
-	for _, seed := range p.seeds {
-		if seed.state.DeltaNorm != nil {
-			norms = append(norms, seed.state.DeltaNorm.Value)
-		}
-	}
-	for index := range updates {
-		norms = append(norms, clampStatistic(updates[index].DeltaNorm, minDivisor))
-	}
-	return ComputeMedian(norms)
 }
 
 // AdvanceSeed returns the seed after the epoch, and whether its served model advances to its working
@@ -172,42 +151,6 @@ func (p *Plan) planPush(seed *seedPlan) {
 	}
 }
 
-// planModelStep gives each delta the coefficient StepSize * b / (StepDamping + s), where s is the
-// mass that the group has absorbed since the client's base model, this epoch's included.
-func (p *Plan) planModelStep(seed *seedPlan) {
-	if len(seed.served) == 0 {
-		return
-	}
-	state := seed.next.state
-	norms := make([]float64, len(seed.served))
-	for position, index := range seed.served {
-		state.AbsorbedMass += p.updates[index].getWeight()
-		norms[position] = clampStatistic(p.updates[index].DeltaNorm, minDivisor)
-	}
-	if state.DeltaNorm == nil {
-		// Otherwise an oversized first delta would be its own median, and escape clipping.
-		state.DeltaNorm = &RunningMedian{Value: p.getTaskDeltaNorm(), Count: priorNormCount}
-	}
-	state.DeltaNorm = state.DeltaNorm.addValues(norms)
-	rates := make([]float64, len(seed.served))
-	for position, index := range seed.served {
-		update := &p.updates[index]
-		// An update that was trained from another group's model is maximally stale.
-		staleness := state.AbsorbedMass - update.getWeight()
-		if update.BaseGroup == seed.next.ID {
-			staleness = max(staleness-clampStatistic(update.BaseMass, 0), 0)
-		}
-		rates[position] = p.config.StepSize / (p.config.StepDamping + staleness)
-	}
-	maxRate := maxRateMultiple * ComputeMedian(rates)
-	for position, index := range seed.served {
-		// Squaring the factor makes a delta count for less the further it exceeds the limit.
-		clip := min(p.config.ClipMultiple*state.DeltaNorm.Value/norms[position], 1)
-		coefficient := p.updates[index].getWeight() * min(rates[position], maxRate) * clip * clip
-		p.Steps[index].Model = float32(max(coefficient, minModelCoefficient))
-	}
-}
-
 // recordActivity fades the support and adds the epoch's mass to it.
 func (p *Plan) recordActivity(seed *seedPlan) {
 	state := seed.next.state
@@ -259,5 +202,6 @@ func (p *Plan) recordReports(seed *seedPlan) {
 	}
 	if len(state.Contributors) >= p.config.MinReleaseClients {
 		seed.release, state.Contributors = true, nil
+		state.LastReleaseMass, state.UnreleasedMass = state.UnreleasedMass, 0
 	}
 }

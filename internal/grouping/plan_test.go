@@ -25,7 +25,7 @@ func newFreshUpdates(pool *Pool, count int) []Update {
 	for index := range updates {
 		updates[index] = Update{
 			Client: ClientKey{byte(index), byte(index >> 8)}, Outcome: Outcome{Group: 1, Winner: 1, SquaredDistance: 1},
-			Balance: BalanceOne, BaseGroup: 1, BaseMass: pool.GetSeed(1).GetAbsorbedMass(), DeltaNorm: 1,
+			Balance: BalanceOne, BaseGroup: 1, BaseMass: pool.GetSeed(1).GetReleasedMass(), DeltaNorm: 1,
 		}
 	}
 	return updates
@@ -67,60 +67,8 @@ func TestWinnerIsPulledAndRivalIsPushed(t *testing.T) {
 	checkClose(t, "the winner's centroid", next.GetSeed(1).Centroid[0], 1.0/11)
 	checkClose(t, "the rival's centroid", next.GetSeed(2).Centroid[0], 3+2*pool.config.RivalPush/11)
 	checkClose(t, "the third centroid", next.GetSeed(3).Centroid[0], 9)
-	if pool.GetSeed(1).Centroid[0] != 0 || pool.GetSeed(1).GetAbsorbedMass() != 0 {
+	if pool.GetSeed(1).Centroid[0] != 0 || pool.GetSeed(1).GetReleasedMass() != 0 {
 		t.Error("the epoch modified the old pool")
-	}
-}
-
-func TestStalenessIsCountedInAbsorbedMass(t *testing.T) {
-	pool := newTestPool([]float32{0})
-	pool, _ = advancePool(pool, newFreshUpdates(pool, 6), nil, 0)
-	updates := newFreshUpdates(pool, 3)
-	updates[1].BaseMass = 4
-	updates[2].BaseGroup = 7
-	steps := pool.PlanEpoch(updates, 1e6).Steps
-	for index, staleness := range []float64{2, 2 + 2, 2 + 6} {
-		checkClose(t, "the coefficient", steps[index].Model, pool.config.StepSize/(pool.config.StepDamping+staleness))
-	}
-}
-
-func TestBusyEpochTakesBoundedStep(t *testing.T) {
-	pool := newTestPool([]float32{0})
-	var total float64
-	for _, step := range pool.PlanEpoch(newFreshUpdates(pool, 20_000), 0).Steps {
-		total += float64(step.Model)
-	}
-	checkClose(t, "the sum of the coefficients", total, pool.config.StepSize*20_000/(pool.config.StepDamping+19_999))
-}
-
-func TestFreshUpdateCannotDominateStaleOnes(t *testing.T) {
-	pool := newTestPool([]float32{0})
-	pool, _ = advancePool(pool, newFreshUpdates(pool, 5000), nil, 0)
-	updates := newFreshUpdates(pool, 9)
-	for index := range updates[1:] {
-		updates[1+index].BaseMass = 0
-	}
-	steps := pool.PlanEpoch(updates, 0).Steps
-	checkClose(t, "the ratio of the fresh coefficient to a stale one", steps[0].Model/steps[1].Model, maxRateMultiple)
-}
-
-func TestOversizedDeltaCountsForLessThanOrdinaryOne(t *testing.T) {
-	pool := newTestPool([]float32{0})
-	pool, _ = advancePool(pool, newFreshUpdates(pool, 20), nil, 0)
-	updates := newFreshUpdates(pool, 1)
-	ordinary := pool.PlanEpoch(updates, 0).Steps[0].Model
-	updates[0].DeltaNorm = 100
-	if oversized := pool.PlanEpoch(updates, 0).Steps[0].Model; oversized <= 0 || 100*oversized > ordinary/2 {
-		t.Errorf("the coefficients are %v for norm 100 and %v for norm 1", oversized, ordinary)
-	}
-}
-
-func TestFirstDeltaOfGroupIsClippedByOtherGroups(t *testing.T) {
-	pool := newTestPool([]float32{0}, []float32{9})
-	updates := newFreshUpdates(pool, 3)
-	updates[0].Group, updates[0].DeltaNorm = 2, 100
-	if coefficient := pool.PlanEpoch(updates, 0).Steps[0].Model; 100*coefficient > 1 {
-		t.Errorf("a first delta of norm 100 has the coefficient %v; expected a step of norm below 1", coefficient)
 	}
 }
 

@@ -53,6 +53,7 @@ func (m *poolMachine) runEpoch(t *rapid.T) {
 			Client: ClientKey{rapid.Byte().Draw(t, "client")}, Outcome: outcome, Balance: rapid.Uint32().Draw(t, "balance"),
 			BaseGroup: m.drawID(t), BaseMass: float64(anyFloat.Draw(t, "baseMass")),
 			StalenessSeconds: anyFloat.Draw(t, "staleness"), DeltaNorm: anyFloat.Draw(t, "norm"),
+			ExampleCount: rapid.Uint32().Draw(t, "exampleCount"), Alignment: rapid.Ptr(rapid.Int32(), true).Draw(t, "alignment"),
 			ServedLoss: rapid.Ptr(anyFloat, true).Draw(t, "served"), LocalLoss: rapid.Ptr(anyFloat, true).Draw(t, "local"),
 		}
 	}

@@ -100,8 +100,9 @@ func (s *Seed) setCentroid(centroid []float32) {
 // GetState returns the seed's statistics, which the caller must not modify.
 func (s *Seed) GetState() *SeedState { return s.state }
 
-// GetAbsorbedMass returns the clock in which the staleness of this group's updates is counted.
-func (s *Seed) GetAbsorbedMass() float64 { return s.state.AbsorbedMass }
+// GetReleasedMass returns the absorbed mass that the served model holds. The staleness of an update
+// that is trained from that model counts from it.
+func (s *Seed) GetReleasedMass() float64 { return s.state.AbsorbedMass - s.state.UnreleasedMass }
 
 // Summarize returns the statistics that operators see.
 func (s *Seed) Summarize(now float64) api.GroupStatistics {

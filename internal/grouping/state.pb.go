@@ -34,9 +34,16 @@ type SeedState struct {
 	CentroidNoise float64 `protobuf:"fixed64,6,opt,name=centroid_noise,json=centroidNoise,proto3" json:"centroid_noise,omitempty"`
 	// The running median of the squared distance from the centroid to the signatures that it wins.
 	SquaredRadius *RunningMedian `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
-	// All the mass that the model has absorbed. It never decreases.
-	AbsorbedMass float64        `protobuf:"fixed64,8,opt,name=absorbed_mass,json=absorbedMass,proto3" json:"absorbed_mass,omitempty"`
-	DeltaNorm    *RunningMedian `protobuf:"bytes,9,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
+	// The sum of the weights of all updates in the model step. It never decreases.
+	AbsorbedMass float64 `protobuf:"fixed64,8,opt,name=absorbed_mass,json=absorbedMass,proto3" json:"absorbed_mass,omitempty"`
+	// The part of absorbed_mass that the served model lacks, and the part that its last release added.
+	UnreleasedMass  float64        `protobuf:"fixed64,33,opt,name=unreleased_mass,json=unreleasedMass,proto3" json:"unreleased_mass,omitempty"`
+	LastReleaseMass float64        `protobuf:"fixed64,34,opt,name=last_release_mass,json=lastReleaseMass,proto3" json:"last_release_mass,omitempty"`
+	DeltaNorm       *RunningMedian `protobuf:"bytes,9,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
+	ExampleCount    *RunningMedian `protobuf:"bytes,30,opt,name=example_count,json=exampleCount,proto3" json:"example_count,omitempty"`
+	// The shares of recent updates whose deltas were strongly and weakly aligned with their signatures.
+	StrongAlignmentShare *RunningMean `protobuf:"bytes,31,opt,name=strong_alignment_share,json=strongAlignmentShare,proto3" json:"strong_alignment_share,omitempty"`
+	WeakAlignmentShare   *RunningMean `protobuf:"bytes,32,opt,name=weak_alignment_share,json=weakAlignmentShare,proto3" json:"weak_alignment_share,omitempty"`
 	// Prefixes of the keys of the clients that contributed since the last release.
 	Contributors []uint64 `protobuf:"fixed64,10,rep,packed,name=contributors,proto3" json:"contributors,omitempty"`
 	// The mass won, decayed to the time faded_at.
@@ -150,9 +157,44 @@ func (x *SeedState) GetAbsorbedMass() float64 {
 	return 0
 }
 
+func (x *SeedState) GetUnreleasedMass() float64 {
+	if x != nil {
+		return x.UnreleasedMass
+	}
+	return 0
+}
+
+func (x *SeedState) GetLastReleaseMass() float64 {
+	if x != nil {
+		return x.LastReleaseMass
+	}
+	return 0
+}
+
 func (x *SeedState) GetDeltaNorm() *RunningMedian {
 	if x != nil {
 		return x.DeltaNorm
+	}
+	return nil
+}
+
+func (x *SeedState) GetExampleCount() *RunningMedian {
+	if x != nil {
+		return x.ExampleCount
+	}
+	return nil
+}
+
+func (x *SeedState) GetStrongAlignmentShare() *RunningMean {
+	if x != nil {
+		return x.StrongAlignmentShare
+	}
+	return nil
+}
+
+func (x *SeedState) GetWeakAlignmentShare() *RunningMean {
+	if x != nil {
+		return x.WeakAlignmentShare
 	}
 	return nil
 }
@@ -428,7 +470,8 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\racfl.grouping\"\xcd\a\n" +
+	"\vstate.proto\x12\racfl.grouping\"\x85\n" +
+	"\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -438,9 +481,14 @@ const file_state_proto_rawDesc = "" +
 	"\rcentroid_mass\x18\x05 \x01(\x01R\fcentroidMass\x12%\n" +
 	"\x0ecentroid_noise\x18\x06 \x01(\x01R\rcentroidNoise\x12C\n" +
 	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x12#\n" +
-	"\rabsorbed_mass\x18\b \x01(\x01R\fabsorbedMass\x12;\n" +
+	"\rabsorbed_mass\x18\b \x01(\x01R\fabsorbedMass\x12'\n" +
+	"\x0funreleased_mass\x18! \x01(\x01R\x0eunreleasedMass\x12*\n" +
+	"\x11last_release_mass\x18\" \x01(\x01R\x0flastReleaseMass\x12;\n" +
 	"\n" +
-	"delta_norm\x18\t \x01(\v2\x1c.acfl.grouping.RunningMedianR\tdeltaNorm\x12\"\n" +
+	"delta_norm\x18\t \x01(\v2\x1c.acfl.grouping.RunningMedianR\tdeltaNorm\x12A\n" +
+	"\rexample_count\x18\x1e \x01(\v2\x1c.acfl.grouping.RunningMedianR\fexampleCount\x12P\n" +
+	"\x16strong_alignment_share\x18\x1f \x01(\v2\x1a.acfl.grouping.RunningMeanR\x14strongAlignmentShare\x12L\n" +
+	"\x14weak_alignment_share\x18  \x01(\v2\x1a.acfl.grouping.RunningMeanR\x12weakAlignmentShare\x12\"\n" +
 	"\fcontributors\x18\n" +
 	" \x03(\x06R\fcontributors\x12\x18\n" +
 	"\asupport\x18\v \x01(\x01R\asupport\x12\x19\n" +
@@ -492,19 +540,22 @@ var file_state_proto_goTypes = []any{
 	(*RunningMedian)(nil), // 3: acfl.grouping.RunningMedian
 }
 var file_state_proto_depIdxs = []int32{
-	3, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	3, // 1: acfl.grouping.SeedState.delta_norm:type_name -> acfl.grouping.RunningMedian
-	2, // 2: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	2, // 3: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	2, // 4: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	2, // 5: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	2, // 6: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	1, // 7: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	3,  // 1: acfl.grouping.SeedState.delta_norm:type_name -> acfl.grouping.RunningMedian
+	3,  // 2: acfl.grouping.SeedState.example_count:type_name -> acfl.grouping.RunningMedian
+	2,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	2,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	2,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	2,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	2,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	2,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	2,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	1,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

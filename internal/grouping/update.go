@@ -45,6 +45,8 @@ type Update struct {
 	StalenessSeconds float32
 	DeltaNorm        float32
 	ExampleCount     uint32
+	// Alignment is the result of Pool.MeasureAlignment, or nil if the ingress did not measure it.
+	Alignment *int32
 	// ServedLoss and LocalLoss are nil unless the client reported them.
 	ServedLoss, LocalLoss *float32
 }
@@ -64,7 +66,7 @@ const (
 	statisticsSize    = 57
 )
 
-// MarshalStatistics encodes every field but Client, Group and Balance.
+// MarshalStatistics encodes every field but Client, Group, Balance and Alignment.
 func (u *Update) MarshalStatistics() []byte {
 	data := append(make([]byte, 0, statisticsSize), statisticsVersion)
 	for _, word := range [...]uint64{u.Winner, u.Rival, u.BaseGroup, math.Float64bits(u.BaseMass)} {

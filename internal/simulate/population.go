@@ -9,6 +9,7 @@ import (
 
 	"github.com/acfl/acfl/internal/simulate/model"
 	"github.com/acfl/acfl/internal/simulate/workload"
+	"github.com/acfl/acfl/internal/task"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -24,6 +25,7 @@ const (
 // so several replays, also concurrent ones, share that work.
 type Population struct {
 	Workload *workload.Workload
+	Task     *task.Task
 	// devices is indexed by client, then by phase.
 	devices [][]*device
 }
@@ -39,11 +41,11 @@ type device struct {
 
 // NewPopulation returns the clients of w.
 func NewPopulation(ctx context.Context, w *workload.Workload) (*Population, error) {
-	project, err := newProjection(w)
+	parsed, err := parseTask(w)
 	if err != nil {
 		return nil, err
 	}
-	p := &Population{Workload: w, devices: make([][]*device, len(w.Clients))}
+	p := &Population{Workload: w, Task: parsed, devices: make([][]*device, len(w.Clients))}
 	var localSchedule model.Schedule
 	var tuningSplits []dataSplit
 	for index, client := range w.Clients {
@@ -58,7 +60,7 @@ func NewPopulation(ctx context.Context, w *workload.Workload) (*Population, erro
 				if phase.Train.CountExamples() == 0 {
 					return nil
 				}
-				signature := project(model.ComputeGradient(w.InitialParameters, phase.Train))
+				signature := parsed.SketchGradient(model.ComputeGradient(w.InitialParameters, phase.Train))
 				if client.Behavior == workload.Noise {
 					replaceWithNoise(signature, uint64(index))
 				}

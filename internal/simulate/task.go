@@ -1,22 +1,16 @@
 package simulate
 
 import (
-	"encoding/binary"
 	"fmt"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/simulate/model"
 	"github.com/acfl/acfl/internal/simulate/workload"
 	"github.com/acfl/acfl/internal/task"
-	"github.com/acfl/acfl/internal/tensor"
 )
 
 // SignatureSize is the length of simulated clients' signatures.
 const SignatureSize = task.DefaultSignatureSize
-
-// projection maps a mean gradient to a signature, with the task's buckets and weights.
-type projection func(gradient []float32) []float32
 
 // encodeTask returns the body of PUT /v1/task.
 func encodeTask(w *workload.Workload) ([]byte, error) {
@@ -39,36 +33,12 @@ func nameParameters(tensors []model.Tensor, values []float32) client.Parameters 
 	return parameters
 }
 
-// newProjection takes the sketch from the reference model that a cluster serves for w's task.
-// Signatures are therefore the same with every backend, and can be shared between replays.
-func newProjection(w *workload.Workload) (projection, error) {
+// parseTask returns the task that a cluster derives from w. Its sketch, and so every signature,
+// is the same with every backend.
+func parseTask(w *workload.Workload) (*task.Task, error) {
 	body, err := encodeTask(w)
 	if err != nil {
 		return nil, fmt.Errorf("encode task: %w", err)
 	}
-	parsed, err := task.Parse(body)
-	if err != nil {
-		return nil, err
-	}
-	reference, err := tensor.Parse(parsed.EncodeReference())
-	if err != nil {
-		return nil, err
-	}
-	var buckets []byte
-	var weights []float32
-	for _, t := range w.Tensors {
-		bucketTensor, _ := reference.FindTensor(api.BucketPrefix + t.Name)
-		values, err := reference.GetFloats(api.WeightPrefix+t.Name, t.Shape)
-		if err != nil {
-			return nil, err
-		}
-		buckets, weights = append(buckets, bucketTensor.Data...), append(weights, values.Decode()...)
-	}
-	return func(gradient []float32) []float32 {
-		signature := make([]float32, SignatureSize)
-		for i, value := range gradient {
-			signature[binary.LittleEndian.Uint32(buckets[4*i:])] += weights[i] * value
-		}
-		return signature
-	}, nil
+	return task.Parse(body)
 }

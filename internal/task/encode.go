@@ -3,7 +3,6 @@ package task
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/tensor"
@@ -26,7 +25,7 @@ func (t *Task) EncodeModel(parameters []float32, encoding api.Encoding) ([]byte,
 // trainable tensor its I32 buckets and F32 weights.
 func (t *Task) EncodeReference() []byte {
 	builder := t.buildModel(t.InitialParameters, tensor.F32)
-	buckets, weights := t.computeSketch()
+	buckets, weights := t.getSketch()
 	for _, trainable := range t.trainable {
 		data := make([]byte, 0, 4*(trainable.end-trainable.begin))
 		for _, bucket := range buckets[trainable.begin:trainable.end] {
@@ -47,24 +46,4 @@ func (t *Task) buildModel(parameters []float32, dtype tensor.DType) *tensor.Buil
 		builder.AddTensor(frozen)
 	}
 	return builder
-}
-
-// computeSketch derives the count sketch from the task's digest. The buckets are a random
-// permutation modulo SignatureSize, so they are evenly filled, and a model with at most
-// SignatureSize parameters has no collisions.
-//
-// Stored centroids are only meaningful under this exact sketch. It therefore uses only the
-// specified ChaCha8 output stream, and no library shuffle whose algorithm could change.
-func (t *Task) computeSketch() (buckets []uint32, weights []float32) {
-	random := rand.NewChaCha8(t.digest)
-	buckets = make([]uint32, t.ParameterCount)
-	weights = make([]float32, t.ParameterCount)
-	for i := range buckets {
-		bits := random.Uint64()
-		other := (bits >> 1) % uint64(i+1)
-		buckets[i] = buckets[other]
-		buckets[other] = uint32(i % t.SignatureSize)
-		weights[i] = t.signatureScales[i] * (1 - 2*float32(bits&1))
-	}
-	return buckets, weights
 }

@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/tensor"
@@ -62,6 +63,7 @@ type Task struct {
 	// signatureScales is parallel to InitialParameters.
 	signatureScales []float32
 	digest          [sha256.Size]byte
+	getSketch       func() (buckets []uint32, weights []float32)
 }
 
 // trainableTensor locates a tensor in the parameter vector.
@@ -106,6 +108,7 @@ func Parse(body []byte) (*Task, error) {
 	}
 	t.setBodyLimits()
 	t.setID()
+	t.getSketch = sync.OnceValues(t.computeSketch)
 	return t, nil
 }
 

@@ -2,6 +2,7 @@ package task
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -37,6 +38,32 @@ func TestParseUpdateDecodesEveryEncoding(t *testing.T) {
 		}
 		if len(update.Signature) != 32 || update.Signature[31] != 1 || *update.ServedLoss != 2.5 || update.LocalLoss != nil {
 			t.Errorf("%s: update = %+v", dtype, update)
+		}
+	}
+}
+
+func TestSketchOfUpdateEqualsSignatureOfItsSampledValues(t *testing.T) {
+	var builder tensor.Builder
+	random := rand.New(rand.NewPCG(1, 1))
+	builder.AddFloats("a", []int{30, 19}, tensor.DrawNormal(random, 30*19, 1), tensor.F32)
+	builder.AddFloats("b", []int{70, 21}, tensor.DrawNormal(random, 70*21, 1), tensor.F32)
+	task := require.Value(Parse(builder.Encode()))
+	sampled := make([]float32, task.ParameterCount)
+	for _, trainable := range task.trainable {
+		for index := trainable.begin; index < trainable.end; index++ {
+			if (index-trainable.begin)%sampleStride < sampleLength {
+				sampled[index] = task.InitialParameters[index]
+			}
+		}
+	}
+	expected := task.SketchGradient(sampled)
+	if !slices.Equal(task.SketchDelta(task.InitialParameters), expected) {
+		t.Error("SketchDelta differs from SketchGradient of the sampled values")
+	}
+	for _, dtype := range wireDTypes {
+		actual := task.SketchUpdate(require.Value(task.ParseUpdate(encodeUpdate(task, dtype))))
+		if share := tensor.SquaredDistance(actual, expected) / tensor.Dot(expected, expected); !(share < 1e-3) {
+			t.Errorf("%s: the relative squared error of SketchUpdate is %v, expected less than 0.001", dtype, share)
 		}
 	}
 }
@@ -137,6 +164,12 @@ func BenchmarkParseUpdate(b *testing.B) {
 		b.Run(string(dtype), func(b *testing.B) {
 			for b.Loop() {
 				require.Value(task.ParseUpdate(body))
+			}
+		})
+		b.Run("SketchUpdate/"+string(dtype), func(b *testing.B) {
+			update := require.Value(task.ParseUpdate(body))
+			for b.Loop() {
+				task.SketchUpdate(update)
 			}
 		})
 	}

@@ -84,7 +84,7 @@ func (v Floats) Len() int { return v.length }
 // Decode returns a copy of the values.
 func (v Floats) Decode() []float32 {
 	values := make([]float32, v.length)
-	v.decodeRange(values, 0)
+	v.DecodeRange(values, 0)
 	return values
 }
 
@@ -94,7 +94,7 @@ func (v Floats) Measure() Norms {
 	var norms Norms
 	for offset := 0; offset < v.length; offset += chunkLength {
 		chunk := buffer[:min(chunkLength, v.length-offset)]
-		v.decodeRange(chunk, offset)
+		v.DecodeRange(chunk, offset)
 		norms = norms.Combine(Measure(chunk))
 	}
 	return norms
@@ -106,13 +106,13 @@ func (v Floats) AddTo(sum []float32, coefficient float32) {
 	var buffer [chunkLength]float32
 	for offset := 0; offset < v.length; offset += chunkLength {
 		chunk := buffer[:min(chunkLength, v.length-offset)]
-		v.decodeRange(chunk, offset)
+		v.DecodeRange(chunk, offset)
 		Axpy(coefficient, chunk, sum[offset:][:len(chunk)])
 	}
 }
 
-// decodeRange fills destination with the values from index offset on.
-func (v *Floats) decodeRange(destination []float32, offset int) {
+// DecodeRange fills destination with the values from index offset on.
+func (v *Floats) DecodeRange(destination []float32, offset int) {
 	end := offset + len(destination)
 	switch v.DType {
 	case F32:

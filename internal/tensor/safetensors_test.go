@@ -145,7 +145,7 @@ func BenchmarkEncodings(b *testing.B) {
 			run  func()
 		}{
 			{"Encode", func() { var builder Builder; builder.AddFloats("x", shape, values, dtype); builder.Encode() }},
-			{"Decode", func() { view.decodeRange(sum, 0) }},
+			{"Decode", func() { view.DecodeRange(sum, 0) }},
 			{"Measure", func() { view.Measure() }},
 			{"AddTo", func() { view.AddTo(sum, 0.5) }},
 		} {

@@ -112,14 +112,13 @@ func (h *History) groupMarkChanges() map[int][]MarkChange {
 }
 
 // The bounds on the ratio of two step rates. Summing either update twice moves it by a factor of 2, out of these bounds.
-const minRateRatio, maxRateRatio = 0.99, 1.75
+const minRateRatio, maxRateRatio = 0.99, 1.01
 
 // checkMarkWeights detects an update that was summed twice within its epoch.
 //
 // The load's updates have equal norms and example counts, so those with the same epoch, group and base model
-// differ only in their balance weights. A mark divided by its balance weight is the update's step rate.
-// An update's own weight does not count as staleness, so the heavier of two has from 1 to 1 + 1/step_damping
-// times the rate of the lighter; that is at most 1.5 with the default settings.
+// differ only in their balance weights. A mark divided by its balance weight is the update's step rate,
+// which is the same for all of them.
 func checkMarkWeights(history *History, result *CheckResult) {
 	type cohort struct{ epoch, group, baseGroup, baseVersion uint64 }
 	changes := history.groupMarkChanges()

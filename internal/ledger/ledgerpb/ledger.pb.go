@@ -592,7 +592,9 @@ type Update struct {
 	// Opaque to the ledger: grouping.Update.MarshalStatistics.
 	Statistics []byte `protobuf:"bytes,7,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// Set by the ledger, as a fraction of grouping.BalanceOne.
-	Balance       uint32 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
+	Balance uint32 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
+	// Opaque to the ledger: grouping.Update.Alignment. It is not in statistics, whose size 0.1.0 nodes check.
+	Alignment     *int32 `protobuf:"zigzag32,15,opt,name=alignment,proto3,oneof" json:"alignment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *Update) GetStatistics() []byte {
 func (x *Update) GetBalance() uint32 {
 	if x != nil {
 		return x.Balance
+	}
+	return 0
+}
+
+func (x *Update) GetAlignment() int32 {
+	if x != nil && x.Alignment != nil {
+		return *x.Alignment
 	}
 	return 0
 }
@@ -1990,7 +1999,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xdb\x01\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x8c\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2002,7 +2011,10 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\a \x01(\fR\n" +
 	"statistics\x12\x18\n" +
-	"\abalance\x18\b \x01(\rR\abalance\"R\n" +
+	"\abalance\x18\b \x01(\rR\abalance\x12!\n" +
+	"\talignment\x18\x0f \x01(\x11H\x00R\talignment\x88\x01\x01B\f\n" +
+	"\n" +
+	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"O\n" +
@@ -2210,6 +2222,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_Import)(nil),
 		(*Command_AbortImport)(nil),
 	}
+	file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

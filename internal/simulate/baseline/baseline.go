@@ -33,7 +33,7 @@ func (e Experiment) newAssignedBackend(groupCount int, assign func(simulate.Chec
 	e.Config.InitialSeeds = groupCount
 	return inprocess.New(inprocess.Options{
 		Config: e.Config, InitialParameters: e.Population.Workload.InitialParameters,
-		SignatureSize: simulate.SignatureSize, Seed: e.Seed, AssignGroup: assign,
+		SignatureSize: simulate.SignatureSize, SketchDelta: e.Population.Task.SketchDelta, Seed: e.Seed, AssignGroup: assign,
 	})
 }
 

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate"
+	"github.com/acfl/acfl/internal/simulate/inprocess"
 	"github.com/acfl/acfl/internal/simulate/workload"
 )
 
@@ -50,6 +52,28 @@ func TestCompareRanksTheMethodsOnDistinctCommunities(t *testing.T) {
 		if regret, found := bestRegrets[name]; !found || regret > 0.75*gain {
 			t.Errorf("%s has regret %g, expected it to gain on the global model's %g", name, regret, gain)
 		}
+	}
+}
+
+func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
+	m := workload.ResizeMixture(1)
+	m.ClientCount, m.VocabularySize, m.CheckInCount, m.DurationHours, m.StaleShare = 1000, 128, 1000, 2, 0
+	w := require.Value(workload.Generate(m, 1))
+	for index := 0; index < len(w.Clients); index += 7 {
+		w.Clients[index].Behavior = workload.SignFlip
+	}
+	e := Experiment{Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), OnStart: func(string) {}}
+	measureLoss := func(sketchDelta func([]float32) []float32, excludeFaulty bool) float64 {
+		backend := inprocess.New(inprocess.Options{
+			Config: e.Config, InitialParameters: w.InitialParameters, SignatureSize: simulate.SignatureSize,
+			SketchDelta: sketchDelta, AssignGroup: func(simulate.CheckIn) int { return 0 },
+		})
+		return simulate.NewReport(w, require.Value(e.replayTrace(t.Context(), "global", backend, excludeFaulty)), nil).MeanLoss
+	}
+	honestLoss := measureLoss(nil, true)
+	uncheckedRegret, checkedRegret := measureLoss(nil, false)-honestLoss, measureLoss(e.Population.Task.SketchDelta, false)-honestLoss
+	if !(uncheckedRegret > 0 && checkedRegret < uncheckedRegret/3) {
+		t.Errorf("the regret is %g with the alignment check and %g without; expected less than a third", checkedRegret, uncheckedRegret)
 	}
 }
 

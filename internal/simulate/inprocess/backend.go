@@ -23,6 +23,8 @@ type Options struct {
 	InitialParameters []float32
 	SignatureSize     int
 	Seed              uint64
+	// SketchDelta maps a delta to signature space. If it is nil, no alignment is measured.
+	SketchDelta func(delta []float32) []float32
 	// AssignGroup, if set, replaces the competition and turns the reviewer off. It returns an index
 	// below Config.InitialSeeds, and is called concurrently.
 	AssignGroup func(simulate.CheckIn) int
@@ -93,10 +95,10 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	}
 }
 
-// CheckIn returns the served model of the client's group. The ticket is that group's absorbed mass.
+// CheckIn returns the served model of the client's group. The ticket is that group's released mass.
 func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
 	group := b.computeOutcome(checkIn).Group
-	return simulate.Assignment{Group: group, Parameters: b.groups[group].Served, Ticket: b.pool.GetSeed(group).GetAbsorbedMass()}, nil
+	return simulate.Assignment{Group: group, Parameters: b.groups[group].Served, Ticket: b.pool.GetSeed(group).GetReleasedMass()}, nil
 }
 
 // Upload queues the update for the next Flush.
@@ -107,6 +109,9 @@ func (b *Backend) Upload(_ context.Context, upload simulate.Upload) error {
 		StalenessSeconds: float32(upload.UploadSeconds - upload.AtSeconds),
 		DeltaNorm:        float32(math.Sqrt(float64(tensor.Dot(upload.Delta, upload.Delta)))),
 		ExampleCount:     uint32(upload.ExampleCount), ServedLoss: upload.ServedLoss, LocalLoss: upload.LocalLoss,
+	}
+	if b.options.SketchDelta != nil {
+		update.Alignment = new(b.pool.MeasureAlignment(update.Group, upload.Signature, b.options.SketchDelta(upload.Delta)))
 	}
 	binary.LittleEndian.PutUint64(update.Client[:], uint64(upload.Client))
 	b.mutex.Lock()
