@@ -128,7 +128,7 @@ func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, fir
 		}
 	})
 	defer watchdog.Stop()
-	return s.sendTo(ctx, node, r, bytes.NewReader(r.body))
+	return s.sendTo(withCoalescing(ctx), node, r, bytes.NewReader(r.body))
 }
 
 // sendOnce sends a request that must not be repeated, or that streams, to a node that is ready.
@@ -153,7 +153,7 @@ func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error 
 }
 
 func (s *sender) sendTo(ctx context.Context, node *endpoint, r request, body io.Reader) error {
-	outgoing, err := http.NewRequestWithContext(withCoalescing(ctx), r.method, node.url+r.path, body)
+	outgoing, err := http.NewRequestWithContext(ctx, r.method, node.url+r.path, body)
 	if err != nil {
 		return permanentError{err}
 	}

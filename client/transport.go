@@ -47,6 +47,7 @@ func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 }
 
 // withCoalescing makes one message of the TLS records of a request that uses the returned context.
+// The body must be in memory, because the header is not sent before it.
 func withCoalescing(ctx context.Context) context.Context {
 	var current atomic.Pointer[coalesce.Conn]
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

@@ -16,22 +16,31 @@ var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, buf
 // Conn is the connection below TLS.
 type Conn struct {
 	net.Conn
-	// mutex is contended only when TLS writes from within Read.
+	// mutex is contended only when TLS writes from within Read or Close.
 	mutex  sync.Mutex
 	writer *bufio.Writer // nil outside a message
+	// While isFlushing, Write appends to deferred and does not block. tls.Conn.Close does not know of
+	// that flush, and its alert would otherwise wait for it until a timeout of 5 s.
+	isFlushing bool
+	deferred   []byte
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writer == nil {
+	switch {
+	case c.isFlushing:
+		c.deferred = append(c.deferred, data...)
+		return len(data), nil
+	case c.writer != nil:
+		return c.writer.Write(data)
+	default:
 		return c.Conn.Write(data)
 	}
-	return c.writer.Write(data)
 }
 
 // BeginMessage buffers the writes until EndMessage. The caller must not wait for
-// the peer's answer in between, which rules out HTTP/2 with its flow control.
+// the peer's answer in between, which rules out HTTP/2 with its flow control. Messages must not overlap.
 func (c *Conn) BeginMessage() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -48,10 +57,16 @@ func (c *Conn) EndMessage() error {
 	if c.writer == nil {
 		return nil
 	}
+	c.isFlushing = true
+	c.mutex.Unlock()
 	err := c.writer.Flush()
+	c.mutex.Lock()
+	if err == nil && len(c.deferred) > 0 {
+		_, err = c.Conn.Write(c.deferred)
+	}
 	c.writer.Reset(nil)
 	writerPool.Put(c.writer)
-	c.writer = nil
+	c.writer, c.isFlushing, c.deferred = nil, false, nil
 	if err != nil {
 		_ = c.Close()
 	}

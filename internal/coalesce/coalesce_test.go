@@ -57,3 +57,16 @@ func TestFailedFlushClosesConnection(t *testing.T) {
 		t.Fatalf("EndMessage returned %v, and isClosed is %t", err, recorder.isClosed)
 	}
 }
+
+func TestWriteDuringFlushFollowsTheMessage(t *testing.T) {
+	local, remote := net.Pipe()
+	connection := &Conn{Conn: local}
+	connection.BeginMessage()
+	require.Value(connection.Write([]byte("message")))
+	go func() { _ = errors.Join(connection.EndMessage(), connection.Close()) }()
+	require.Value(remote.Read(make([]byte, 1)))
+	require.Value(connection.Write([]byte(", alert")))
+	if remainder := string(require.Value(io.ReadAll(remote))); remainder != "essage, alert" {
+		t.Errorf("the peer read %q, expected the remainder of the message and then the alert", remainder)
+	}
+}
