@@ -34,7 +34,7 @@ type mutation struct {
 func listMutations() []mutation {
 	const (
 		proposePublish = "\tif _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{"
-		addDelta       = "task.ParameterCount), step.Model)"
+		addDelta       = "update.AddTo(sum.model, step.Model)"
 	)
 	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with every fifth epoch.
 	latePublish := []edit{
@@ -62,9 +62,9 @@ func listMutations() []mutation {
 		{"unconditional publish", verify.CheckMarks, "kill-leader", slices.Concat(latePublish, []edit{publishUnconditionally})},
 		// The counters and tallies stay right under the next three, so only the parameters show them.
 		{"update left out of a sum", verify.CheckMarks, "kill-leader", []edit{
-			{"epoch/worker.go", addDelta, "task.ParameterCount), step.Model*map[bool]float32{false: 1, true: 0}[updateIndex == 20])"}}},
+			{"epoch/worker.go", addDelta, "update.AddTo(sum.model, step.Model*map[bool]float32{false: 1, true: 0}[updateIndex == 20])"}}},
 		{"update summed twice", verify.CheckMarkWeights, "kill-leader", []edit{
-			{"epoch/worker.go", addDelta, "task.ParameterCount), step.Model*map[bool]float32{false: 1, true: 2}[updateIndex == 20])"}}},
+			{"epoch/worker.go", addDelta, "update.AddTo(sum.model, step.Model*map[bool]float32{false: 1, true: 2}[updateIndex == 20])"}}},
 		{"merge drops a model", verify.CheckMarks, "kill-leader", []edit{
 			{"grouping/models.go", "tensor.Axpy(change.FoldWeight,", "tensor.Axpy(0,"}}},
 	}
