@@ -4,9 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate/model"
 	"github.com/acfl/acfl/internal/simulate/workload"
 	"github.com/acfl/acfl/internal/tensor"
@@ -61,6 +64,39 @@ func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 		if event.AtSeconds <= 0 || event.AtSeconds > w.ComputeDuration()+1 {
 			t.Errorf("event %d is at %g s, outside the trace", event.Sequence, event.AtSeconds)
 		}
+	}
+}
+
+func TestClusterDiscountsNegatedDeltas(t *testing.T) {
+	const historyCount, batchSize = 200, 5
+	m := workload.ResizeMixture(1)
+	m.ClientCount = historyCount + 2*batchSize
+	w := require.Value(workload.Generate(m, 1))
+	for index := historyCount + batchSize; index < m.ClientCount; index++ {
+		w.Clients[index].Behavior = workload.SignFlip
+	}
+	population := require.Value(NewPopulation(t.Context(), w))
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1, Configure: func(c *config.Config) {
+		// This damping makes the step proportional to the weight, and keeps the model near the initial one.
+		c.Grouping.StepDamping, c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = 1000, 1, 1
+	}})
+	backend := require.Value(ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.GetEndpoints(), Encoding: api.EncodingF32}))
+	defer backend.Close()
+	measureSquaredStep := func(firstClient, clientCount int) float32 {
+		before := require.Value(backend.CheckIn(t.Context(), population.NewCheckIn(0, 0)))
+		for index := range clientCount {
+			upload := Upload{CheckIn: population.NewCheckIn(firstClient+index, 0), Delta: make([]float32, len(w.InitialParameters))}
+			upload.Assignment = require.Value(backend.CheckIn(t.Context(), upload.CheckIn))
+			population.trainUpdate(&upload)
+			require.NoError(t, backend.Upload(t.Context(), upload))
+		}
+		require.NoError(t, backend.Flush(t.Context(), 0))
+		return tensor.SquaredDistance(before.Parameters, require.Value(backend.CheckIn(t.Context(), population.NewCheckIn(0, 0))).Parameters)
+	}
+	measureSquaredStep(0, historyCount)
+	honestStep := measureSquaredStep(historyCount, batchSize)
+	if negatedStep := measureSquaredStep(historyCount+batchSize, batchSize); !(negatedStep > 0 && negatedStep < honestStep/1000) {
+		t.Errorf("the squared step is %g for negated deltas and %g for honest ones, expected a ratio near 0.0001", negatedStep, honestStep)
 	}
 }
 
