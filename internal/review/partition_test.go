@@ -34,7 +34,7 @@ func (g *generator) drawSamples(count int, getOffset func() []float32) []Sample 
 		exampleCount := 1 + uint32(500*math.Exp(0.6*g.NormFloat64()))
 		samples[index] = Sample{Signature: g.drawVector(500 / float64(exampleCount)), Update: grouping.Update{
 			Client:  grouping.ClientKey{byte(g.clientCount), byte(g.clientCount >> 8), byte(g.clientCount >> 16)},
-			Outcome: grouping.Outcome{Group: 1, Winner: 1}, Balance: grouping.BalanceOne, ExampleCount: exampleCount,
+			Outcome: grouping.Outcome{Group: 1, Winner: 1, SquaredDistance: 500 / float32(exampleCount)}, Balance: grouping.BalanceOne, ExampleCount: exampleCount,
 		}}
 		if getOffset != nil {
 			tensor.Axpy(1, getOffset(), samples[index].Signature)

@@ -1,68 +1,20 @@
 package review
 
 import (
-	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/grouping"
-	"github.com/acfl/acfl/internal/tensor"
 )
 
 const (
 	// maxReservoirBytes bounds the stored signatures, at one byte for each element.
 	maxReservoirBytes = 160 << 20
-	// memberOverheadBytes is an upper estimate of a member's size without its signature.
-	memberOverheadBytes = 256
 	// maxCohortElements and maxCohortClients bound the matrices of one test.
 	maxCohortElements = 8 << 20
 	maxCohortClients  = 2048
 	// maxNewcomers is the number of recent new clients that are searched across groups.
 	maxNewcomers = 384
 )
-
-// member is the latest signature of one client, quantized to 8 bits.
-type member struct {
-	client       grouping.ClientKey
-	values       []byte
-	scale        float32
-	seenAt       float64
-	exampleCount uint32
-	// arrivalIndex orders the members by their first report, from 1. It is 0 for a client that had
-	// reported shortly before it entered the sample.
-	arrivalIndex int
-	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
-	group, spare uint64
-	// isRetained protects the member from eviction, because it resembles another member unusually well.
-	isRetained bool
-}
-
-func quantizeSignature(signature []float32) (values []byte, scale float32) {
-	var largest float32
-	for _, value := range signature {
-		if magnitude := math.Float32frombits(math.Float32bits(value) &^ (1 << 31)); magnitude > largest {
-			largest = magnitude
-		}
-	}
-	scale = max(largest/math.MaxInt8, minVariance)
-	values = make([]byte, len(signature))
-	for index, value := range signature {
-		values[index] = byte(int32(value/scale+128.5) - 128) // The offset makes truncation round to nearest.
-	}
-	return values, scale
-}
-
-func (m *member) decodeSignature(signature []float32) {
-	tensor.ScaleI8(signature, m.values, m.scale)
-}
-
-// decodeSignatures returns one row for each of members, which is not empty.
-func decodeSignatures(members []*member) matrix {
-	signatures := newMatrix(len(members), len(members[0].values))
-	for index, m := range members {
-		m.decodeSignature(signatures[index])
-	}
-	return signatures
-}
 
 // groupSample is the sampled clients of one group, with the state of its review schedule.
 type groupSample struct {
@@ -92,6 +44,8 @@ type reservoir struct {
 	newcomers     []*member
 	newcomerCount int
 	signatureSize int
+	// byteCount is the size of all members.
+	byteCount int
 }
 
 func (r *reservoir) getSample(group uint64) *groupSample {
@@ -106,7 +60,8 @@ func (r *reservoir) getCohortLimit() int {
 	return min(max(maxCohortElements/max(r.signatureSize, 1), 8*minSideClients), maxCohortClients)
 }
 
-func (r *reservoir) addSample(sample *Sample, now float64) {
+// addSample overwrites buffer, which has the length of a signature.
+func (r *reservoir) addSample(sample *Sample, buffer []float32, now float64) {
 	values, scale := quantizeSignature(sample.Signature)
 	m, isKnown := r.members[sample.Client]
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
@@ -121,7 +76,9 @@ func (r *reservoir) addSample(sample *Sample, now float64) {
 			arrivalIndex = r.newcomerCount + 1
 		}
 		m = &member{client: sample.Client, values: values, scale: scale, exampleCount: max(sample.ExampleCount, 1), arrivalIndex: arrivalIndex}
+		m.addRemainder(sample, buffer)
 		r.members[m.client] = m
+		r.byteCount += m.countBytes()
 		if isKnown || sample.Balance == grouping.BalanceOne {
 			r.newcomers = append(r.newcomers, m)
 			r.newcomers = slices.Delete(r.newcomers, 0, max(len(r.newcomers)-min(maxNewcomers, r.getCohortLimit()), 0))
@@ -130,7 +87,7 @@ func (r *reservoir) addSample(sample *Sample, now float64) {
 	}
 	m.seenAt = now
 	r.assignMember(m, sample.Outcome)
-	if len(r.members)*(r.signatureSize+memberOverheadBytes) > maxReservoirBytes {
+	for r.byteCount > maxReservoirBytes {
 		r.evictMember(r.findLargestSample())
 	}
 }
@@ -191,6 +148,7 @@ func (r *reservoir) removeMember(m *member) {
 	sample.members = removePointer(sample.members, m)
 	r.newcomers = removePointer(r.newcomers, m)
 	delete(r.members, m.client)
+	r.byteCount -= m.countBytes()
 }
 
 func removePointer(members []*member, m *member) []*member {

@@ -78,13 +78,15 @@ func New(randomSeed uint64) *Reviewer {
 // Observe adds samples, without keeping their slices. It ignores a signature that is not finite or
 // whose length differs from the first one's.
 func (r *Reviewer) Observe(samples []Sample, now float64) {
+	var buffer []float32
 	for index := range samples {
 		sample := &samples[index]
 		if r.observedCount == 0 {
 			r.signatureSize, r.firstSeenAt = len(sample.Signature), now
 		}
 		if r.signatureSize > 0 && len(sample.Signature) == r.signatureSize && sample.Group != 0 && tensor.IsFinite(sample.Signature) {
-			r.addSample(sample, now)
+			buffer = slices.Grow(buffer, r.signatureSize)
+			r.addSample(sample, buffer[:r.signatureSize], now)
 			r.observedCount++
 			r.lastSeenAt = now
 		}

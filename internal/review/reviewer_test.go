@@ -10,6 +10,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/tensor"
 )
 
 func newSingleGroupPool(signatureSize int) *grouping.Pool {
@@ -29,6 +30,21 @@ func TestEachClientCountsOnce(t *testing.T) {
 	isForgotten := func(m *member) bool { return m.client == outliers[0].Client }
 	if len(r.members) != 102 || slices.ContainsFunc(r.getSample(1).members, isForgotten) || slices.ContainsFunc(r.newcomers, isForgotten) {
 		t.Error("a forgotten client's signature is still held")
+	}
+}
+
+func TestLargeCommonOffsetHidesNoDialect(t *testing.T) {
+	g := newGenerator()
+	outlier := make([]float32, testSignatureSize)
+	outlier[0] = 100
+	for name, offset := range map[string][]float32{"a common mean": g.drawVector(300 * 300), "one large element": outlier} {
+		samples := slices.Concat(g.drawCommunity(20, 0.2), g.drawSamples(300, nil))
+		for _, sample := range samples {
+			tensor.Axpy(1, offset, sample.Signature)
+		}
+		if supported := findSupported(buildTestCohort(samples)); len(supported) != 1 || !slices.Equal(supported[0].listSide(true), listRange(20)) {
+			t.Errorf("with %s, %d candidates support a split; expected only the first 20 clients", name, len(supported))
+		}
 	}
 }
 
