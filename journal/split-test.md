@@ -6,7 +6,7 @@ The starting recipe compared a leave-one-out Euclidean separation with one thres
 A low one split `single`, and gave 31 to 62 groups on `languages-topical`.
 
 Unless noted, the figures are from replays of cached signatures without training (about 30 s a run). The thresholds were chosen on the five
-recorded workloads and on generated mixtures with seeds 1 to 3, so those are not fresh data. The last section is.
+recorded workloads and on generated mixtures with seeds 1 to 3, so those are not fresh data. "Fresh mixtures" is.
 
 ## What the signatures look like
 
@@ -68,17 +68,9 @@ Most were found by `acfl verify` and the Python example, whose data is far easie
   starved the pair tests of work, was wrong (55 remained with separate budgets). Out-competed seeds keep their mass and never get that sample.
 - The clients of a retired group stayed in the sample, and were split off again within minutes.
 
-## Not solved
-
-**pt in `languages-topical`.** With the true labels, leave-one-out precision at 80% recall is 0.69 to 0.75 for ridges from 0.05 to 1.5, and
-recovery needs 0.70. Relabeling from the truth drifts into topics. I do not expect an unsupervised linear test on these signatures to find it.
-
-Confirmation by reported losses was not built. A topic's clients would also gain from a model of their own, so I expect losses not to separate the two
-cases; that is reasoning, not a measurement. It would also need clients to evaluate two models.
-
 ## Fresh mixtures
 
-Generated after the method was frozen, seed 101, one run each. Every run had at most 1 event in its last day, and every late community had its group by its 24th client.
+Generated after the first version of the method was frozen, seed 101, one run each. Every run had at most 1 event in its last day, and every late community had its group by its 24th client.
 
 | Mixture | Recovered | Groups |
 |---|---|---|
@@ -93,3 +85,118 @@ Generated after the method was frozen, seed 101, one run each. Every run had at 
 | 45, 1,200 tokens a client, 5% quirks | 45 of 45 | 45 |
 | 130, vocabulary 384 | 130 of 130 | 130 |
 | 200 | 200 of 200 | 200 |
+
+## Second round: the remaining misses
+
+Tuned on seeds 1 to 8, and compared on seeds 11 to 18. The **ceiling** gives each dialect its true labels and its parent's whole population, and applies
+the boundary's rule to the leave-one-out scores. It ignores confusion with third groups, so it is optimistic. Cells are mean communities recovered, and the range of groups.
+
+| Mixture, seeds 11 to 18 | Before | After | Ceiling |
+|---|---|---|---|
+| `--tokens 200` | 22.6; 22 to 25 | 23.5; 24 to 29 | 26.9 |
+| `--dialect-divergence 0.1` | 28.0; 27 to 30 | 28.8; 28 to 30 | 29.8 |
+| `--quirk-share 0.1` | 29.6; 28 to 34 | 30.0; 30 | 30 |
+| `--shape sparse` | 30.0; 30 | 30.0; 30 | 30 |
+| One community with 10% quirks, 5 seeds | 1 to 3 groups | 1 group | |
+| `--communities 100`, 7 seeds | 99.9; 100 | **99.6**; 100 or 101 | |
+
+On the recorded workloads (seeds 1 to 3) the recovered counts did not change. Galician in `languages-topical` went from 54 clients at discovery to 17.
+The adjusted Rand index fell by 0.003 on both `dialects` sets.
+
+### Scales
+
+Separation with true labels, for scales `1 / sqrt(v + f mean(v))`, seed 1. I expected stronger whitening to help. It amplifies rare parameters, whose noise
+then falls into every bucket: without the sketch, the separation at f = 1 is 14 to 25% higher on the generated mixtures.
+
+| | f = 0.1 | f = 1 | f = 10 | No scales |
+|---|---|---|---|---|
+| `--tokens 200` | 2.65 | 3.09 | 3.35 | 3.37 |
+| `--dialect-divergence 0.1` | 3.94 | 4.58 | 4.90 | 4.94 |
+| `--quirk-share 0.1` | 4.70 | 5.58 | 6.10 | 6.21 |
+| `--shape sparse` | 6.16 | 6.62 | 6.66 | 6.53 |
+| pt in `languages` | | 4.82 | 4.81 | 4.77 |
+
+The floor is now 10. For this model no scales do as well; they stay for models in which a few parameters are far noisier than the rest, which I did not measure.
+A power of 1, or one tensor alone, lost up to 20% more. Suppressing the rare parameters gained up to 2% on dense differences and lost as much on sparse ones.
+By itself the new floor **lost** Galician in 3 seeds of 5, which showed that it had only been found by luck.
+
+### Galician
+
+Three causes, each measured.
+
+1. The search stopped at one topic of it: 8 of 20 clients, or 26 of 54. The other Galician clients are labeled against that part, which makes it stable.
+   Doubling each result and relabeling gave exactly the community in all 8 snapshots of 20 to 54 clients.
+2. Its separation is about 7 at every size, and topics of 25 clients reach 10. No statistic of the signatures told them apart, but the order of arrival does.
+3. Its parent was searched three times in the last 43 hours.
+
+| Change, seeds 1 to 5 | Clients at discovery |
+|---|---|
+| New scales only | never, never, 54, 55, never |
+| Doubling, and √c for c when the clients are new | 30, 29, 40, 33, 40 |
+| A search at every 5% of growth | 22, 29, 29, 24, 29 |
+| c = 1 when the clients are new | 16, 21, 21, 17, 19 |
+| A search at every 10% (and 96 clients) | 28, 25, 21, 16, 21 |
+
+Failed: triggering a search when the mean residual of the latest arrivals is large. Galician did not raise it above the values that topics cause.
+
+The extra searches are paid for by computing Gram matrices in tiles of 3 by 4 (AVX2 only), and by screening candidates before their evidence is measured.
+A replay without training went from 33, 61, 42, 35 and 40 s of CPU (`dialects`, `dialects-hard`, `single`, `languages`, `languages-topical`) to 28, 49, 36, 27 and 37 s,
+side by side on a busy machine. In the test with a million clients, the reviewer's total went from 29 to 24 s, and the dialect was found after 8 epochs instead of 11.
+
+### Quirks
+
+The better search and scales split `single` in 3 seeds of 3. Its quirks had effect sizes up to 0.65, and had been stopped only by the valley test and a weak search.
+A quirk is one token, so its shift lies in few buckets: a kurtosis of 20 to 100, against medians of 4 to 17 for dialects. Clipping the largest 5% of the shift's elements
+gave a clean cut without another test, and the thresholds went from 0.3 and 0.22 to 0.25 and 0.18.
+
+| Effect size of strong candidates | Plain (2nd to 98th percentile) | Clipped (range) |
+|---|---|---|
+| Quirks of `single` | 0.22 to 0.58 | 0.01 to 0.23 |
+| Quirks of `--quirk-share 0.1` | 0.20 to 0.41 | 0.01 to 0.14 |
+| Dialects of `dialects-hard` | 0.52 to 0.87 | 0.29 to 0.85 |
+
+### Boundaries
+
+Most misses at 0.1 nats had a group, with recall 0.75 or precision 0.6: under hard labels, a dozen of the parent's clients confirm one another.
+Mean recovered on six seeds, one change at a time:
+
+| None | Soft labels | Soft labels with the supports as prior | The same, tempered | The parent's whole sample | Ridge 1.5 | Threshold by unequal variances |
+|---|---|---|---|---|---|---|
+| 28.5 | **29.2** | 28.8 | 27.7 | 28.5 | 28.5 | 28.5 |
+
+Thresholds of 3.5 and 14.5 gave `--tokens 200` 1.3 more groups and no more recovered (24.8 against 25.2), and `languages-topical` 19 or 20 groups. They stay at 4 and 16.5.
+
+### Bugs
+
+- A group that had outgrown all its neighbors was never tested again, and kept a boundary from the time when it held ten communities.
+- A few misassigned clients keep a departed group active while its members expire. Each passed test reset the count of expired members, so the
+  failing one called it a merge: 5 of 24 departures. Counting absent members too, and never resetting, retired 30 of 30.
+- With one bucket at 400 times the rest, or a common mean of 100 times the norm, 8 bits left `dialects` 8 and 14 communities. With 8 more bits for such members, both give 30.
+
+## Not solved
+
+**pt in `languages-topical`.** Its 60 clients appear to cover few topics, and the nearest neighbor of three quarters of them is Brazilian.
+Leave-one-out precision at 80% recall, with the true labels; recovery needs 0.70:
+
+| Method | Precision |
+|---|---|
+| Ridge regression | 0.76 |
+| 13 other scales or choices of tensors | 0.73 to 0.78 |
+| No sketch; raw bigram frequencies | 0.80; 0.76 |
+| Covariance pooled with other languages | 0.77 to 0.81 |
+| Cosines, tanh, signs, a radial kernel | 0.78, 0.81, 0.84, 0.70 |
+| Partial correlations clipped at 3 or 4 deviations, so that no single neighbor decides | **0.96 to 1.00** |
+
+So my earlier claim that the signatures do not hold enough was wrong: pt can be classified. What fails is finding it without labels.
+
+- With clipping, relabeling from the truth keeps 41 to 52 of 58 clients. The search reaches a pure 23 to 25 at the end of the trace, and nothing at 55 hours.
+  Searches for a fixed size sometimes reached 40, always among the weakest tenth of their results.
+- Its separation is 3.6 to 4.5, and 19 to 24% of its clients have their nearest neighbor inside it. German, French and Czech each have topics with about the same two values.
+- None of these found it reliably: subtracting each client's 3 to 30 nearest neighbors (precision falls to 0.4 or less), penalizing neighbors that share a label,
+  removing the leading principal components or the neighbor graph's smoothest eigenvectors, independent components by skewness (25 of 58 at best),
+  and the directions along which neighbors differ most (13 of 58).
+
+**Bursty clients.** In one `--shape sparse` run (seed 7), a dialect's group kept 17 of its parent's clients. They were so much nearer to its centroid that the boundary was not consulted.
+
+Confirmation by reported losses was not built. A topic's clients would also gain from a model of their own, so I expect losses not to separate the two
+cases; that is reasoning, not a measurement. It would also need clients to evaluate two models.
