@@ -117,7 +117,7 @@ then falls into every bucket: without the sketch, the separation at f = 1 is 14 
 | pt in `languages` | | 4.82 | 4.81 | 4.77 |
 
 The floor is now 10. For this model no scales do as well; they stay for models in which a few parameters are far noisier than the rest, which I did not measure.
-A power of 1, or one tensor alone, lost up to 20% more. Suppressing the rare parameters gained up to 2% on dense differences and lost as much on sparse ones.
+A power of 1, or one tensor alone, lost up to 20%. Suppressing the rare parameters gained up to 2% on dense differences and lost as much on sparse ones.
 By itself the new floor **lost** Galician in 3 seeds of 5, which showed that it had only been found by luck.
 
 ### Galician
@@ -137,7 +137,7 @@ Three causes, each measured.
 | c = 1 when the clients are new | 16, 21, 21, 17, 19 |
 | A search at every 10% (and 96 clients) | 28, 25, 21, 16, 21 |
 
-Failed: triggering a search when the mean residual of the latest arrivals is large. Galician did not raise it above the values that topics cause.
+Failed: triggering a search when the mean residual of the latest arrivals is large. At a threshold that other groups crossed by chance, it caused no earlier search of Galician.
 
 The extra searches are paid for by computing Gram matrices in tiles of 3 by 4 (AVX2 only), and by screening candidates before their evidence is measured.
 A replay without training went from 33, 61, 42, 35 and 40 s of CPU (`dialects`, `dialects-hard`, `single`, `languages`, `languages-topical`) to 28, 49, 36, 27 and 37 s,
@@ -168,9 +168,9 @@ Thresholds of 3.5 and 14.5 gave `--tokens 200` 1.3 more groups and no more recov
 
 ### Bugs
 
-- A group that had outgrown all its neighbors was never tested again, and kept a boundary from the time when it held ten communities.
+- A group that had outgrown all its neighbors was never tested again, and kept a boundary from the time when it held several communities.
 - A few misassigned clients keep a departed group active while its members expire. Each passed test reset the count of expired members, so the
-  failing one called it a merge: 5 of 24 departures. Counting absent members too, and never resetting, retired 30 of 30.
+  failing one called it a merge: 5 of 24 departures. Counting absent members too, and resetting only for new arrivals, retired 30 of 30.
 - With one bucket at 400 times the rest, or a common mean of 100 times the norm, 8 bits left `dialects` 8 and 14 communities. With 8 more bits for such members, both give 30.
 
 ## Not solved
@@ -190,7 +190,7 @@ Leave-one-out precision at 80% recall, with the true labels; recovery needs 0.70
 So my earlier claim that the signatures do not hold enough was wrong: pt can be classified. What fails is finding it without labels.
 
 - With clipping, relabeling from the truth keeps 41 to 52 of 58 clients. The search reaches a pure 23 to 25 at the end of the trace, and nothing at 55 hours.
-  Searches for a fixed size sometimes reached 40, always among the weakest tenth of their results.
+  Searches for a fixed size sometimes reached 40, always among the weakest fifth of their results.
 - Its separation is 3.6 to 4.5, and 19 to 24% of its clients have their nearest neighbor inside it. German, French and Czech each have topics with about the same two values.
 - None of these found it reliably: subtracting each client's 3 to 30 nearest neighbors (precision falls to 0.4 or less), penalizing neighbors that share a label,
   removing the leading principal components or the neighbor graph's smoothest eigenvectors, independent components by skewness (25 of 58 at best),
