@@ -73,18 +73,19 @@ type cluster struct {
 	// stepObserver, if set, is called before each step.
 	stepObserver atomic.Pointer[func(step)]
 
-	admin    *client.Admin
-	run      *verify.Run
-	injector *verify.Injector
+	httpTransport *http.Transport
+	admin         *client.Admin
+	run           *verify.Run
+	injector      *verify.Injector
 }
 
-// startCluster starts nodeCount nodes and the load of options, which needs only a seed, a rate and durations.
-func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster {
+// startNodes starts nodeCount nodes without a task.
+func startNodes(t *testing.T, nodeCount int, seed uint64) *cluster {
 	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), "nodes.log"))
 	require.NoError(t, err)
-	c := &cluster{seed: options.Seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(options.Seed), machines: map[uint64]*machine{}}
+	c := &cluster{seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{}}
 	c.network.SetDelay(100*time.Microsecond, 2*time.Millisecond)
-	httpTransport := &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+	c.httpTransport = &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return c.network.GetHost("client").Dial(ctx, address)
 	}}
 	t.Cleanup(func() {
@@ -92,23 +93,31 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 		for nodeID := range c.machines {
 			c.stopMachine(nodeID)
 		}
-		httpTransport.CloseIdleConnections()
+		c.httpTransport.CloseIdleConnections()
 		// A bubble must not end with goroutines that wait for a timer.
 		time.Sleep(time.Hour)
 		logFile.Close()
 	})
 	for range nodeCount {
-		founder := c.addMachine()
-		c.founders = append(c.founders, founder)
-		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
+		c.founders = append(c.founders, c.addMachine())
 	}
 	for _, founder := range c.founders {
 		require.NoError(t, node.Format(founder.buildOptions()))
 		require.NoError(t, founder.startProcess())
 	}
-	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: httpTransport}, recoveryTimeout
+	return c
+}
+
+// startCluster starts nodeCount nodes and the load of options, which needs only a seed, a rate and durations.
+func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster {
+	c := startNodes(t, nodeCount, options.Seed)
+	for _, founder := range c.founders {
+		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
+	}
+	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: c.httpTransport}, recoveryTimeout
 	options.ParameterCount, options.SignatureSize = 2048, 256
 	options.Encoding = []api.Encoding{api.EncodingF32, api.EncodingI8}[options.Seed%2]
+	var err error
 	c.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: options.HTTPClient}, "")
 	require.NoError(t, err)
 	c.run, err = verify.Start(t.Context(), options)

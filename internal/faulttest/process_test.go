@@ -45,6 +45,8 @@ type step struct {
 type process struct {
 	machine *machine
 	node    *node.Node
+	// isStarted is true once node is set.
+	isStarted atomic.Bool
 	// hasPower is false once no byte of this process may reach another host.
 	hasPower  atomic.Bool
 	powerOnce sync.Once
@@ -71,6 +73,7 @@ func (m *machine) startProcess() error {
 	if err := errors.Join(serverErr, listenErr); err != nil {
 		panic(err)
 	}
+	p.isStarted.Store(true)
 	go p.serveHTTP(httpServer, listener)
 	return nil
 }

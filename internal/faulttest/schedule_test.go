@@ -28,21 +28,25 @@ var (
 	faultNames = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
 )
 
-func TestSchedule(t *testing.T) {
+// runWithEachSeed runs test in a synctest bubble for each seed that the flags select.
+func runWithEachSeed(t *testing.T, test func(t *testing.T, seed uint64, nodeCount int)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				nodeCounts := []int{5, 3, 4, 3}
-				c := startCluster(t, cmp.Or(*nodeCount, nodeCounts[seed%uint64(len(nodeCounts))]),
-					verify.Options{Seed: seed, Rate: 11, Duration: 180 * time.Second, OperationInterval: 4 * time.Second})
-				c.injector.InjectFaults(c.listFaults())
-				if report := c.checkHistory(t); len(report.Faults) == 0 {
-					t.Errorf("no fault matches -faults=%q", *faultNames)
-				}
-			})
+			nodeCounts := []int{5, 3, 4, 3}
+			synctest.Test(t, func(t *testing.T) { test(t, seed, cmp.Or(*nodeCount, nodeCounts[seed%uint64(len(nodeCounts))])) })
 		})
 	}
+}
+
+func TestSchedule(t *testing.T) {
+	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
+		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: 180 * time.Second, OperationInterval: 4 * time.Second})
+		c.injector.InjectFaults(c.listFaults())
+		if report := c.checkHistory(t); len(report.Faults) == 0 {
+			t.Errorf("no fault matches -faults=%q", *faultNames)
+		}
+	})
 }
 
 func (c *cluster) listFaults() []verify.FaultKind {
