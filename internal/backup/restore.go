@@ -67,7 +67,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
-	state.Generation, state.Task.Namespace, state.DeleteOtherImports = control.Generation, namespace, true
+	state.Generation, state.Task.Namespace = control.Generation, namespace
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence}}
 	_, err = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}})
 	return restored.EventCount + 1, err

@@ -95,10 +95,9 @@ func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, defini
 		initial.Seeds, initial.NextSeedId = append(initial.Seeds, record), seed.ID+1
 	}
 	create := &ledgerpb.CreateTask{
-		Generation:         view.Control.Generation,
-		Task:               &ledgerpb.Task{Id: definition.ID, Definition: batch.Add(body)},
-		Catalog:            initial,
-		DeleteOtherImports: true,
+		Generation: view.Control.Generation,
+		Task:       &ledgerpb.Task{Id: definition.ID, Definition: batch.Add(body)},
+		Catalog:    initial,
 	}
 	if err := c.Catalog.Replicate(ctx, &batch, initial.Version, view.Control.Voters); err != nil {
 		return err

@@ -43,12 +43,11 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask) error {
 	if err := l.checkGeneration(create.Generation); err != nil {
 		return err
 	}
-	if create.DeleteOtherImports {
-		for _, prefix := range namespacedPrefixes {
-			start, end := getNamespaceRange(prefix, namespace)
-			store.DeleteRange([]byte{prefix}, start)
-			store.DeleteRange(end, []byte{prefix + 1})
-		}
+	// The other namespaces hold the records of restores that neither finished nor were aborted.
+	for _, prefix := range namespacedPrefixes {
+		start, end := getNamespaceRange(prefix, namespace)
+		store.DeleteRange([]byte{prefix}, start)
+		store.DeleteRange(end, []byte{prefix + 1})
 	}
 	l.updateControl(store, func(control *ledgerpb.Control) { control.Task = create.Task })
 	l.view.Counters = decodeCounters(create.Counters)

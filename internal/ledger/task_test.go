@@ -21,7 +21,7 @@ func buildAbort(namespace uint32) *ledgerpb.Command {
 
 func buildCreateTask(namespace uint32) *ledgerpb.Command {
 	return &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: &ledgerpb.CreateTask{
-		Generation: 1, Task: &ledgerpb.Task{Id: "task", Namespace: namespace}, Catalog: &ledgerpb.Catalog{}, DeleteOtherImports: true,
+		Generation: 1, Task: &ledgerpb.Task{Id: "task", Namespace: namespace}, Catalog: &ledgerpb.Catalog{},
 	}}}
 }
 

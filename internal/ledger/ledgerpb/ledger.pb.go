@@ -266,9 +266,6 @@ type CreateTask struct {
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Task       *Task                  `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
 	Catalog    *Catalog               `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	// Deletes the records of every other namespace. It is false only in the log entries of release 0.1.0,
-	// whose replay must give the same state hash.
-	DeleteOtherImports bool `protobuf:"varint,20,opt,name=delete_other_imports,json=deleteOtherImports,proto3" json:"delete_other_imports,omitempty"`
 	// The remaining fields are set by a restore only.
 	Counters      *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
 	Events        []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
@@ -325,13 +322,6 @@ func (x *CreateTask) GetCatalog() *Catalog {
 		return x.Catalog
 	}
 	return nil
-}
-
-func (x *CreateTask) GetDeleteOtherImports() bool {
-	if x != nil {
-		return x.DeleteOtherImports
-	}
-	return false
 }
 
 func (x *CreateTask) GetCounters() *Counters {
@@ -593,7 +583,7 @@ type Update struct {
 	Statistics []byte `protobuf:"bytes,7,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// Set by the ledger, as a fraction of grouping.BalanceOne.
 	Balance uint32 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
-	// Opaque to the ledger: grouping.Update.Alignment. It is not in statistics, whose size 0.1.0 nodes check.
+	// Opaque to the ledger: grouping.Update.Alignment.
 	Alignment     *int32 `protobuf:"zigzag32,15,opt,name=alignment,proto3,oneof" json:"alignment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1971,15 +1961,14 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
 	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImportB\x06\n" +
-	"\x04kind\"\x94\x02\n" +
+	"\x04kind\"\xe2\x01\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
-	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x120\n" +
-	"\x14delete_other_imports\x18\x14 \x01(\bR\x12deleteOtherImports\x121\n" +
+	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
 	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"T\n" +
 	"\x04Task\x12\x0e\n" +
