@@ -10,8 +10,12 @@ import (
 	"github.com/acfl/acfl/internal/ticket"
 )
 
-// baseCost keeps differences of sync time that delay no request from unbalancing the load.
-const baseCost = time.Millisecond
+const (
+	// baseCost keeps differences of sync time that delay no request from unbalancing the load.
+	baseCost = time.Millisecond
+	// The leader answers sooner than a follower and would attract requests, although all others wait for its link.
+	leaderCostFactor = 2
+)
 
 // CheckIn returns the model of the group that is nearest to the client's signature.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
@@ -52,7 +56,11 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 // computeCost returns the value of api.HeaderCost. Every upload waits for the slowest holders, so a client
 // sees the same latency on every node, and could not otherwise tell which one to relieve. See journal/tail-latency.md.
 func (c *Coordinator) computeCost() uint64 {
-	return uint64((baseCost + c.Payloads.GetSyncDuration()).Microseconds())
+	cost := baseCost + c.Payloads.GetSyncDuration()
+	if c.Ledger.Replica.GetStatus().LeaderID == c.NodeID {
+		cost *= leaderCostFactor
+	}
+	return uint64(cost.Microseconds())
 }
 
 func (c *Coordinator) issueTicket(state *catalog.State, group uint64, clientID string) (string, error) {
