@@ -53,6 +53,22 @@ func (r *Replica) TransferLeadership(ctx context.Context) error {
 	return nil
 }
 
+// OfferLeadership starts a transfer to the voter nodeID if this node leads, and does not wait for its outcome.
+func (r *Replica) OfferLeadership(ctx context.Context, nodeID uint64) error {
+	s, err := r.getSession()
+	if err != nil {
+		return err
+	}
+	return s.runOnLoop(ctx, func() error {
+		s.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
+			if extractNodeID(raftID) == nodeID && !progress.IsLearner {
+				s.raft.TransferLeader(raftID)
+			}
+		})
+		return nil
+	})
+}
+
 // findSuccessor returns the reachable voter with the longest log, or raft.None.
 func (s *session) findSuccessor() uint64 {
 	var successor, bestMatch uint64

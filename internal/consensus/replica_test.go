@@ -102,6 +102,19 @@ func TestTransferLeadership(t *testing.T) {
 	})
 }
 
+func TestOnlyLeaderOffersLeadership(t *testing.T) {
+	runClusterTest(t, 3, 4, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		for _, test := range []struct{ caller, expected uint64 }{{followers[0], leader}, {leader, followers[1]}} {
+			require.NoError(t, c.nodes[test.caller].OfferLeadership(t.Context(), followers[1]))
+			time.Sleep(electionTimeout / 2)
+			if current, _ := c.findRoles(); current != test.expected {
+				t.Fatalf("the leader is %d after the call on node %d, expected %d", current, test.caller, test.expected)
+			}
+		}
+	})
+}
+
 func TestProposeAndSnapshotExcludesLaterCommands(t *testing.T) {
 	runClusterTest(t, 3, 5, nil, func(t *testing.T, c *testCluster) {
 		var proposers sync.WaitGroup

@@ -46,6 +46,7 @@ type driver struct {
 	*Runner
 	reviewer                      *backgroundReviewer
 	suspectWorkers, suspectOwners suspects
+	placement                     placement
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
 	// lastDuration is how long the last successful attempt took, without the owners' pauses.
@@ -178,7 +179,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 		return 0, errors.New("no voter is available")
 	}
 	candidates := d.suspectWorkers.selectNodes(available)
-	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	workers, syncDurations, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
 		return 0, err
 	}
@@ -211,7 +212,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 	if err != nil {
 		return 0, err
 	}
-	return pauseDuration, d.reviewer.startReview(state, sealed, samples)
+	return pauseDuration, errors.Join(d.reviewer.startReview(state, sealed, samples), d.reviewPlacement(ctx, sealed, syncDurations))
 }
 
 // listAvailableVoters omits the voters that are unreachable, and those that cannot know the sealed epoch yet.
@@ -251,8 +252,8 @@ func (d *driver) callPeers(ctx context.Context, method transport.Method, calls [
 	return errors.Join(errs...)
 }
 
-// sumSlices returns the worker of each ingress.
-func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, error) {
+// sumSlices returns the worker of each ingress, and the sync time of each worker.
+func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, map[uint64]time.Duration, error) {
 	workers := map[uint64]uint64{}
 	var calls []peerCall
 	for ingress := range sealed.slices {
@@ -263,7 +264,14 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 		workers[ingress] = worker
 		calls = append(calls, peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress}, &epochpb.SumSliceReply{}})
 	}
-	return workers, d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
+	if err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout); err != nil {
+		return nil, nil, err
+	}
+	syncDurations := map[uint64]time.Duration{}
+	for _, call := range calls {
+		syncDurations[call.node] = time.Duration(call.reply.(*epochpb.SumSliceReply).SyncMicroseconds) * time.Microsecond
+	}
+	return workers, syncDurations, nil
 }
 
 // advanceSeeds spreads the seeds over owners, and returns their combined replies.

@@ -67,6 +67,7 @@ type sliceSum struct {
 }
 
 func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
+	reply := &epochpb.SumSliceReply{SyncMicroseconds: uint64(r.Payloads.GetSyncDuration().Microseconds())}
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 		}
 		sealed.setSliceSum(request.Ingress, sum)
 	}
-	return &epochpb.SumSliceReply{}, nil
+	return reply, nil
 }
 
 func (e *sealedEpoch) setSliceSum(ingress uint64, sum *sliceSum) {

@@ -76,9 +76,11 @@ func (x *SliceRequest) GetIngress() uint64 {
 }
 
 type SumSliceReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker's recent time to sync fragments.
+	SyncMicroseconds uint64 `protobuf:"varint,1,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SumSliceReply) Reset() {
@@ -109,6 +111,13 @@ func (x *SumSliceReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SumSliceReply.ProtoReflect.Descriptor instead.
 func (*SumSliceReply) Descriptor() ([]byte, []int) {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SumSliceReply) GetSyncMicroseconds() uint64 {
+	if x != nil {
+		return x.SyncMicroseconds
+	}
+	return 0
 }
 
 type GetSamplesReply struct {
@@ -524,8 +533,9 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"acfl.epoch\x1a%internal/ledger/ledgerpb/ledger.proto\">\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\"\x0f\n" +
-	"\rSumSliceReply\"?\n" +
+	"\aingress\x18\x02 \x01(\x04R\aingress\"<\n" +
+	"\rSumSliceReply\x12+\n" +
+	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\"?\n" +
 	"\x0fGetSamplesReply\x12,\n" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
