@@ -167,7 +167,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 // attemptEpoch returns the time that pacing added to the attempt.
 func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacing time.Duration) (pauseDuration time.Duration, err error) {
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout+2*pacing)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacing+maxEditPacing)
 	defer cancel()
 	sealed, err := d.loadSealedEpoch(ctx, number)
 	if err != nil {

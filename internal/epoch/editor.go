@@ -17,8 +17,12 @@ import (
 	"github.com/acfl/acfl/internal/syncutil"
 )
 
-// maxEditChunkInterval is several times the duration of a chunk's transfer to 12 voters.
-const maxEditChunkInterval = 60 * time.Millisecond
+const (
+	// maxEditPacing keeps the longest epochs within the 15 s in which updates should be published.
+	maxEditPacing = time.Second
+	// maxEditChunkInterval is several times the duration of a chunk's transfer to 12 voters.
+	maxEditChunkInterval = 60 * time.Millisecond
+)
 
 // rejectionError is the reason why an intent or an operation is dropped. It does not fail the epoch.
 type rejectionError struct{ error }
@@ -82,7 +86,7 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	if err := e.finishSeeds(advancedPool); err != nil {
 		return nil, err
 	}
-	return publish, d.replicateEdits(ctx, &e.batch, sealed.number, control.Voters, pacing)
+	return publish, d.replicateEdits(ctx, &e.batch, sealed.number, control.Voters, min(pacing, maxEditPacing))
 }
 
 // replicateEdits spreads the transfer of batch over at most pacing, because every request waits for the leader's link.
