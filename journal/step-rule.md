@@ -122,3 +122,23 @@ In eight fault-free text runs, at most 2 of about 60,000 updates fell below the 
 
 By itself the check lowers the mean loss with 5% faulty clients by 0.003 on `dialects`, and by 0.009 on `languages-topical`.
 On a fully loaded machine, where parsing an F32 update of 50,000 parameters took 20 to 24 µs, sketching all of it took 72 µs and a quarter 25 µs. The cosines take another 7 µs.
+
+## Result
+
+`acfl simulate --in-process --seed 1`, with acfl's own groups. The last four rows are from before the change of the signature scales.
+
+| Workload | First version | Second version |
+|---|---|---|
+| `dialects` | 4.147 | 4.135 |
+| `dialects`, 5% faulty clients | 4.155 | 4.138 |
+| `dialects-hard` | 4.354 | 4.339 |
+| `languages` | 3.386 | 3.372 |
+| `languages-topical` | 3.449 | 3.441 |
+| `single` | 4.421 | 4.395 |
+| `dialects`, all stale | 4.196 | 4.191 |
+| Fashion-MNIST | 0.410, 85.4% | 0.415, 85.4% |
+| Fashion-MNIST, all stale | 0.659, 76.9% | 0.660, 76.7% |
+
+FedBuff still leads on `single` by 0.013. On `dialects-hard` with seeds 1 to 3 the worst regret is 0.040, 0.016 and 0.042, against 0.074, 0.101 and 0.060 for IFCA's better setting.
+IFCA's figure with seed 1 was 0.029 under the first version. It shares the step rule, and I did not trace why it rose.
+Both of acfl's higher figures belong to a slow community that was split off only after 31 to 32 hours. With a split after 12 to 23 hours the same communities ended about 0.025 to 0.035 lower.
