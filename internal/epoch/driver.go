@@ -26,14 +26,14 @@ const (
 	maxRetryDelay      = 2 * time.Second
 	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
 	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
-	intervalPerDuration  = 12
+	intervalPerDuration  = 5
 	maxStretchedInterval = 8 * time.Second
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
 	// At full speed, the transfer of the models delays uploads. So in an epoch that nobody waits for, the owners
 	// spread it over pacingPerDuration times its last duration, up to maxPacing.
-	pacingPerDuration = 8
+	pacingPerDuration = 4
 	maxPacing         = 4 * time.Second
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
