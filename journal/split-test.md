@@ -196,6 +196,31 @@ So my earlier claim that the signatures do not hold enough was wrong: pt can be 
   removing the leading principal components or the neighbor graph's smoothest eigenvectors, independent components by skewness (25 of 58 at best),
   and the directions along which neighbors differ most (13 of 58).
 
+A second attempt ran in NumPy on snapshots of the true languages, seeds 1 to 3, without a replay. The seeds share their clients, so there is one positive example.
+An affinity is a partial correlation at ridge 0.2, clipped at 3 deviations. A false candidate has fewer than 10 pt clients.
+
+- **Eigenvectors fail.** The 58 extreme clients of the 20 leading eigenvectors included at most 15 of pt. I tried ridges of 0.1 to 2, clipping at 1 to 4 deviations, and zeroing the closest pairs.
+- **Damping reaches pt.** Start from every client's 7 nearest neighbors, grow to 42 clients while moving the labels a quarter of the way in each pass, and finish with soft labels.
+  This gives about 720 distinct candidates, and costs 2 to 4 s of CPU for 1,000 clients. A whole replay takes 37 s now.
+- **A dialect is not a more uniform affinity than a topic.** Of 11,572 false candidates of 42 clients in five languages, 82% had a higher median affinity than
+  the median pt candidate. Without the close pairs, by seven definitions, 52 to 61% had a higher standardized sum. None of 32 statistics separated by itself.
+- **The outside neighbors say most.** A pt client's nearest Brazilian neighbors have a large partial correlation with the candidate, which clipping removes.
+  That loss, relative to the members' score, was 0.39 to 0.50 for pt. False candidates reached 0.42 in groups of 1,000, and 0.57 in a group of 500.
+  I multiplied it by the strong affinity that crosses the cut, and by the members' score margin over their nearest neighbors.
+  The product was chosen after seeing the labels, and still overlaps: false candidates in nine languages reach 0.84.
+
+| pt clients / all clients inside; recovery needs 47 and 70% | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| The best candidate, selected with the true labels | 43 / 47 | 41 / 67 | 42 / 51 |
+| Its product; that of the best candidate at 60 hours | 1.16; 0.68 | 0.83; 0.65 | 1.23; 0.63 |
+| After linear relabeling with soft labels, against 576 of the parent's clients | 38 / 67 | 38 / 57 | 41 / 64 |
+| The same, from the true labels | 54 / 81 | 48 / 67 | 52 / 79 |
+| From the true labels, against the whole parent | 50 / 95 | 52 / 103 | 50 / 96 |
+
+The last three rows approximate the fit of a boundary. So a search and a statistic would not suffice: the boundary's labels would need the clipped scores too.
+So would the merge test, since the linear separation after relabeling is 3.4 to 4.1, and a group needs 3.4 √c, about 5.5. The code is unchanged.
+I did not try collapsing each topic to one point, or predicting one connected component of a candidate from another.
+
 **Bursty clients.** In one `--shape sparse` run (seed 7), a dialect's group kept 17 of its parent's clients. They were so much nearer to its centroid that the boundary was not consulted.
 
 Confirmation by reported losses was not built. A topic's clients would also gain from a model of their own, so I expect losses not to separate the two
