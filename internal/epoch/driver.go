@@ -46,7 +46,6 @@ type driver struct {
 	*Runner
 	reviewer                      *backgroundReviewer
 	suspectWorkers, suspectOwners suspects
-	placement                     placement
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
 	// lastDuration is how long the last successful attempt took, without the owners' pauses.

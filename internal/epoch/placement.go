@@ -16,7 +16,7 @@ const (
 )
 
 // placement decides whether another node should lead. An election picks any node, and every request waits for
-// the leader. It decides once in a period of leadership, so that noise cannot keep moving it. See journal/tail-latency.md.
+// the leader. It decides once in a process, so that noise cannot keep moving the leadership. See journal/tail-latency.md.
 type placement struct {
 	epochCount    int
 	syncDurations map[uint64][]time.Duration

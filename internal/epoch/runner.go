@@ -64,6 +64,8 @@ type Runner struct {
 	sealed   *sealedEpoch
 
 	reviewer atomic.Pointer[backgroundReviewer]
+	// placement belongs to the goroutine of Run.
+	placement placement
 }
 
 // NewRunner registers the peer handlers. The caller runs Run.
