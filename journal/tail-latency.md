@@ -57,3 +57,34 @@ and the slowest VM sets the latency of every upload.
 
 With 1.4 million parameters, an owner sends 62 MB for each changed model at once, and replication rises from 15 to over 100 ms for half of every epoch.
 Pacing inside a blob would need a rate for the link, which a node does not know. It was not built.
+
+## Runs at the limit
+
+One line for each run of the last hour's versions, on the same VMs. Their lost time varied between 0 and 36% from run to run.
+
+| Offered | Within 250 ms, % |
+|---|---|
+| 6,667/s in I8 | 92, 85, 94, 95, 96 |
+| 7,500/s in I8 | 83 |
+| 3,000/s in F32 | 68, 69, 73, 46 |
+
+A second set of VMs, which lost 5 to 40%, reached 76% at 6,667/s. It sustained 2,000/s in F32, where NATS sustained at least 1,300 and `baseline` missed 900.
+
+## The figures before
+
+With the data on the loop device, three alternating runs of 15 s:
+
+| System | Encoding | Offered, a second | Within 250 ms, % | p99, ms | p99 of the upload alone, ms |
+|---|---|---|---|---|---|
+| acfl | I8, the default | 667 | 100 / 100 / 100 | 79 / 67 / 54 | 58 / 47 / 39 |
+| acfl | I8 | 5,700 | 99.8 / 98.0 / 97.6 | 215 / 281 / 276 | 168 / 205 / 212 |
+| acfl | I8 | 6,667 | 88.9 / 68.5 / 82.3 | 391 / 520 / 489 | 305 / 371 / 362 |
+| acfl | F32 | 667 | 100 / 100 / 100 | 98 / 71 / 68 | 67 / 49 / 46 |
+| acfl | F32 | 2,600 | 99.9 / 98.9 / 99.0 | 204 / 252 / 252 | 159 / 198 / 180 |
+| acfl | F32 | 3,000 | 94.5 / 88.7 / 98.2 | 315 / 436 / 270 | 242 / 313 / 211 |
+| `baseline` | F32 | 1,100 | 99.8 / 99.8 / 100 | 220 / 213 / 187 | 159 / 157 / 133 |
+| NATS JetStream | 200 KB messages | 1,500 | 99.6 / 99.6 / 99.9 | | 183 / 137 / 100 |
+| NATS JetStream | 200 KB messages | 1,750 | 95.3 / 84.7 / 94.0 | | 557 / 2,062 / 1,024 |
+
+One run of 10 minutes at 6,667 a second in I8 acknowledged and applied all 4,054,968 updates, 94.4% of them within 250 ms.
+Its p99 was 379 ms (281 ms for the upload alone), and 99% were published within 10 s.
