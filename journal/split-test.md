@@ -225,3 +225,18 @@ I did not try collapsing each topic to one point, or predicting one connected co
 
 Confirmation by reported losses was not built. A topic's clients would also gain from a model of their own, so I expect losses not to separate the two
 cases; that is reasoning, not a measurement. It would also need clients to evaluate two models.
+
+## Doubling was removed
+
+In a 30-minute soak with 30 hidden groups, the reviewer made about 600 splits and 360 merges. In `acfl bench`, two clients sometimes share half
+of their personal noise, and the sample retains such pairs. Doubling grew them into chains of 8 to 12 clients that passed every test.
+None of the recorded workloads showed it; their groups are far smaller.
+
+| `acfl bench --clients 200000 --rate 2500 --duration 85s --parameters 5000`, one node | Splits |
+|---|---|
+| Before the second version of the search | 0 |
+| With doubling | 16 |
+| With doubling, and independent noise | 0 |
+| Without doubling | 1, 0 |
+
+The [ablation](grouping-ablations.md) had found no gain from it once searches start from the latest arrivals.

@@ -218,21 +218,6 @@ func TestShiftOfFewElementsIsTakenForHabit(t *testing.T) {
 	}
 }
 
-func TestStablePartGrowsToWholeCommunity(t *testing.T) {
-	g := newGenerator()
-	community, shift := slices.Concat(g.drawCommunity(10, 0.3), g.drawSamples(10, nil)), g.drawVector(0.3)
-	for _, sample := range community {
-		tensor.Axpy(1, shift, sample.Signature)
-	}
-	part := buildTestCohort(community, g.drawSamples(400, nil)).fitPartition(listRange(10))
-	if part == nil || part.inside.count != 10 {
-		t.Fatal("the first 10 clients are not a stable partition")
-	}
-	if grown := part.growInside(); grown == nil || !slices.Equal(grown.listSide(true), listRange(20)) {
-		t.Error("the part did not grow to the community's 20 clients")
-	}
-}
-
 func TestSoftLabelsCorrectMisassignedClients(t *testing.T) {
 	g := newGenerator()
 	p := buildTestCohort(g.drawCommunity(30, 0.12), g.drawSamples(500, nil)).newPartition(listRange(45)[10:])

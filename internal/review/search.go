@@ -18,8 +18,6 @@ const (
 	largeNeighborhood = 20
 	// startsPerKind is the number of disjoint neighborhoods that are tried, for each kind.
 	startsPerKind = 32
-	// maxGrowingClients is the largest inside that a search tries to double.
-	maxGrowingClients = 24
 	// screeningShare is the share of merge_evidence below which an estimate of it rejects a partition.
 	screeningShare = 0.75
 )
@@ -46,35 +44,23 @@ func (c *cohort) searchCandidates(populationSize int, config grouping.Config) []
 	return candidates
 }
 
-// listStablePartitions fits and grows every start. The inside of each result is its smaller side.
+// listStablePartitions fits every start. The inside of each result is its smaller side.
 func (c *cohort) listStablePartitions() (partitions []*partition) {
 	for _, start := range c.listStarts() {
-		for p := c.fitPartition(start); p != nil; p = p.growInside() {
-			if p.inside.count > p.outside.count {
-				p = c.newPartition(p.listSide(false))
-			}
-			if slices.ContainsFunc(partitions, func(other *partition) bool {
-				return other.inside.count == p.inside.count && slices.Equal(other.labels, p.labels)
-			}) {
-				break
-			}
+		p := c.fitPartition(start)
+		if p == nil {
+			continue
+		}
+		if p.inside.count > p.outside.count {
+			p = c.newPartition(p.listSide(false))
+		}
+		if !slices.ContainsFunc(partitions, func(other *partition) bool {
+			return other.inside.count == p.inside.count && slices.Equal(other.labels, p.labels)
+		}) {
 			partitions = append(partitions, p)
 		}
 	}
 	return partitions
-}
-
-// growInside doubles a small inside with the most similar clients, and relabels. A part of a community is
-// often stable by itself, because the other clients are labeled against it. It returns nil unless the inside has grown.
-func (p *partition) growInside() *partition {
-	if p.inside.count > min(maxGrowingClients, p.outside.count/3) {
-		return nil
-	}
-	grown := p.cohort.fitPartition(append(p.listSide(true), p.selectHighest(false, p.inside.count)...))
-	if grown == nil || grown.inside.count <= p.inside.count {
-		return nil
-	}
-	return grown
 }
 
 // selectHighest returns the count clients of one side whose scores are the most deviations above the
