@@ -46,7 +46,7 @@ func (c *cohort) listRecentStarts() (starts [][]int) {
 	}
 	latest := sortIndexes(keys)
 	for count := 2 * recentStartClients; count <= min(maxRecentClients, len(latest)/2); count *= 2 {
-		starts = append(starts, c.newPartition(latest[:count]).selectHighest(true, recentStartClients))
+		starts = append(starts, c.newPartition(latest[:count]).selectHighest(recentStartClients))
 	}
 	return starts
 }

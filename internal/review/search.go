@@ -63,13 +63,13 @@ func (c *cohort) listStablePartitions() (partitions []*partition) {
 	return partitions
 }
 
-// selectHighest returns the count clients of one side whose scores are the most deviations above the
-// outside's mean. The side must have that many.
-func (p *partition) selectHighest(side bool, count int) []int {
+// selectHighest returns the count clients of the inside whose scores are the most deviations above the
+// outside's mean. The inside must have that many.
+func (p *partition) selectHighest(count int) []int {
 	deviations := make([]float32, len(p.scores))
 	for index, score := range p.scores {
 		deviations[index] = -math.MaxFloat32
-		if p.labels[index] == side {
+		if p.labels[index] {
 			deviations[index] = float32((score - p.outside.mean) / p.cohort.radii[index])
 		}
 	}
