@@ -143,7 +143,7 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 		path:   "/v1/clients/" + client.id + "/checkins",
 		token:  client.token,
 		header: http.Header{api.HeaderTask: {r.taskID}},
-		body:   encodeCheckIn(signature),
+		body:   r.workload.encodeCheckIn(signature),
 	}
 	// An upload is resent until it is acknowledged, so the last sequence that was used has a receipt.
 	acknowledgedSequence := client.sequence.Load()

@@ -103,10 +103,29 @@ func (w *workload) acquireClient(random *rand.Rand) *simulatedClient {
 	return nil
 }
 
+// encodeSignature returns the data that formatEntries describes.
 func (w *workload) encodeSignature(client *simulatedClient) []byte {
 	signature := slices.Clone(w.centers[client.community])
 	tensor.Axpy(signatureNoise, drawVector(rand.New(rand.NewPCG(w.seed, uint64(client.index))), len(signature)), signature)
-	return tensor.EncodeFloats(signature)
+	if w.encoding == api.EncodingF32 {
+		return tensor.EncodeFloats(signature)
+	}
+	scale := tensor.Measure(signature).MaxMagnitude / math.MaxInt8
+	data := slices.Grow(tensor.EncodeFloats([]float32{scale}), len(signature))
+	for _, value := range signature {
+		data = append(data, byte(int8(math.RoundToEven(float64(value/scale)))))
+	}
+	return data
+}
+
+// formatEntries returns the header entries of a vector in w.encoding, whose data has size bytes.
+// The data of an I8 vector starts with its one scale.
+func (w *workload) formatEntries(name string, offset, size int) string {
+	if w.encoding == api.EncodingF32 {
+		return formatTensorEntry(name, offset, size)
+	}
+	return fmt.Sprintf(`%s,%q:{"dtype":"I8","shape":[%d],"data_offsets":[%d,%d]}`,
+		formatTensorEntry(api.ScalePrefix+name, offset, floatSize), name, size-floatSize, offset+floatSize, offset+size)
 }
 
 func formatTensorEntry(name string, offset, size int) string {
@@ -127,21 +146,20 @@ func (w *workload) encodeTask() requestBody {
 	return requestBody{encodeHeader(metadata + formatTensorEntry(weightsTensor, 0, len(w.zeroWeights))), w.zeroWeights}
 }
 
-func encodeCheckIn(signature []byte) requestBody {
-	return requestBody{encodeHeader(formatTensorEntry(api.SignatureTensor, 0, len(signature))), signature}
+func (w *workload) encodeCheckIn(signature []byte) requestBody {
+	return requestBody{encodeHeader(w.formatEntries(api.SignatureTensor, 0, len(signature))), signature}
 }
 
 // encodeUpdate returns an update whose delta is 1 at index mark, and 0 elsewhere.
 func (w *workload) encodeUpdate(signature []byte, mark int) requestBody {
-	signatureEntry, one := formatTensorEntry(api.SignatureTensor, 0, len(signature)), tensor.EncodeFloats([]float32{1})
+	signatureEntry, one := w.formatEntries(api.SignatureTensor, 0, len(signature)), tensor.EncodeFloats([]float32{1})
 	if w.encoding == api.EncodingF32 {
 		header := encodeHeader(signatureEntry + "," + formatTensorEntry(weightsTensor, len(signature), len(w.zeroWeights)))
 		offset := floatSize * mark
 		return requestBody{header, signature, w.zeroWeights[:offset], one, w.zeroWeights[offset+floatSize:]}
 	}
-	count, start := len(w.zeroWeights)/floatSize, len(signature)+floatSize
-	header := encodeHeader(fmt.Sprintf(`%s,%s,%q:{"dtype":"I8","shape":[%d],"data_offsets":[%d,%d]}`, signatureEntry,
-		formatTensorEntry(api.ScalePrefix+weightsTensor, len(signature), floatSize), weightsTensor, count, start, start+count))
+	count := len(w.zeroWeights) / floatSize
+	header := encodeHeader(signatureEntry + "," + w.formatEntries(weightsTensor, len(signature), floatSize+count))
 	return requestBody{header, signature, one, w.zeroWeights[:mark], {1}, w.zeroWeights[mark+1 : count]}
 }
 
