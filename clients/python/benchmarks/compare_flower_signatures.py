@@ -2,6 +2,7 @@
 
 Prints the distance between the mean signatures of one community's small and large clients,
 divided by the distance between two communities. A good signature gives a value near 0.
+It imports a test module, so run it with PYTHONPATH=clients/python/tests.
 """
 
 import numpy as np

@@ -74,11 +74,11 @@ class Cluster:
         self._request_json("POST", "/v1/flush", b"{}")
 
     def get_status(self) -> dict[str, Any]:
-        """Return the reply to GET /v1/status. Needs the admin token."""
+        """Return the reply to GET /v1/status. Needs a viewer or admin token."""
         return self._request_json("GET", "/v1/status")
 
     def list_groups(self) -> list[dict[str, Any]]:
-        """Return the groups of GET /v1/groups. Needs the admin token."""
+        """Return the groups of GET /v1/groups. Needs a viewer or admin token."""
         return list(self._request_json("GET", "/v1/groups")["groups"])
 
     def _request_json(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
