@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/bench"
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
@@ -18,15 +19,11 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true, Executable: executable})
 		admin, err := client.NewAdmin(client.Options{Endpoints: cluster.GetEndpoints(), RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		defer admin.Close()
 		if isRestored {
 			var extended bytes.Buffer
-			if err := addClients(&file, &extended, clientCount); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, addClients(&file, &extended, clientCount))
 			if _, err := admin.Restore(t.Context(), &extended); err != nil {
 				t.Fatal(err)
 			}
@@ -38,15 +35,11 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 				SignatureSize: 64, Connections: bench.ConnectionsPooled, MaxInFlight: 64, ShardCount: 1,
 			},
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// An upload from an unknown client would raise the count above clientCount.
 		if known := report.Measurements.KnownClientCount; !report.IsVerified || (known == clientCount) != isRestored {
 			t.Fatalf("restored = %v: %d known clients, violations %q", isRestored, known, report.Violations)
 		}
-		if err := admin.Backup(t.Context(), &file); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, admin.Backup(t.Context(), &file))
 	}
 }

@@ -58,36 +58,6 @@ func formatEstimate(value *float64) string {
 
 func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
 
-func newEventsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "events", Short: "List merges, splits, retirements and other ordered events"}
-	after := command.Flags().Uint64("after", 0, "list only events with a higher `sequence` number")
-	return defineOperatorCommand(command, func(call operatorCall) (api.EventList, error) {
-		events, err := call.admin.ListEvents(call.ctx, *after)
-		return api.EventList{Events: events}, err
-	}, func(output io.Writer, list api.EventList) { printEvents(output, list.Events) })
-}
-
-func printEvents(output io.Writer, events []api.Event) {
-	fmt.Fprintln(output, "SEQUENCE\tVERSION\tTASK TIME\tSOURCE\tTYPE\tGROUP\tSUCCESSOR\tCHILD\tEVIDENCE")
-	for _, event := range events {
-		fmt.Fprintf(output, "%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", event.Sequence, event.Version, formatSeconds(event.TaskTimeSeconds),
-			event.Source, event.Type, formatID(event.Group), formatID(event.Successor), formatID(event.Child), cmp.Or(string(event.Evidence), "-"))
-	}
-}
-
-func printEvent(output io.Writer, event api.Event) { printEvents(output, []api.Event{event}) }
-
-// defineOperation makes command submit the operation that build returns, and print its event.
-func defineOperation(command *cobra.Command, build func(arguments []string) (api.Operation, error)) *cobra.Command {
-	return defineOperatorCommand(command, func(call operatorCall) (api.Event, error) {
-		operation, err := build(call.arguments)
-		if err != nil {
-			return api.Event{}, err
-		}
-		return call.admin.Operate(call.ctx, operation)
-	}, printEvent)
-}
-
 // newGroupOperationCommand returns "TYPE GROUP", and the operation to which further flags can be bound.
 func newGroupOperationCommand(eventType api.EventType, short string) (*cobra.Command, *api.Operation) {
 	operation := &api.Operation{Type: eventType}
@@ -113,23 +83,4 @@ func newGroupCommand() *cobra.Command {
 	pin, _ := newGroupOperationCommand(api.EventPin, "Keep the reviewer from merging, splitting or retiring a group")
 	unpin, _ := newGroupOperationCommand(api.EventUnpin, "Reverse a pin")
 	return newParentCommand("group", "Merge, split, retire, pin or roll back a group", merge, split, retire, pin, unpin, rollback)
-}
-
-func newEpochCommand() *cobra.Command {
-	discard := defineOperation(&cobra.Command{
-		Use:   "discard EPOCH",
-		Short: "Declare the unrecoverable updates of a stalled epoch lost",
-		Long: `Declare the unrecoverable updates of a stalled epoch lost, so that publication resumes.
-This drops acknowledged updates. It is needed only after the permanent loss of every copy of a payload;
-the alarm in "acfl status" names the epoch.`,
-	}, func(arguments []string) (api.Operation, error) {
-		epoch, err := parseID("EPOCH", arguments[0])
-		return api.Operation{Type: api.EventDiscard, Version: epoch}, err
-	})
-	flush := defineOperatorCommand(&cobra.Command{Use: "flush", Short: "Wait until every acknowledged update is published"},
-		func(call operatorCall) (api.FlushReply, error) { return call.admin.Flush(call.ctx, api.FlushRequest{}) },
-		func(output io.Writer, reply api.FlushReply) {
-			fmt.Fprintf(output, "Published version %d\n", reply.Version)
-		})
-	return newParentCommand("epoch", "Flush or discard an epoch", flush, discard)
 }

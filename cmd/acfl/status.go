@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/consensus"
 )
 
 const nodeStatusTimeout = 3 * time.Second
@@ -75,7 +76,7 @@ func newClusterStatusCommand() *cobra.Command {
 		requests.Wait()
 		var failedEndpoints []string
 		for _, s := range statuses {
-			if s.Status == nil || s.Status.State != "serving" || s.Status.LeaderID == 0 {
+			if s.Status == nil || s.Status.State != consensus.StateServing || s.Status.LeaderID == 0 {
 				failedEndpoints = append(failedEndpoints, s.Endpoint)
 			}
 		}

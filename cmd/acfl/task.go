@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/atomicfile"
 	"github.com/acfl/acfl/internal/task"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -76,67 +75,10 @@ func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error)
 	return builder.Encode(), nil
 }
 
-// getTaskOptions returns the options that give a new task the same schema.
-func getTaskOptions(schema api.Task) api.TaskOptions {
-	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig}
-	for _, t := range schema.Tensors {
-		if !t.Trainable {
-			options.Frozen = append(options.Frozen, t.Name)
-		}
-		for _, alias := range t.Aliases {
-			options.Aliases[alias] = t.Name
-		}
-	}
-	return options
-}
-
 func printTask(output io.Writer, schema api.Task) {
 	fmt.Fprintf(output, "Task %s: %d trainable parameters, signature size %d\n", schema.TaskID, schema.ParameterCount, schema.SignatureSize)
 	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES")
 	for _, t := range schema.Tensors {
 		fmt.Fprintf(output, "%q\t%s\t%v\t%t\t%q\n", t.Name, t.DType, t.Shape, t.Trainable, t.Aliases)
 	}
-}
-
-type exportResult struct {
-	File string `json:"file"`
-	// Group is the successor if the requested group was merged or retired.
-	Group   uint64 `json:"group"`
-	Version uint64 `json:"version"`
-}
-
-func newModelCommand() *cobra.Command {
-	export := &cobra.Command{
-		Use:   "export GROUP FILE",
-		Short: "Write the model of a group, or of its successor, as float32 safetensors",
-		Long: `Write the model of a group, or of its successor, as float32 safetensors. The metadata holds the task's
-frozen tensors, aliases, signature size and client_config, so that "acfl task create FILE" keeps them.`,
-	}
-	working := export.Flags().Bool("working", false, "include the updates that are not yet released to clients")
-	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
-		group, err := parseID("GROUP", call.arguments[0])
-		if err != nil {
-			return exportResult{}, err
-		}
-		download := call.admin.ExportModel
-		if *working {
-			download = call.admin.ExportWorkingModel
-		}
-		model, err := download(call.ctx, group)
-		if err != nil {
-			return exportResult{}, err
-		}
-		schema, err := call.admin.GetTask(call.ctx)
-		if err != nil {
-			return exportResult{}, err
-		}
-		body, err := overrideTaskOptions(model.Body, getTaskOptions(schema))
-		if err != nil {
-			return exportResult{}, err
-		}
-		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, atomicfile.WriteBytes(call.arguments[1], body)
-	}, func(output io.Writer, result exportResult) {
-		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
-	})
-	return newParentCommand("model", "Export a group's model", export)
 }

@@ -6,14 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestFailedWriteLeavesOnlyThePreviousFile(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "file")
-	if err := WriteBytes(path, []byte("previous")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, WriteBytes(path, []byte("previous")))
 	err := Write(path, func(writer io.Writer) error {
 		_, err := io.WriteString(writer, "partial")
 		return errors.Join(err, io.ErrUnexpectedEOF)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/acfl/acfl/internal/backup/backuppb"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/require"
 )
 
 // buildFile returns a backup of two blobs, and the offset after each frame.
@@ -24,9 +25,7 @@ func buildFile(t testing.TB) ([]byte, []int) {
 		err = errors.Join(err, writer.writeRecord(record))
 		offsets = append(offsets, file.Len())
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file.Bytes(), offsets
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 const minimalFile = `cluster_id = "c"
@@ -28,25 +30,19 @@ const tlsSection = "[tls]\nca_file = 'a'\ncertificate_file = 'b'\nkey_file = 'c'
 
 func loadText(t *testing.T, directory, text string) (Config, error) {
 	path := filepath.Join(directory, "acfl.toml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return Load(path)
 }
 
 func TestEquivalentFilesGiveTheSameConfig(t *testing.T) {
 	directory := t.TempDir()
 	expected, err := loadText(t, directory, minimalFile)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if expected.EpochInterval.Duration != 2*time.Second || expected.Tickets.KeysFile != filepath.Join(directory, "keys") {
 		t.Fatalf("defaults or paths are wrong: %+v", expected)
 	}
 	encoded, err := expected.Encode()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, text := range []string{string(encoded), "\ufeff" + strings.ReplaceAll(minimalFile, "\n", "\r\n\r\n")} {
 		if actual, err := loadText(t, directory, text); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%q gave %+v, %v", text, actual, err)
@@ -88,17 +84,11 @@ func TestErrorsNameTheSetting(t *testing.T) {
 
 func TestManualNamesEverySetting(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/configuration.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	encoded, err := NewDefault().Encode()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var sections map[string]any
-	if err := toml.Unmarshal(encoded, &sections); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, toml.Unmarshal(encoded, &sections))
 	// The method's settings are explained with the method.
 	delete(sections, "grouping")
 	for name, value := range sections {

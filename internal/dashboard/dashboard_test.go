@@ -20,6 +20,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/dashboard"
+	"github.com/acfl/acfl/internal/require"
 )
 
 const markup = `<img src=x onerror="document.title='injected'">`
@@ -122,9 +123,7 @@ func openPage(t *testing.T, url string) page {
 
 func (p page) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	if err := chromedp.Do(p.ctx, actions...); err != nil {
-		p.t.Fatal(err)
-	}
+	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
 }
 
 // waitForTexts waits until the visible elements that match selector have the expected texts.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/acfl/acfl/internal/auth"
 	"github.com/acfl/acfl/internal/config"
+	"github.com/acfl/acfl/internal/consensus"
 	"github.com/acfl/acfl/internal/daemon"
 	"github.com/acfl/acfl/internal/provision"
 )
@@ -25,7 +26,6 @@ const DescriptionFile = "cluster.json"
 
 const (
 	loopbackHost = "127.0.0.1"
-	maxNodeCount = 64
 
 	readyTimeout      = 2 * time.Minute
 	readyPollInterval = 25 * time.Millisecond
@@ -81,8 +81,8 @@ type Cluster struct {
 // Start returns once every node is ready. ctx bounds only the start; the caller must call Close.
 // On Linux the nodes are also killed if the calling process exits.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	if options.NodeCount < 1 || options.NodeCount > maxNodeCount {
-		return nil, fmt.Errorf("node count must be from 1 to %d, got %d", maxNodeCount, options.NodeCount)
+	if options.NodeCount < 1 || options.NodeCount > consensus.MaxMemberCount {
+		return nil, fmt.Errorf("node count must be from 1 to %d, got %d", consensus.MaxMemberCount, options.NodeCount)
 	}
 	var err error
 	if options.Executable == "" {

@@ -87,9 +87,7 @@ func TestOutputMatchesVectors(t *testing.T) {
 	}
 	for name, output := range outputs {
 		if *rewrite {
-			if err := os.WriteFile(filepath.Join(vectorDirectory, name), output, 0o644); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, os.WriteFile(filepath.Join(vectorDirectory, name), output, 0o644))
 		}
 		if !bytes.Equal(output, readVector(name)) {
 			t.Errorf("%s differs from its vector", name)

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/acfl/acfl/api"
+)
+
+func newEpochCommand() *cobra.Command {
+	discard := defineOperation(&cobra.Command{
+		Use:   "discard EPOCH",
+		Short: "Declare the unrecoverable updates of a stalled epoch lost",
+		Long: `Declare the unrecoverable updates of a stalled epoch lost, so that publication resumes.
+This drops acknowledged updates. It is needed only after the permanent loss of every copy of a payload;
+the alarm in "acfl status" names the epoch.`,
+	}, func(arguments []string) (api.Operation, error) {
+		epoch, err := parseID("EPOCH", arguments[0])
+		return api.Operation{Type: api.EventDiscard, Version: epoch}, err
+	})
+	flush := defineOperatorCommand(&cobra.Command{Use: "flush", Short: "Wait until every acknowledged update is published"},
+		func(call operatorCall) (api.FlushReply, error) { return call.admin.Flush(call.ctx, api.FlushRequest{}) },
+		func(output io.Writer, reply api.FlushReply) {
+			fmt.Fprintf(output, "Published version %d\n", reply.Version)
+		})
+	return newParentCommand("epoch", "Flush or discard an epoch", flush, discard)
+}
