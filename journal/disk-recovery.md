@@ -82,3 +82,25 @@ reports one other hash at the same index.
 Removing the floor, its lowering, the fence, the incarnation check, the read nonce, the log retention or the fsync each failed a test.
 Removing the match check failed none, because the heartbeat check caught the same case; it now has a test of its own.
 The second round of polls is covered by the model only.
+
+## Measurements in one process
+
+On a 32-core EPYC virtual machine that other work kept at a load average of 30 to 100, so the latencies are upper bounds.
+All nodes of a benchmark share one process, one disk and loopback. An operation is a linearizable read and then a write,
+sent open-loop at 7,000 a second. The state machine is a stand-in for the ledger's client table.
+
+| Measurement | Each run |
+|---|---|
+| 20 million records of 17 + 60 bytes, one node, 3 minutes: p99 and maximum latency | 238 / 97 ms; 541 / 265 ms |
+| Its peak resident memory | 704 / 699 MB |
+| Its restart, after a clean stop, to the first read | 0.8 / 0.4 s |
+| An empty node from start to voter, under that load, with one snapshot | 134 / 136 s |
+| 12 nodes, 100,000 records, 10 s: p50 and p99 latency | 26 / 25 / 23 ms; 63 / 39 / 73 ms |
+| Their CPU, in total | 4.9 / 5.0 / 5.1 cores |
+| Their network writes for each operation, in total | 0.75 |
+| Next acknowledged write after stopping the leader and 4 more nodes | 0.67 / 0.61 / 0.72 s |
+
+```sh
+CGO_ENABLED=0 go test ./internal/consensus -run '^$' -bench LargeState -benchtime 1x -cpu 3 -duration 180s
+CGO_ENABLED=0 go test ./internal/consensus -run '^$' -bench TwelveNodes -benchtime 1x -duration 10s
+```
