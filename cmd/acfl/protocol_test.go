@@ -111,11 +111,18 @@ func TestTensorOrderIsIrrelevant(t *testing.T) {
 
 func TestReceiptOutlivesItsTicket(t *testing.T) {
 	t.Parallel()
-	const lifetime = 4 * time.Second
-	c := startTestCluster(t, 1, func(c *config.Config) { c.Tickets.Lifetime.Duration = lifetime })
+	c := startTestCluster(t, 1, nil)
 	c.createTask()
 	alice, _ := c.contributeUpdate(0, "alice")
-	time.Sleep(lifetime)
+
+	configFile := c.GetNodes()[0].ConfigFile
+	settings := require.Value(config.Load(configFile))
+	settings.Tickets.Lifetime.Duration = time.Nanosecond
+	writeTestFile(t, configFile, require.Value(settings.Encode()))
+	require.NoError(t, c.Restart(1))
+	require.NoError(t, c.WaitUntilReady(t.Context(), 1))
+	c.http.CloseIdleConnections()
+
 	c.requireCode(alice.sendUpdate(2, encodeValidUpdate()), api.CodeTicketExpired)
 	if !c.requireReceipt(alice.sendUpdate(1, encodeValidUpdate())).Duplicate {
 		t.Error("the resend was accepted again")
