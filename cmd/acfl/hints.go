@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/acfl/acfl/api"
 )
@@ -22,6 +23,8 @@ func addHint(err error) error {
 		hint = hintsByCode[problem.Code]
 	} else if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 		hint = "pass this cluster's --operator-dir, or its shared/ca.pem in --ca-file"
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		hint = "start the cluster, or select a running one with --operator-dir or --endpoints"
 	}
 	if hint == "" {
 		return err

@@ -48,6 +48,13 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestStoppedClusterGivesAHint(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	require.NoError(t, c.Kill(1))
+	c.requireFailure("hint: start the cluster", "groups")
+}
+
 func TestInitWritesPrivateFilesAndOverwritesNothing(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
