@@ -13,7 +13,7 @@ import (
 )
 
 // version is the newest entry of CHANGELOG.md.
-const version = "0.1.0"
+const version = "0.1.1"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

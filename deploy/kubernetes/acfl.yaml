@@ -109,7 +109,7 @@ spec:
             - {name: data, mountPath: /var/lib/acfl}
       containers:
         - name: acfl
-          image: acfl:0.1.0
+          image: acfl:0.1.1
           args: [serve, --config, /etc/acfl/node/acfl.toml]
           ports:
             - {name: https, containerPort: 8443}
