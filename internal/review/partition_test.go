@@ -173,6 +173,25 @@ func TestVariationWithinCommunitySupportsNoSplit(t *testing.T) {
 	}
 }
 
+// As in acfl bench, each client has three noise components, and a quarter of the clients share one with another.
+func TestChainsOfSimilarPairsSupportNoSplit(t *testing.T) {
+	const signatureSize, clientCount, componentCount = 4096, 500, 14_000
+	g := newGenerator()
+	noise := tensor.DrawNormal(g.Rand, componentCount+signatureSize, 1/math.Sqrt(3*signatureSize))
+	for range 4 {
+		samples := g.drawSamples(clientCount, nil)
+		for index := range samples {
+			samples[index].Signature, samples[index].ExampleCount = make([]float32, signatureSize), 100
+			for range 3 {
+				tensor.Axpy(1, noise[g.IntN(componentCount):][:signatureSize], samples[index].Signature)
+			}
+		}
+		if supported := findSupported(buildTestCohort(samples)); len(supported) > 0 {
+			t.Errorf("%d candidates support a split, the first with %+v; expected none", len(supported), supported[0].evidence)
+		}
+	}
+}
+
 func TestSharedTopicsRaiseDependence(t *testing.T) {
 	g := newGenerator()
 	dialect := g.drawCommunity(20, 1)
