@@ -31,7 +31,7 @@ type member struct {
 	arrivalIndex int
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
 	group, spare uint64
-	// isRetained protects the member from eviction, because it resembles another member unusually well.
+	// isRetained keeps the member among the newcomers for as long as its group's sample holds it.
 	isRetained bool
 }
 

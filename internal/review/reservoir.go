@@ -35,12 +35,12 @@ func (g *groupSample) getLatest(count int) []*member {
 	return g.members[max(len(g.members)-count, 0):]
 }
 
-// reservoir is a bounded sample of distinct clients. When it is full it evicts from the largest group,
-// so every small group is held whole.
+// reservoir is a bounded sample of distinct clients. When it is full it evicts the oldest member of the
+// largest group, so every small group is held whole.
 type reservoir struct {
 	members map[grouping.ClientKey]*member
 	groups  map[uint64]*groupSample
-	// newcomers are the members that most recently reported for the first time or changed.
+	// newcomers are the members that most recently reported for the first time or changed, and the retained ones.
 	newcomers     []*member
 	newcomerCount int
 	signatureSize int
@@ -80,15 +80,23 @@ func (r *reservoir) addSample(sample *Sample, buffer []float32, now float64) {
 		r.members[m.client] = m
 		r.byteCount += m.countBytes()
 		if isKnown || sample.Balance == grouping.BalanceOne {
-			r.newcomers = append(r.newcomers, m)
-			r.newcomers = slices.Delete(r.newcomers, 0, max(len(r.newcomers)-min(maxNewcomers, r.getCohortLimit()), 0))
-			r.newcomerCount++
+			r.addNewcomer(m)
 		}
 	}
 	m.seenAt = now
 	r.assignMember(m, sample.Outcome)
 	for r.byteCount > maxReservoirBytes {
-		r.evictMember(r.findLargestSample())
+		r.removeMember(r.findLargestSample().members[0])
+	}
+}
+
+// addNewcomer replaces the oldest newcomer that is not retained, if the list is full.
+func (r *reservoir) addNewcomer(m *member) {
+	r.newcomers = append(r.newcomers, m)
+	r.newcomerCount++
+	if len(r.newcomers) > min(maxNewcomers, r.getCohortLimit()) {
+		index := slices.IndexFunc(r.newcomers, func(other *member) bool { return !other.isRetained })
+		r.newcomers = slices.Delete(r.newcomers, index, index+1)
 	}
 }
 
@@ -107,9 +115,9 @@ func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
 	}
 	sample := r.getSample(outcome.Group)
 	if len(sample.members) >= r.getCohortLimit() {
-		r.evictMember(sample)
+		r.removeMember(sample.members[0])
 	}
-	m.group, m.isRetained = outcome.Group, false
+	m.group = outcome.Group
 	sample.members = append(sample.members, m)
 	sample.arrivalCount++
 	sample.expiredCount = max(sample.expiredCount-1, 0)
@@ -135,12 +143,6 @@ func (r *reservoir) findLargestSample() *groupSample {
 		}
 	}
 	return r.groups[largestID]
-}
-
-// evictMember removes the oldest member that is not retained, or else the oldest.
-func (r *reservoir) evictMember(sample *groupSample) {
-	index := slices.IndexFunc(sample.members, func(m *member) bool { return !m.isRetained })
-	r.removeMember(sample.members[max(index, 0)])
 }
 
 func (r *reservoir) removeMember(m *member) {

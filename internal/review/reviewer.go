@@ -211,7 +211,7 @@ func (r *round) measureUrgency(group *grouping.Seed, sample *groupSample, mark r
 // measureGrowth returns 1 when the sample has changed enough since its arrivalCount was as given.
 func (r *round) measureGrowth(sample *groupSample, arrivalCount int, growth float64) float64 {
 	if len(sample.members) >= r.getCohortLimit()-1 {
-		growth = 1 - maxRetainedShare // A full sample gains no power; each signature is examined once.
+		growth = 1 // A full sample gains no power; each signature is examined once.
 	}
 	return float64(sample.arrivalCount-arrivalCount) / max(growth*float64(len(sample.members)), minReviewArrivals)
 }

@@ -122,7 +122,7 @@ func TestForceSplitDoesNotBisectOneClusterOfACompositeGroup(t *testing.T) {
 	}
 }
 
-func TestFullReservoirKeepsSmallGroupsAndRetainedMembers(t *testing.T) {
+func TestFullReservoirKeepsSmallGroups(t *testing.T) {
 	const signatureSize, smallGroup = 1 << 16, 99
 	g, r := newGenerator(), New(1)
 	signature := make([]float32, signatureSize)
@@ -133,15 +133,12 @@ func TestFullReservoirKeepsSmallGroupsAndRetainedMembers(t *testing.T) {
 			samples[0].Group = smallGroup
 		}
 		r.Observe(samples, 0)
-		if index == 30 {
-			r.members[samples[0].Client].isRetained = true
-		}
 	}
 	if size := len(r.members) * signatureSize; size > maxReservoirBytes || size < maxReservoirBytes*9/10 {
 		t.Errorf("the signatures take %d bytes; expected just under %d", size, maxReservoirBytes)
 	}
-	if count := len(r.getSample(smallGroup).members); count != 20 || !r.getSample(1).members[0].isRetained {
-		t.Errorf("the small group has %d members; expected 20, and the retained member in group 1", count)
+	if count := len(r.getSample(smallGroup).members); count != 20 {
+		t.Errorf("the small group has %d members; expected 20", count)
 	}
 }
 

@@ -65,6 +65,23 @@ func TestNewCommunityHasGroupAfterThirtyClients(t *testing.T) {
 	p.requireOwnGroups(large, dialect, other, late)
 }
 
+// The rare community's clients are spread over the groups, and one search of the newcomers has about 2 of them.
+func TestRarelyReportingCommunityHasGroupAfterTwentyClients(t *testing.T) {
+	t.Parallel()
+	p := newPopulation(t, grouping.DefaultConfig(), testSignatureSize)
+	var communities [][]int
+	var earlyClients, lateClients []int
+	for range 20 {
+		clients := p.addCommunity(nil, 0.15, 350)
+		communities = append(communities, clients)
+		earlyClients, lateClients = append(earlyClients, clients[:150]...), append(lateClients, clients[150:]...)
+	}
+	p.uploadRounds(earlyClients, 1)
+	rare := p.addCommunity(nil, 0.15, 200)
+	p.uploadRounds(slices.Concat(lateClients, rare[:20]), 1)
+	p.requireOwnGroups(append(communities, rare)...)
+}
+
 func TestDriftingClientsJoinTheirNewCommunity(t *testing.T) {
 	p, large, dialect, other := newSettledPopulation(t)
 	for _, client := range other[1:] {
