@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,8 +83,8 @@ func (s *Store) handleStore(ctx context.Context, from uint64, request []byte) ([
 
 // Replicate sends blobs to every voter, and returns their digests once a
 // majority has synced all of them with a stamp of at least stamp. The store
-// keeps blobs, which the caller must not modify afterwards.
-func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs [][]byte, voters []uint64) ([]Digest, error) {
+// keeps blobs, which the caller must not modify afterwards. The transfer is spread over at most pacing.
+func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs [][]byte, voters []uint64, pacing time.Duration) ([]Digest, error) {
 	majority, err := holder.ComputeMajority(voters)
 	if err != nil {
 		return nil, err
@@ -99,7 +100,7 @@ func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs [][]byte, vot
 	sendContext, cancel := context.WithCancel(s.ctx)
 	outcomes := make(chan error, len(voters))
 	for _, voter := range voters {
-		go func() { outcomes <- s.sendRequests(sendContext, voter, requests) }()
+		go func() { outcomes <- s.sendRequests(sendContext, voter, requests, pacing) }()
 	}
 	pendingCount, err := waitForMajority(ctx, outcomes, len(voters), majority)
 	if err != nil {
@@ -110,12 +111,17 @@ func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs [][]byte, vot
 	return digests, nil
 }
 
-func (s *Store) sendRequests(ctx context.Context, voter uint64, requests [][][]byte) error {
+func (s *Store) sendRequests(ctx context.Context, voter uint64, requests [][][]byte, pacing time.Duration) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentRequests)
+	if pacing > 0 {
+		calls.SetLimit(1)
+	}
+	totalBytes := transport.SumLengths(slices.Concat(requests...))
 	for _, parts := range requests {
+		method := storeMethod.WithPacing(pacing * time.Duration(transport.SumLengths(parts)) / time.Duration(totalBytes))
 		calls.Go(func() error {
-			_, err := s.transport.Call(ctx, voter, storeMethod, parts...)
+			_, err := s.transport.Call(ctx, voter, method, parts...)
 			return err
 		})
 	}

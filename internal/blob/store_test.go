@@ -36,7 +36,7 @@ func generateBlobs(firstSeed, count, size int) (blobs [][]byte) {
 
 func (c testCluster) replicateBlobs(stamp uint64, blobs [][]byte) []Digest {
 	c.t.Helper()
-	digests, err := c.Nodes[1].Store.Replicate(c.t.Context(), stamp, blobs, c.Voters)
+	digests, err := c.Nodes[1].Store.Replicate(c.t.Context(), stamp, blobs, c.Voters, 0)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -74,7 +74,7 @@ func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 		c.Nodes[1].Disk.FailOperations(errorfs.OpFileSyncData)
 		c.replicateBlobs(1, generateBlobs(0, 2, 100))
 		c.Nodes[2].Disk.FailOperations(errorfs.OpFileSyncData)
-		if _, err := c.Nodes[1].Store.Replicate(t.Context(), 1, generateBlobs(2, 2, 100), c.Voters); err == nil {
+		if _, err := c.Nodes[1].Store.Replicate(t.Context(), 1, generateBlobs(2, 2, 100), c.Voters, 0); err == nil {
 			t.Fatal("1 of 3 nodes acknowledged blobs")
 		}
 	})

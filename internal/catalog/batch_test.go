@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/blob"
+	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 )
 
 func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
@@ -15,7 +16,7 @@ func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
 		batch.Add(make([]byte, size))
 	}
 	union, blobCount := map[blob.Digest][]byte{}, 0
-	for _, part := range batch.Split(maxBytes) {
+	for _, part := range batch.split(maxBytes) {
 		byteCount := 0
 		for digest, data := range part.blobs {
 			union[digest] = data
@@ -28,5 +29,18 @@ func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
 	}
 	if blobCount != len(batch.blobs) || !maps.EqualFunc(union, batch.blobs, bytes.Equal) {
 		t.Errorf("the parts hold %d blobs, expected exactly the %d of the batch", blobCount, len(batch.blobs))
+	}
+}
+
+func TestDropUnreferencedKeepsEveryKindOfReference(t *testing.T) {
+	var batch Batch
+	seed := &ledgerpb.Seed{
+		Centroid: batch.Add([]byte{1}), WorkingModel: batch.Add([]byte{2}), ServedModel: batch.Add([]byte{3}),
+		Checkpoints: []*ledgerpb.Checkpoint{{ServedModel: batch.Add([]byte{4}), Merged: &ledgerpb.Seed{Centroid: batch.Add([]byte{5})}}},
+	}
+	expected := maps.Clone(batch.blobs)
+	batch.Add([]byte("unreferenced"))
+	if batch.DropUnreferenced([]*ledgerpb.Seed{seed}); !maps.EqualFunc(batch.blobs, expected, bytes.Equal) {
+		t.Errorf("the batch holds %v, expected %v", batch.blobs, expected)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/acfl/acfl/internal/blob"
@@ -34,8 +36,22 @@ func (b *Batch) Add(data []byte) []byte {
 	return digest[:]
 }
 
-// Split returns batches of at most maxBytes each, or of one larger blob.
-func (b *Batch) Split(maxBytes int) (parts []*Batch) {
+// CountBytes returns the total size of the blobs.
+func (b *Batch) CountBytes() (byteCount int) {
+	for _, data := range b.blobs {
+		byteCount += len(data)
+	}
+	return byteCount
+}
+
+// DropUnreferenced removes the blobs that none of seeds refers to.
+func (b *Batch) DropUnreferenced(seeds []*ledgerpb.Seed) {
+	referenced := listDigests(nil, seeds)
+	maps.DeleteFunc(b.blobs, func(digest blob.Digest, _ []byte) bool { return !slices.Contains(referenced, digest) })
+}
+
+// split returns batches of at most maxBytes each, or of one larger blob.
+func (b *Batch) split(maxBytes int) (parts []*Batch) {
 	byteCount := 0
 	for digest, data := range b.blobs {
 		if byteCount += len(data); len(parts) == 0 || byteCount > maxBytes {
@@ -64,6 +80,10 @@ func decodeVector(data []byte) ([]float32, error) {
 
 // ListDigests returns the digest of every blob that view refers to. Digests may repeat.
 func ListDigests(view *ledger.View) []blob.Digest {
+	return listDigests(view.Control.Task.GetDefinition(), view.Catalog.Seeds)
+}
+
+func listDigests(taskDefinition []byte, seeds []*ledgerpb.Seed) []blob.Digest {
 	var digests []blob.Digest
 	add := func(candidates ...[]byte) {
 		for _, digest := range candidates {
@@ -73,8 +93,8 @@ func ListDigests(view *ledger.View) []blob.Digest {
 		}
 	}
 	addSeed := func(seed *ledgerpb.Seed) { add(seed.GetCentroid(), seed.GetWorkingModel(), seed.GetServedModel()) }
-	add(view.Control.Task.GetDefinition())
-	for _, seed := range view.Catalog.Seeds {
+	add(taskDefinition)
+	for _, seed := range seeds {
 		addSeed(seed)
 		for _, checkpoint := range seed.Checkpoints {
 			add(checkpoint.ServedModel)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -188,9 +189,11 @@ func (s *Store) ReadPendingVector(ctx context.Context, batch *Batch, digest []by
 }
 
 // Replicate makes the blobs of batch durable on a majority of voters, for the catalog of that version.
-func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, voters []uint64) error {
-	for _, part := range batch.Split(maxReplicationBytes) {
-		if _, err := s.blobs.Replicate(ctx, version, slices.Collect(maps.Values(part.blobs)), voters); err != nil {
+// It spreads the transfer over at most pacing.
+func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, voters []uint64, pacing time.Duration) error {
+	parts := batch.split(maxReplicationBytes)
+	for _, part := range parts {
+		if _, err := s.blobs.Replicate(ctx, version, slices.Collect(maps.Values(part.blobs)), voters, pacing/time.Duration(len(parts))); err != nil {
 			return fmt.Errorf("replicate blobs of version %d: %w", version, err)
 		}
 	}

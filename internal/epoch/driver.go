@@ -31,10 +31,6 @@ const (
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
-	// At full speed, the transfer of the models delays uploads. So in an epoch that nobody waits for, the owners
-	// spread it over pacingPerDuration times its last duration, up to maxPacing.
-	pacingPerDuration = 4
-	maxPacing         = 4 * time.Second
 	// suspicionDuration is how long a node that failed a step is passed over for that step.
 	suspicionDuration = 10 * time.Second
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
@@ -52,8 +48,11 @@ type driver struct {
 	lastDuration time.Duration
 	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
 	lastTransferDuration time.Duration
-	// periodicEpoch is the last epoch that was sealed only because the interval had passed.
+	// minPause is the shortest wait between the last publication and the next seal.
+	minPause time.Duration
+	// periodicEpoch is the last epoch that was sealed only because the interval had passed. No other epoch is paced.
 	periodicEpoch uint64
+	periodicPacer pacer
 }
 
 // suspects maps a node to the time of its last failure.
@@ -110,7 +109,7 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
 	interval := max(d.Interval, min(intervalPerDuration*d.lastTransferDuration, maxStretchedInterval))
-	waitContext, cancel := context.WithTimeout(ctx, max(interval-time.Since(d.lastSealTime), d.lastDuration/durationPerPause))
+	waitContext, cancel := context.WithTimeout(ctx, max(interval-time.Since(d.lastSealTime), d.minPause))
 	defer cancel()
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
@@ -126,10 +125,10 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		return nil
 	}
 	if err == nil {
-		d.lastSealTime = now
 		if len(view.Control.PendingOperations) == 0 {
-			d.periodicEpoch = seal.Epoch
+			d.periodicEpoch, d.periodicPacer = seal.Epoch, newPacer(now, now.Sub(d.lastSealTime), d.Interval)
 		}
+		d.lastSealTime = now
 	}
 	return err
 }
@@ -137,18 +136,19 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	startTime, timeout, delay := time.Now(), max(initialStepTimeout, 2*d.lastDuration), retryDelay
+	var pacer pacer
+	if number == d.periodicEpoch {
+		pacer = d.periodicPacer
+	}
 	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
-		var pacing time.Duration
-		if attempt == 1 && number == d.periodicEpoch {
-			pacing = min(pacingPerDuration*d.lastTransferDuration, maxPacing)
-		}
 		attemptTime := time.Now()
-		pauseDuration, err := d.attemptEpoch(ctx, number, timeout, pacing)
+		pauseDuration, err := d.attemptEpoch(ctx, number, timeout, pacer)
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
 			d.lastDuration = time.Since(attemptTime) - pauseDuration
+			d.minPause = time.Since(attemptTime) / durationPerPause
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return
 		}
@@ -164,9 +164,9 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 }
 
 // attemptEpoch returns the time that pacing added to the attempt.
-func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacing time.Duration) (pauseDuration time.Duration, err error) {
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration, pacer pacer) (pauseDuration time.Duration, err error) {
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacing+maxEditPacing)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacer.limitToDeadline(maxPacedEpochDuration)+maxSerialPacing)
 	defer cancel()
 	sealed, err := d.loadSealedEpoch(ctx, number)
 	if err != nil {
@@ -178,15 +178,16 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 		return 0, errors.New("no voter is available")
 	}
 	candidates := d.suspectWorkers.selectNodes(available)
-	workers, syncDurations, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	workers, syncDurations, err := d.sumSlices(ctx, sealed, candidates, timeout, pacer)
 	if err != nil {
 		return 0, err
 	}
+	pacing := pacer.computeOwnerPacing(sealed.countChangedBytes(sealed.listSeedsBySize()), d.lastTransferDuration)
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, PacingMilliseconds: uint64(pacing.Milliseconds())}
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
 	fetching.Go(func() (err error) {
-		samples, err = d.fetchSamples(ctx, number, workers, timeout)
+		samples, err = d.fetchSamples(ctx, number, workers, timeout, pacing)
 		return err
 	})
 	advanceTime := time.Now()
@@ -196,7 +197,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout, pacin
 	}
 	d.lastTransferDuration = time.Duration(advanced.BusyMilliseconds) * time.Millisecond
 	pauseDuration = min(pacing, time.Since(advanceTime)-d.lastTransferDuration)
-	publish, err := d.editCatalog(ctx, sealed, advanced, control, pacing)
+	publish, err := d.editCatalog(ctx, sealed, advanced, control, pacer)
 	if err != nil {
 		return 0, err
 	}
@@ -252,16 +253,23 @@ func (d *driver) callPeers(ctx context.Context, method transport.Method, calls [
 }
 
 // sumSlices returns the worker of each ingress, and the sync time of each worker.
-func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, map[uint64]time.Duration, error) {
+func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration, pacer pacer) (map[uint64]uint64, map[uint64]time.Duration, error) {
 	workers := map[uint64]uint64{}
 	var calls []peerCall
-	for ingress := range sealed.slices {
-		worker := ingress
+	// Every request waits for the leader, so it rebuilds a slice only if no other node can.
+	substitutes := candidates
+	if len(candidates) > 1 {
+		substitutes = slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return node == d.NodeID })
+	}
+	for ingress, updateIndexes := range sealed.slices {
+		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress}
 		if !slices.Contains(candidates, ingress) {
-			worker = candidates[ingress%uint64(len(candidates))]
+			worker = substitutes[ingress%uint64(len(substitutes))]
+			// A payload has at least one byte for each parameter.
+			request.PacingMilliseconds = uint64(pacer.computeRebuildPacing(len(updateIndexes) * sealed.state.Task.ParameterCount).Milliseconds())
 		}
 		workers[ingress] = worker
-		calls = append(calls, peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress}, &epochpb.SumSliceReply{}})
+		calls = append(calls, peerCall{worker, request, &epochpb.SumSliceReply{}})
 	}
 	if err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout); err != nil {
 		return nil, nil, err
@@ -275,12 +283,12 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 
 // advanceSeeds spreads the seeds over owners, and returns their combined replies.
 func (d *driver) advanceSeeds(ctx context.Context, sealed *sealedEpoch, template *epochpb.AdvanceSeedsRequest, owners []uint64, timeout time.Duration) (*epochpb.AdvanceSeedsReply, error) {
-	seeds := sealed.view.Catalog.Seeds
+	seeds := sealed.listSeedsBySize()
 	var calls []peerCall
 	for ownerIndex, owner := range owners[:min(len(owners), len(seeds))] {
 		request := proto.CloneOf(template)
 		for seedIndex := ownerIndex; seedIndex < len(seeds); seedIndex += len(owners) {
-			request.Seeds = append(request.Seeds, seeds[seedIndex].Id)
+			request.Seeds = append(request.Seeds, seeds[seedIndex])
 		}
 		calls = append(calls, peerCall{owner, request, &epochpb.AdvanceSeedsReply{}})
 	}

@@ -7,21 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/syncutil"
-)
-
-const (
-	// maxEditPacing keeps the longest epochs within the 15 s in which updates should be published.
-	maxEditPacing = time.Second
-	// maxEditChunkInterval is several times the duration of a chunk's transfer to 12 voters.
-	maxEditChunkInterval = 60 * time.Millisecond
 )
 
 // rejectionError is the reason why an intent or an operation is dropped. It does not fail the epoch.
@@ -41,7 +32,7 @@ type editor struct {
 }
 
 // editCatalog returns the Publish command of the epoch, after replicating the blobs that its events create.
-func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, pacing time.Duration) (*ledgerpb.Publish, error) {
+func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, pacer pacer) (*ledgerpb.Publish, error) {
 	publish := &ledgerpb.Publish{
 		Epoch:      sealed.number,
 		Generation: control.Generation,
@@ -86,23 +77,10 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	if err := e.finishSeeds(advancedPool); err != nil {
 		return nil, err
 	}
-	return publish, d.replicateEdits(ctx, &e.batch, sealed.number, control.Voters, min(pacing, maxEditPacing))
-}
-
-// replicateEdits spreads the transfer of batch over at most pacing, because every request waits for the leader's link.
-func (d *driver) replicateEdits(ctx context.Context, batch *catalog.Batch, version uint64, voters []uint64, pacing time.Duration) error {
-	if pacing == 0 {
-		return d.Catalog.Replicate(ctx, batch, version, voters)
-	}
-	chunks, startTime := batch.Split(maxChunkBytes), time.Now()
-	interval := min(pacing/time.Duration(max(len(chunks), 1)), maxEditChunkInterval)
-	for index, chunk := range chunks {
-		syncutil.Sleep(ctx, time.Duration(index)*interval-time.Since(startTime))
-		if err := d.Catalog.Replicate(ctx, chunk, version, voters); err != nil {
-			return err
-		}
-	}
-	return nil
+	// Of several folds into one successor, only the last one's model is published.
+	e.batch.DropUnreferenced(publish.Seeds)
+	pacing := pacer.computeEditPacing(e.batch.CountBytes() * (len(control.Voters) - 1))
+	return publish, d.Catalog.Replicate(ctx, &e.batch, sealed.number, control.Voters, pacing)
 }
 
 func compareSeeds(left, right *ledgerpb.Seed) int {

@@ -1,9 +1,11 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +16,6 @@ import (
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/tensor"
 	"github.com/acfl/acfl/internal/transport"
 )
@@ -23,17 +24,38 @@ import (
 // received from every worker and sent to every voter, so a small one keeps check-ins from queuing behind it.
 const maxChunkBytes = 256 << 10
 
-// splitIntoChunks groups seeds by the size of the vectors that the epoch changes.
-func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
-	modelBytes, centroidBytes := map[uint64]int{}, map[uint64]int{}
+func (e *sealedEpoch) computeChangedBytes() map[uint64]int {
+	modelBytes, centroidBytes, changedBytes := map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
 	for _, step := range e.plan.Steps {
 		modelBytes[step.Group] = 4 * e.state.Task.ParameterCount
 		centroidBytes[step.Winner], centroidBytes[step.Rival] = 4*e.state.Task.SignatureSize, 4*e.state.Task.SignatureSize
 	}
+	for _, seed := range e.view.Catalog.Seeds {
+		changedBytes[seed.Id] = modelBytes[seed.Id] + centroidBytes[seed.Id]
+	}
+	return changedBytes
+}
+
+func (e *sealedEpoch) countChangedBytes(seeds []uint64) (byteCount int) {
+	for _, seed := range seeds {
+		byteCount += e.changedBytes[seed]
+	}
+	return byteCount
+}
+
+// listSeedsBySize returns all seeds in descending order of changed bytes, so that a round-robin assignment is even.
+func (e *sealedEpoch) listSeedsBySize() []uint64 {
+	return slices.SortedFunc(maps.Keys(e.changedBytes), func(left, right uint64) int {
+		return cmp.Or(cmp.Compare(e.changedBytes[right], e.changedBytes[left]), cmp.Compare(left, right))
+	})
+}
+
+// splitIntoChunks groups seeds by their changed bytes.
+func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 	var chunks [][]uint64
 	var chunkBytes int
 	for _, seed := range seeds {
-		seedBytes := modelBytes[seed] + centroidBytes[seed]
+		seedBytes := e.changedBytes[seed]
 		if chunkBytes += seedBytes; len(chunks) == 0 || (seedBytes > 0 && chunkBytes > maxChunkBytes) {
 			chunks, chunkBytes = append(chunks, nil), seedBytes
 		}
@@ -42,26 +64,23 @@ func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 	return chunks
 }
 
-// computeChunkDelay returns the earliest start of a chunk, from the start of the request. The chunks of one owner
-// are evenly spaced, and each owner has its own offset, so that the cluster moves few chunks at a time.
-func computeChunkDelay(request *epochpb.AdvanceSeedsRequest, owner uint64, chunkIndex, chunkCount int) time.Duration {
-	voterCount := len(request.Voters)
-	slot := chunkIndex*voterCount + max(0, slices.Index(request.Voters, owner))
-	return time.Duration(request.PacingMilliseconds) * time.Millisecond * time.Duration(slot) / time.Duration(max(1, chunkCount*voterCount))
-}
-
 func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	reply := &epochpb.AdvanceSeedsReply{}
-	chunks, startTime := sealed.splitIntoChunks(request.Seeds), time.Now()
-	var busyDuration time.Duration
-	for index, seeds := range chunks {
-		syncutil.Sleep(ctx, computeChunkDelay(request, r.NodeID, index, len(chunks))-time.Since(startTime))
-		chunkTime := time.Now()
-		sums, err := r.gatherPartialSums(ctx, request, seeds)
+	reply, startTime := &epochpb.AdvanceSeedsReply{}, time.Now()
+	// Each chunk is transferred twice: as partial sums, and as blobs.
+	schedule := transferSchedule{
+		deadline:       startTime.Add(time.Duration(request.PacingMilliseconds) * time.Millisecond),
+		remainingBytes: 2 * sealed.countChangedBytes(request.Seeds),
+	}
+	for _, seeds := range sealed.splitIntoChunks(request.Seeds) {
+		var sums seedSums
+		err := schedule.runTransfer(ctx, sealed.countChangedBytes(seeds), func(pacing time.Duration) (err error) {
+			sums, err = r.gatherPartialSums(ctx, request, seeds, pacing)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -77,17 +96,19 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 				reply.Tallies = append(reply.Tallies, sum.tally)
 			}
 		}
-		if err := r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters); err != nil {
+		err = schedule.runTransfer(ctx, sealed.countChangedBytes(seeds), func(pacing time.Duration) error {
+			return r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters, pacing)
+		})
+		if err != nil {
 			return nil, err
 		}
-		busyDuration += time.Since(chunkTime)
 	}
-	reply.BusyMilliseconds = uint64(busyDuration.Milliseconds())
+	reply.BusyMilliseconds = uint64((time.Since(startTime) - schedule.pauseDuration).Milliseconds())
 	return reply, nil
 }
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch.
-func (r *Runner) gatherPartialSums(ctx context.Context, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (seedSums, error) {
+func (r *Runner) gatherPartialSums(ctx context.Context, request *epochpb.AdvanceSeedsRequest, seeds []uint64, pacing time.Duration) (seedSums, error) {
 	sums := seedSums{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -95,7 +116,7 @@ func (r *Runner) gatherPartialSums(ctx context.Context, request *epochpb.Advance
 		group.Go(func() error {
 			var reply epochpb.GetPartialSumsReply
 			query := &epochpb.GetPartialSumsRequest{Epoch: request.Epoch, Ingress: ingress, Seeds: seeds}
-			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
+			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums.WithPacing(pacing), query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}
 			mutex.Lock()

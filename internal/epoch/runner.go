@@ -103,6 +103,8 @@ type sealedEpoch struct {
 	plan    *grouping.Plan
 	// slices holds the update indexes of each ingress.
 	slices map[uint64][]int
+	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
+	changedBytes map[uint64]int
 
 	mutex sync.Mutex
 	// sums holds the slices that this node has summed, by ingress. It is guarded by mutex.
@@ -158,6 +160,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	sealed.plan = state.Pool.PlanEpoch(sealed.updates, sealed.getTaskTime())
+	sealed.changedBytes = sealed.computeChangedBytes()
 	return sealed, nil
 }
 

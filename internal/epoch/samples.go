@@ -31,11 +31,14 @@ func (e *sealedEpoch) decodeSample(sample *epochpb.Sample) (review.Sample, error
 }
 
 // fetchSamples asks one worker at a time. Raft's messages would queue behind simultaneous replies on the leader's link.
-func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[uint64]uint64, timeout time.Duration) (samples []*epochpb.Sample, err error) {
+func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[uint64]uint64, timeout, pacing time.Duration) (samples []*epochpb.Sample, err error) {
+	deadline, remainingCount := time.Now().Add(pacing), len(workers)
 	for ingress, worker := range workers {
+		callPacing := max(0, time.Until(deadline)/time.Duration(remainingCount))
+		remainingCount--
 		var reply epochpb.GetSamplesReply
 		call := peerCall{worker, &epochpb.SliceRequest{Epoch: number, Ingress: ingress}, &reply}
-		if err := d.callPeers(ctx, methodGetSamples, []peerCall{call}, d.suspectWorkers, timeout); err != nil {
+		if err := d.callPeers(ctx, methodGetSamples.WithPacing(callPacing), []peerCall{call}, d.suspectWorkers, timeout+callPacing); err != nil {
 			return nil, fmt.Errorf("fetch samples: %w", err)
 		}
 		samples = append(samples, reply.Samples...)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,7 +74,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 		return nil, err
 	}
 	if sealed.getSliceSum(request.Ingress) == nil {
-		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress])
+		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress], time.Duration(request.PacingMilliseconds)*time.Millisecond)
 		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
@@ -136,11 +137,11 @@ func checkPayloads(missing, corrupt []int) error {
 	return nil
 }
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, pacing time.Duration) (*sliceSum, error) {
 	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxSliceModelBytes}
 	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
 	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
-	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, update *task.Update) {
+	missing, corrupt, err := r.newUpdateReader(ctx, sealed).readPaced(ctx, updateIndexes, pacing, func(updateIndex int, update *task.Update) {
 		sum.addUpdate(sealed, updateIndex, update, isSampled[updateIndex])
 	})
 	if err == nil && !isDiscardAllowed {

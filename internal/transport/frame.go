@@ -16,6 +16,8 @@ import (
 //	| body length 4 | kind 1 | method length 1 | call ID 8  | method | body |
 //	+---------------+--------+-----------------+------------+--------+------+
 const (
+	kindOffset       = 4
+	callIDOffset     = 6
 	frameHeaderBytes = 14
 	maxMethodBytes   = math.MaxUint8
 
@@ -44,7 +46,8 @@ type frame struct {
 	body   []byte
 }
 
-func sumLengths(parts [][]byte) int {
+// SumLengths returns the size of the body that consists of parts.
+func SumLengths(parts [][]byte) int {
 	total := 0
 	for _, part := range parts {
 		total += len(part)
@@ -62,7 +65,7 @@ func checkBodySize(size int) error {
 // encodeFrame copies parts into a pooled buffer. The copy lets a canceled Call
 // return, and its caller reuse parts, while the socket is still blocked.
 func encodeFrame(kind frameKind, callID uint64, method string, parts ...[]byte) []byte {
-	bodyBytes := sumLengths(parts)
+	bodyBytes := SumLengths(parts)
 	encoded := bufferpool.Get(frameHeaderBytes + len(method) + bodyBytes)[:0]
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(bodyBytes))
 	encoded = append(encoded, byte(kind), byte(len(method)))
@@ -89,7 +92,7 @@ func (r *frameReader) readFrame() (frame, error) {
 		return frame{}, err
 	}
 	bodyBytes := binary.LittleEndian.Uint32(header)
-	result := frame{kind: frameKind(header[4]), callID: binary.LittleEndian.Uint64(header[6:])}
+	result := frame{kind: frameKind(header[kindOffset]), callID: binary.LittleEndian.Uint64(header[callIDOffset:])}
 	if result.kind < kindRequest || result.kind > kindPong {
 		return frame{}, fmt.Errorf("unknown frame kind %d", result.kind)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/acfl/acfl/internal/syncutil"
 )
@@ -63,12 +64,13 @@ func (o *outbound) dispatchFrame(received frame) error {
 	return nil
 }
 
-func (o *outbound) addCall(waiter chan frame) uint64 {
+func (o *outbound) addCall(waiter chan frame, pacing time.Duration) uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.lastCallID++
-	o.pending[o.lastCallID] = waiter
-	return o.lastCallID
+	callID := uint64(pacing.Milliseconds())<<pacingShift | o.lastCallID
+	o.pending[callID] = waiter
+	return callID
 }
 
 func (o *outbound) removeCall(callID uint64) chan frame {
@@ -79,18 +81,18 @@ func (o *outbound) removeCall(callID uint64) chan frame {
 	return waiter
 }
 
-func (o *outbound) callMethod(ctx context.Context, method string, parts [][]byte) ([]byte, error) {
-	load := int64(max(sumLengths(parts), minCallLoadBytes))
+func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]byte, error) {
+	load := int64(max(SumLengths(parts), minCallLoadBytes))
 	o.loadBytes.Add(load)
 	defer o.loadBytes.Add(-load)
 
 	waiter := make(chan frame, 1)
-	callID := o.addCall(waiter)
-	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, method, parts...)) {
+	callID := o.addCall(waiter, m.pacing)
+	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, m.Name, parts...)) {
 		select {
 		case reply := <-waiter:
 			if reply.kind == kindError {
-				return nil, &RemoteError{NodeID: o.peer.id, Method: method, Message: string(reply.body)}
+				return nil, &RemoteError{NodeID: o.peer.id, Method: m.Name, Message: string(reply.body)}
 			}
 			return reply.body, nil
 		case <-ctx.Done():
@@ -103,5 +105,5 @@ func (o *outbound) callMethod(ctx context.Context, method string, parts [][]byte
 		return nil, err
 	}
 	// The cause is not wrapped: it may be a context error that is not the caller's.
-	return nil, fmt.Errorf("call %s on node %d: %w: %s", method, o.peer.id, ErrUnreachable, context.Cause(o.ctx).Error())
+	return nil, fmt.Errorf("call %s on node %d: %w: %s", m.Name, o.peer.id, ErrUnreachable, context.Cause(o.ctx).Error())
 }

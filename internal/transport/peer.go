@@ -14,9 +14,10 @@ import (
 const (
 	// bulkLaneCount connections share a peer's bulk traffic, because one TCP
 	// connection through a tunnel carries only about 60 MB/s.
-	bulkLaneCount = 4
-	controlLane   = 0
-	firstBulkLane = 1
+	bulkLaneCount       = 4
+	controlLane         = 0
+	firstBulkLane       = 1
+	firstBackgroundLane = firstBulkLane + bulkLaneCount
 	// laneSpillBytes is the load above which calls use the next lane. Filling
 	// lanes in order coalesces more frames, and an idle cluster opens one only.
 	laneSpillBytes = 512 << 10
@@ -59,7 +60,7 @@ type peer struct {
 
 	mutex sync.Mutex
 	state peerState
-	lanes [firstBulkLane + bulkLaneCount]*outbound
+	lanes [firstBackgroundLane + bulkLaneCount]*outbound
 }
 
 func (t *Transport) newPeer(id uint64, address string) *peer {
@@ -136,21 +137,30 @@ func (p *peer) openLane(index int) *outbound {
 
 // selectLane returns the connection for a frame, or nil if the peer is down.
 // Frames that are ordered always use the same lane.
-func (p *peer) selectLane(bulk, ordered bool) *outbound {
+func (p *peer) selectLane(m Method, ordered bool) *outbound {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case p.state == peerDown:
 		return nil
-	case !bulk:
+	case m.isBackground:
+		// A second call on a connection would end the pacing of the first.
+		return p.selectLaneByLoad(firstBackgroundLane, minCallLoadBytes)
+	case !m.Bulk:
 		return p.openLane(controlLane)
 	case ordered:
 		return p.openLane(firstBulkLane)
 	}
+	return p.selectLaneByLoad(firstBulkLane, laneSpillBytes)
+}
+
+// selectLaneByLoad returns the first of bulkLaneCount lanes whose load is below
+// spillBytes, or else the least loaded one. The caller holds mutex.
+func (p *peer) selectLaneByLoad(firstLane int, spillBytes int64) *outbound {
 	var leastLoaded *outbound
-	for index := firstBulkLane; index < len(p.lanes); index++ {
+	for index := firstLane; index < firstLane+bulkLaneCount; index++ {
 		lane := p.openLane(index)
-		if lane == nil || lane.loadBytes.Load() < laneSpillBytes {
+		if lane == nil || lane.loadBytes.Load() < spillBytes {
 			return lane
 		}
 		if leastLoaded == nil || lane.loadBytes.Load() < leastLoaded.loadBytes.Load() {

@@ -1,8 +1,9 @@
 // Package transport carries calls and one-way messages between the nodes of a
 // cluster, and detects unreachable peers.
 //
-// A node dials each peer on one control connection and on up to bulkLaneCount
-// bulk connections, so consensus traffic never queues behind payloads. Requests
+// A node dials each peer on one control connection, on up to bulkLaneCount bulk
+// connections and on as many background connections. So consensus traffic never
+// queues behind payloads, nor payloads behind an epoch's transfers. Requests
 // travel on the dialer's connections, and replies return on the same one.
 // Nothing is retransmitted: a failed call may or may not have been handled.
 package transport
@@ -62,6 +63,10 @@ type Options struct {
 type Method struct {
 	Name string
 	Bulk bool
+
+	// WithPacing sets these fields.
+	isBackground bool
+	pacing       time.Duration
 }
 
 // Handler serves one call in its own goroutine. It owns request, and may keep
@@ -239,9 +244,9 @@ func (t *Transport) deliverMessage(from uint64, method string, message []byte) b
 	return ok
 }
 
-func (t *Transport) selectLane(to uint64, bulk, ordered bool) *outbound {
+func (t *Transport) selectLane(to uint64, m Method, ordered bool) *outbound {
 	if p := t.getPeer(to); p != nil {
-		return p.selectLane(bulk, ordered)
+		return p.selectLane(m, ordered)
 	}
 	return nil
 }
@@ -253,17 +258,17 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if err := checkBodySize(sumLengths(parts)); err != nil {
+	if err := checkBodySize(SumLengths(parts)); err != nil {
 		return nil, fmt.Errorf("call %s: %w", m.Name, err)
 	}
 	if to == t.options.NodeID {
-		return t.invokeHandler(ctx, to, m.Name, appendParts(bufferpool.Get(sumLengths(parts))[:0], parts))
+		return t.invokeHandler(ctx, to, m.Name, appendParts(bufferpool.Get(SumLengths(parts))[:0], parts))
 	}
-	lane := t.selectLane(to, m.Bulk, false)
+	lane := t.selectLane(to, m, false)
 	if lane == nil {
 		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, ErrUnreachable)
 	}
-	return lane.callMethod(ctx, m.Name, parts)
+	return lane.callMethod(ctx, m, parts)
 }
 
 // Send queues a one-way message without blocking, and returns false if it was
@@ -273,7 +278,7 @@ func (t *Transport) Send(to uint64, m Method, message []byte) bool {
 	if to == t.options.NodeID {
 		return t.deliverMessage(to, m.Name, bytes.Clone(message))
 	}
-	lane := t.selectLane(to, m.Bulk, true)
+	lane := t.selectLane(to, m, true)
 	if lane == nil || len(message) > MaxBodyBytes || !lane.tryEnqueueFrame(encodeFrame(kindMessage, 0, m.Name, message)) {
 		t.metrics.droppedMessages.Inc()
 		return false

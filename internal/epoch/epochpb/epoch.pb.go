@@ -24,11 +24,13 @@ const (
 
 // SliceRequest names the sealed updates that entered through one node.
 type SliceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ingress       uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ingress uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	// The time over which a worker that sums the slice spreads its reads. With 0 it never pauses.
+	PacingMilliseconds uint64 `protobuf:"varint,3,opt,name=pacing_milliseconds,json=pacingMilliseconds,proto3" json:"pacing_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SliceRequest) Reset() {
@@ -71,6 +73,13 @@ func (x *SliceRequest) GetEpoch() uint64 {
 func (x *SliceRequest) GetIngress() uint64 {
 	if x != nil {
 		return x.Ingress
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetPacingMilliseconds() uint64 {
+	if x != nil {
+		return x.PacingMilliseconds
 	}
 	return 0
 }
@@ -530,10 +539,11 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a%internal/ledger/ledgerpb/ledger.proto\">\n" +
+	"acfl.epoch\x1a%internal/ledger/ledgerpb/ledger.proto\"o\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\"<\n" +
+	"\aingress\x18\x02 \x01(\x04R\aingress\x12/\n" +
+	"\x13pacing_milliseconds\x18\x03 \x01(\x04R\x12pacingMilliseconds\"<\n" +
 	"\rSumSliceReply\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\"?\n" +
 	"\x0fGetSamplesReply\x12,\n" +
