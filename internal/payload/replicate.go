@@ -12,6 +12,7 @@ import (
 	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/holder"
 	"github.com/acfl/acfl/internal/segment"
+	"github.com/acfl/acfl/internal/syncutil"
 )
 
 const (
@@ -42,7 +43,11 @@ type round struct {
 	shards        [][]byte
 	fragmentBytes int
 	outcomes      chan<- outcome
-	isAbandoned   atomic.Bool
+	// needsDecision wakes Replicate to read outcomes: after a failure, or once unacknowledgedCount is 0.
+	// A wake-up for each holder would cost more than the encoding.
+	needsDecision       chan struct{}
+	unacknowledgedCount atomic.Int32
+	isAbandoned         atomic.Bool
 	// scratch returns to the pool when Replicate and every delivery have released it.
 	scratch        []byte
 	referenceCount atomic.Int32
@@ -63,6 +68,9 @@ type outcome struct {
 
 func (r *round) finishDelivery(node uint64, err error) {
 	r.outcomes <- outcome{r, node, err}
+	if err != nil || r.unacknowledgedCount.Add(-1) == 0 {
+		syncutil.Notify(r.needsDecision)
+	}
 	r.releaseScratch()
 }
 
@@ -80,11 +88,14 @@ type replication struct {
 	data     []byte
 	encoding encoding
 	// voters is sorted, and a holder's position in it is its shard's index.
-	voters   []uint64
-	majority int
-	rounds   []*round
-	outcomes chan outcome
-	timer    *time.Timer
+	voters        []uint64
+	majority      int
+	rounds        []*round
+	outcomes      chan outcome
+	needsDecision chan struct{}
+	// timer fires at hedgeTime.
+	timer     *time.Timer
+	hedgeTime time.Time
 }
 
 // Replicate returns nil once data survives the loss of any majority-minus-one
@@ -102,7 +113,7 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	defer s.sender.payloadCount.Add(-1)
 	p := &replication{
 		store: s, data: data, voters: slices.Sorted(slices.Values(voters)), majority: majority, timer: time.NewTimer(time.Hour),
-		encoding: encoding{key: key, payloadBytes: len(data), checksum: xxh3.Hash(data)},
+		encoding: encoding{key: key, payloadBytes: len(data), checksum: xxh3.Hash(data)}, needsDecision: make(chan struct{}, 1),
 	}
 	defer p.abandonRounds()
 	if err := p.waitUntilDurable(ctx); err != nil {
@@ -149,7 +160,7 @@ func (s *Store) meterPayload(size int) (isLight bool) {
 // startRound asks the holders of a new encoding. If isLight, two fifths of its data shards become surplus holders.
 func (p *replication) startRound(dataShardLimit int, isLight bool) error {
 	ranking := p.store.sender.selector.RankNodes(p.voters)
-	r := &round{encoding: p.encoding, candidates: ranking.Nodes}
+	r := &round{encoding: p.encoding, candidates: ranking.Nodes, needsDecision: p.needsDecision}
 	r.code = code{dataShardCount: p.chooseDataShardCount(ranking, dataShardLimit), shardCount: len(p.voters)}
 	surplusCount := 0
 	if isLight {
@@ -167,6 +178,7 @@ func (p *replication) startRound(dataShardLimit int, isLight bool) error {
 	r.outcomes, r.neededCount, r.fragmentBytes = p.outcomes, r.dataShardCount+p.majority-1, fragmentHeaderBytes+r.computeShardBytes()
 	r.startTime = time.Now()
 	r.referenceCount.Store(1)
+	r.unacknowledgedCount.Store(int32(r.neededCount))
 	p.rounds = append(p.rounds, r)
 	p.askCandidates(r, r.neededCount+surplusCount)
 	return nil
@@ -185,7 +197,13 @@ func (p *replication) askCandidates(r *round, targetCount int) {
 	r.timely, r.candidates = append(r.timely, r.candidates[:count]...), r.candidates[count:]
 	r.referenceCount.Add(int32(count))
 	p.store.sender.enqueueDeliveries(deliveries)
-	p.timer.Reset(p.getHedgeDelay())
+	p.restartTimer()
+}
+
+func (p *replication) restartTimer() {
+	delay := p.getHedgeDelay()
+	p.hedgeTime = time.Now().Add(delay)
+	p.timer.Reset(delay)
 }
 
 func (p *replication) getHedgeDelay() time.Duration {
@@ -201,8 +219,10 @@ func (p *replication) waitUntilDurable(ctx context.Context) error {
 		case <-p.store.ctx.Done():
 			return segment.ErrClosed
 		case <-p.timer.C:
-			err = p.handleTimeout()
-		case result := <-p.outcomes:
+		case <-p.needsDecision:
+		}
+		for err == nil && len(p.outcomes) > 0 {
+			result := <-p.outcomes
 			r := result.round
 			isSender := func(node uint64) bool { return node == result.node }
 			r.timely, r.late = slices.DeleteFunc(r.timely, isSender), slices.DeleteFunc(r.late, isSender)
@@ -212,6 +232,10 @@ func (p *replication) waitUntilDurable(ctx context.Context) error {
 				p.store.metrics.dataShards.Observe(float64(r.dataShardCount))
 				return nil
 			}
+		}
+		// A failure may have led to new requests, whose hedge delay has only begun.
+		if err == nil && !time.Now().Before(p.hedgeTime) {
+			err = p.handleTimeout()
 		}
 	}
 	return err
@@ -232,7 +256,7 @@ func (p *replication) handleFailure(r *round, cause error) error {
 
 func (p *replication) handleTimeout() error {
 	r, selector := p.rounds[len(p.rounds)-1], p.store.sender.selector
-	p.timer.Reset(p.getHedgeDelay())
+	p.restartTimer()
 	if len(r.timely) > 0 {
 		for _, node := range r.timely {
 			selector.MarkSlow(node)
