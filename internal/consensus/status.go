@@ -8,7 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/consensus/wire"
 )
 
-// The values of Status.State.
+// The values of Health.State.
 const (
 	// StateStarting: the replica is checking its disk against its peers.
 	StateStarting = "starting"
@@ -22,17 +22,22 @@ const (
 	StateFailed = "failed"
 )
 
-// Status is a replica's view of itself and the cluster.
-type Status struct {
+// Health is the part of Status that decides whether a replica can serve a request.
+type Health struct {
 	State string
 	// LeaderID is the leader's node ID, or 0.
 	LeaderID uint64
 	// LeaderlessSince is zero while there is a leader.
 	LeaderlessSince time.Time
-	Term            uint64
-	AppliedIndex    uint64
 	// IsLagging is true if a committed entry recently waited over a second to be applied here.
 	IsLagging bool
+}
+
+// Status is a replica's view of itself and the cluster.
+type Status struct {
+	Health
+	Term         uint64
+	AppliedIndex uint64
 	// StateHash is the hexadecimal hash of all writes through AppliedIndex.
 	StateHash string
 	Members   []Member
@@ -95,19 +100,23 @@ func (r *Replica) waitForView(ctx context.Context, isExpected func(*view) bool) 
 	}
 }
 
+func (v *view) getHealth() Health {
+	return Health{State: v.state, LeaderID: v.leaderNodeID, LeaderlessSince: v.leaderlessSince, IsLagging: v.isLagging}
+}
+
+// GetHealth returns the current health. Unlike GetStatus it does not allocate.
+func (r *Replica) GetHealth() Health { return r.view.Load().getHealth() }
+
 // GetStatus returns the current status without taking a lock.
 func (r *Replica) GetStatus() Status {
 	current, applied := r.view.Load(), r.applied.Load()
 	status := Status{
-		State:           current.state,
-		LeaderID:        current.leaderNodeID,
-		LeaderlessSince: current.leaderlessSince,
-		Term:            current.term,
-		AppliedIndex:    applied.GetPosition().GetIndex(),
-		IsLagging:       current.isLagging,
-		StateHash:       fmt.Sprintf("%016x", applied.GetStateHash()),
-		Members:         make([]Member, len(current.membership.GetMembers())),
-		Alarms:          append([]string(nil), current.alarms...),
+		Health:       current.getHealth(),
+		Term:         current.term,
+		AppliedIndex: applied.GetPosition().GetIndex(),
+		StateHash:    fmt.Sprintf("%016x", applied.GetStateHash()),
+		Members:      make([]Member, len(current.membership.GetMembers())),
+		Alarms:       append([]string(nil), current.alarms...),
 	}
 	for index, member := range current.membership.GetMembers() {
 		status.Members[index] = Member{NodeID: member.NodeId, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0, Recovering: member.LearnerId != 0}

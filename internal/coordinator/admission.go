@@ -35,14 +35,14 @@ func computePressure(value, softLimit, hardLimit float64) float64 {
 
 // checkQuorum refuses at once what could only time out.
 func (c *Coordinator) checkQuorum() error {
-	status := c.Ledger.Replica.GetStatus()
-	if status.State != consensus.StateServing {
-		return api.NewProblem(api.CodeUnavailable, "node %d is %s", c.NodeID, status.State)
+	health := c.Ledger.Replica.GetHealth()
+	if health.State != consensus.StateServing {
+		return api.NewProblem(api.CodeUnavailable, "node %d is %s", c.NodeID, health.State)
 	}
-	if status.LeaderID == 0 && time.Since(status.LeaderlessSince) > electionWaitDuration {
+	if health.LeaderID == 0 && time.Since(health.LeaderlessSince) > electionWaitDuration {
 		return api.NewProblem(api.CodeUnavailable, "node %d has no leader", c.NodeID)
 	}
-	if status.IsLagging {
+	if health.IsLagging {
 		return api.NewProblem(api.CodeUnavailable, "node %d is behind the cluster: it is catching up, or its disk is slow", c.NodeID)
 	}
 	voters, reachableCount := c.Ledger.GetView().Control.Voters, 0

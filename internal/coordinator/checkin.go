@@ -57,7 +57,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 // sees the same latency on every node, and could not otherwise tell which one to relieve. See journal/tail-latency.md.
 func (c *Coordinator) computeCost() uint64 {
 	cost := baseCost + c.Payloads.GetSyncDuration()
-	if c.Ledger.Replica.GetStatus().LeaderID == c.NodeID {
+	if c.Ledger.Replica.GetHealth().LeaderID == c.NodeID {
 		cost *= leaderCostFactor
 	}
 	return uint64(cost.Microseconds())

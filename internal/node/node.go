@@ -138,7 +138,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	payloads, err := payload.Open(payload.Options{
 		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
-		GetLeader: func() uint64 { return n.ledger.Replica.GetStatus().LeaderID },
+		GetLeader: func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
 	})
 	if err != nil {
 		return fmt.Errorf("open the payload store: %w", err)
