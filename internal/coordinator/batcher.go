@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
@@ -38,13 +39,22 @@ func (c *Coordinator) proposeAccept(ctx context.Context, accept *ledgerpb.Accept
 }
 
 func (c *Coordinator) proposeBatches(ctx context.Context) {
-	for {
-		select {
-		case first := <-c.acceptQueue:
-			c.proposeBatch(ctx, c.extendBatch(first))
-		case <-ctx.Done():
-			return
-		}
+	for batch := c.collectBatch(ctx); batch != nil; batch = c.collectBatch(ctx) {
+		c.proposeBatch(ctx, batch)
+	}
+}
+
+// collectBatch returns nil once ctx ends. One reply of a holder completes many uploads at once, and every
+// replica pays for each command. So only one proposer collects, and it yields to the runnable uploads first.
+func (c *Coordinator) collectBatch(ctx context.Context) []*pendingAccept {
+	c.collectorSlot <- struct{}{}
+	defer func() { <-c.collectorSlot }()
+	select {
+	case first := <-c.acceptQueue:
+		runtime.Gosched()
+		return c.extendBatch(first)
+	case <-ctx.Done():
+		return nil
 	}
 }
 

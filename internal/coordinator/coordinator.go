@@ -52,7 +52,9 @@ type Options struct {
 // Coordinator serves the requests that reach this node.
 type Coordinator struct {
 	Options
-	acceptQueue chan *pendingAccept
+	// collectorSlot is held by the proposer that reads acceptQueue. Waiting for a mutex would stop the clock of synctest.
+	collectorSlot chan struct{}
+	acceptQueue   chan *pendingAccept
 	// requestsInFlight counts the check-ins and uploads in progress.
 	requestsInFlight atomic.Int64
 	isDraining       atomic.Bool
@@ -65,7 +67,7 @@ type Coordinator struct {
 
 // New returns a coordinator. The caller runs Run.
 func New(options Options) *Coordinator {
-	coordinator := &Coordinator{Options: options, acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
+	coordinator := &Coordinator{Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
 	coordinator.quorum.Store(new(context.Background()))
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator
