@@ -11,6 +11,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -60,6 +62,13 @@ type tokenDigest = [sha256.Size]byte
 type cachedToken struct {
 	clientID string
 	expiry   time.Time
+}
+
+// clientClaims matches claim names case-sensitively, as RFC 7519 requires. With encoding/json, a private claim "Sub" would replace sub.
+type clientClaims struct{ jwt.RegisteredClaims }
+
+func (c *clientClaims) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, &c.RegisteredClaims, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 // keySet is the result of one load. The cache belongs to it, so that removing a key revokes cached tokens too.
@@ -115,7 +124,7 @@ func (v *Verifier) Verify(token string) (Identity, error) {
 	if cached, ok := keys.cache.Get(digest); ok && time.Now().Before(cached.expiry) {
 		return Identity{Role: RoleClient, ClientID: cached.clientID}, nil
 	}
-	var claims jwt.RegisteredClaims
+	var claims clientClaims
 	if _, err := v.parser.ParseWithClaims(token, &claims, keys.findClientKey); err != nil {
 		if errors.Is(err, jwt.ErrTokenMalformed) {
 			return Identity{}, errors.New("token is neither a known operator token nor a well-formed JWT")

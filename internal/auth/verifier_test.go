@@ -88,9 +88,13 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 		"public key as HMAC": signToken(jwt.SigningMethodHS256, signer.EncodePublicKey(), nil),
 	}
 	for name, change := range map[string]func(map[string]any, jwt.MapClaims){
-		"no kid":        func(header map[string]any, _ jwt.MapClaims) { delete(header, "kid") },
-		"no expiry":     func(_ map[string]any, claims jwt.MapClaims) { delete(claims, "exp") },
-		"no subject":    func(_ map[string]any, claims jwt.MapClaims) { delete(claims, "sub") },
+		"no kid":     func(header map[string]any, _ jwt.MapClaims) { delete(header, "kid") },
+		"no expiry":  func(_ map[string]any, claims jwt.MapClaims) { delete(claims, "exp") },
+		"no subject": func(_ map[string]any, claims jwt.MapClaims) { delete(claims, "sub") },
+		"claim Sub": func(_ map[string]any, claims jwt.MapClaims) {
+			claims["Sub"] = claims["sub"]
+			delete(claims, "sub")
+		},
 		"expired":       func(_ map[string]any, claims jwt.MapClaims) { claims["exp"] = time.Now().Add(-time.Hour).Unix() },
 		"not yet valid": func(_ map[string]any, claims jwt.MapClaims) { claims["nbf"] = time.Now().Add(time.Hour).Unix() },
 		"audience":      func(_ map[string]any, claims jwt.MapClaims) { claims["aud"] = "another" },
