@@ -12,6 +12,13 @@ import (
 	"github.com/acfl/acfl/internal/daemon"
 )
 
+// Only init is certain to run on the main thread, which holds the parent-death signal, and before a signal can be caught.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		_ = daemon.RaiseTimerSlack() // A failure costs only CPU time.
+	}
+}
+
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",
