@@ -52,3 +52,14 @@ func Put(buffer []byte) {
 		pool.Put(unsafe.SliceData(buffer))
 	}
 }
+
+// GetFloats is Get for float32 values.
+func GetFloats(length int) []float32 {
+	buffer := Get(4 * length)
+	return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(buffer))), cap(buffer)/4)[:length]
+}
+
+// PutFloats is Put for float32 values.
+func PutFloats(values []float32) {
+	Put(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*cap(values)))
+}

@@ -29,3 +29,13 @@ func TestPutIgnoresForeignCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestFloatsKeepTheCapacityOfTheirClass(t *testing.T) {
+	for _, length := range []int{0, 1, 513, 4096, 5000} {
+		PutFloats(GetFloats(length))
+		_, capacity := findClass(4 * length)
+		if values := GetFloats(length); len(values) != length || cap(values) != max(length, capacity/4) {
+			t.Fatalf("GetFloats(%d) has length %d and capacity %d; its class has %d bytes", length, len(values), cap(values), capacity)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/ticket"
@@ -45,6 +46,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 			return api.CheckInReply{}, err
 		}
 		group = state.Pool.Compete(signature).Group
+		bufferpool.PutFloats(signature)
 		if reply.Ticket, err = c.issueTicket(state, group, request.ClientID); err != nil {
 			return api.CheckInReply{}, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/catalog"
 	"github.com/acfl/acfl/internal/epoch"
 	"github.com/acfl/acfl/internal/grouping"
@@ -86,6 +87,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	if err != nil {
 		return err
 	}
+	defer bufferpool.PutFloats(parsed.Signature)
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
 		return err
 	}
@@ -100,7 +102,9 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		LocalLoss:        parsed.LocalLoss,
 	}
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
-	update.Alignment = new(state.Pool.MeasureAlignment(evaluated.Group, parsed.Signature, state.Task.SketchUpdate(parsed)))
+	sketch := state.Task.SketchUpdate(parsed)
+	defer bufferpool.PutFloats(sketch)
+	update.Alignment = new(state.Pool.MeasureAlignment(evaluated.Group, parsed.Signature, sketch))
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
@@ -96,6 +97,7 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 }
 
 // updateReader visits the given updates of the sealed epoch, and returns those whose payload is missing or corrupt.
+// visit must not retain update.
 type updateReader func(updateIndexes []int, visit func(updateIndex int, update *task.Update)) (missing, corrupt []int, err error)
 
 func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updateReader {
@@ -115,6 +117,7 @@ func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updat
 				return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
 			}
 			visit(updateIndex, update)
+			bufferpool.PutFloats(update.Signature)
 			return nil
 		})
 		for _, keyIndex := range missingKeys {

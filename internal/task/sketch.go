@@ -1,6 +1,10 @@
 package task
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/acfl/acfl/internal/bufferpool"
+)
 
 // A delta's sketch covers the first sampleLength of every sampleStride values of each tensor.
 // That takes a quarter of the time on the path of an upload, and halves its cosine with a signature.
@@ -9,11 +13,14 @@ const sampleLength, sampleStride = 128, 512
 // SketchGradient returns the signature that a client computes from its flattened gradient.
 func (t *Task) SketchGradient(gradient []float32) []float32 {
 	sketch := make([]float32, t.SignatureSize)
-	t.addToSketch(sketch, gradient, 0)
+	buckets, weights := t.getSketch()
+	for i, value := range gradient {
+		sketch[buckets[i]] += weights[i] * value
+	}
 	return sketch
 }
 
-// SketchUpdate maps a fixed sample of the values of update's delta to signature space.
+// SketchUpdate maps a fixed sample of the values of update's delta to signature space. The result comes from bufferpool.
 func (t *Task) SketchUpdate(update *Update) []float32 {
 	var buffer [sampleLength]float32
 	return t.sketchSample(func(tensorIndex, offset, length int) []float32 {
@@ -30,22 +37,46 @@ func (t *Task) SketchDelta(delta []float32) []float32 {
 }
 
 func (t *Task) sketchSample(readValues func(tensorIndex, offset, length int) []float32) []float32 {
-	sketch := make([]float32, t.SignatureSize)
-	for tensorIndex, trainable := range t.trainable {
-		for begin := trainable.begin; begin < trainable.end; begin += sampleStride {
-			t.addToSketch(sketch, readValues(tensorIndex, begin-trainable.begin, min(sampleLength, trainable.end-begin)), begin)
-		}
-	}
+	sketch, terms := bufferpool.GetFloats(t.SignatureSize), t.getSampleTerms()
+	clear(sketch)
+	t.visitSample(func(tensorIndex, offset, length int) {
+		addTerms(sketch, readValues(tensorIndex, offset, length), terms[:length])
+		terms = terms[length:]
+	})
 	return sketch
 }
 
-// addToSketch adds values, which belong to the parameters from index begin on.
-func (t *Task) addToSketch(sketch, values []float32, begin int) {
-	buckets, weights := t.getSketch()
-	buckets, weights = buckets[begin:][:len(values)], weights[begin:][:len(values)]
-	for i, value := range values {
-		sketch[buckets[i]] += weights[i] * value
+// visitSample calls visit for each run of sampled values, in order.
+func (t *Task) visitSample(visit func(tensorIndex, offset, length int)) {
+	for tensorIndex, trainable := range t.trainable {
+		for begin := trainable.begin; begin < trainable.end; begin += sampleStride {
+			visit(tensorIndex, begin-trainable.begin, min(sampleLength, trainable.end-begin))
+		}
 	}
+}
+
+// sketchTerm is the bucket and the weight of one parameter.
+type sketchTerm struct {
+	bucket uint32
+	weight float32
+}
+
+func addTerms(sketch, values []float32, terms []sketchTerm) {
+	for i, value := range values[:len(terms)] {
+		sketch[terms[i].bucket] += terms[i].weight * value
+	}
+}
+
+// listSampleTerms makes the terms of the sampled parameters contiguous, so that the CPU prefetches them.
+func (t *Task) listSampleTerms() (terms []sketchTerm) {
+	buckets, weights := t.getSketch()
+	t.visitSample(func(tensorIndex, offset, length int) {
+		begin := t.trainable[tensorIndex].begin + offset
+		for i := begin; i < begin+length; i++ {
+			terms = append(terms, sketchTerm{buckets[i], weights[i]})
+		}
+	})
+	return terms
 }
 
 // computeSketch derives the count sketch from the task's digest. The buckets are a random

@@ -64,6 +64,7 @@ type Task struct {
 	signatureScales []float32
 	digest          [sha256.Size]byte
 	getSketch       func() (buckets []uint32, weights []float32)
+	getSampleTerms  func() []sketchTerm
 }
 
 // trainableTensor locates a tensor in the parameter vector.
@@ -109,6 +110,7 @@ func Parse(body []byte) (*Task, error) {
 	t.setBodyLimits()
 	t.setID()
 	t.getSketch = sync.OnceValues(t.computeSketch)
+	t.getSampleTerms = sync.OnceValue(t.listSampleTerms)
 	return t, nil
 }
 

@@ -7,11 +7,13 @@ import (
 	"strings"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
 // Update is a validated upload. It aliases the body, which must not change while it is in use.
 type Update struct {
+	// Signature comes from bufferpool.
 	Signature []float32
 	// DeltaNorm is the Euclidean norm of the delta.
 	DeltaNorm float32
@@ -29,7 +31,7 @@ func (u *Update) AddTo(sum []float32, coefficient float32) {
 	}
 }
 
-// ParseSignature validates a non-empty check-in body and returns a copy of its signature.
+// ParseSignature validates a non-empty check-in body and returns a copy of its signature, from bufferpool.
 func (t *Task) ParseSignature(checkInBody []byte) ([]float32, error) {
 	file, err := parseFile(checkInBody, t.MaxCheckInBytes)
 	if err != nil {
@@ -103,7 +105,8 @@ func (t *Task) decodeSignature(file *tensor.File) ([]float32, error) {
 	if err != nil {
 		return nil, err
 	}
-	signature := view.Decode()
+	signature := bufferpool.GetFloats(view.Len())
+	view.DecodeRange(signature, 0)
 	return signature, ValidateNorms(api.SignatureTensor, tensor.Measure(signature))
 }
 

@@ -57,8 +57,9 @@ func (f *File) attachScales(view Floats) (Floats, error) {
 		return Floats{}, api.NewProblem(api.CodeShapeMismatch,
 			"tensor %q has %d elements, expected 1 or the first dimension of shape %v", name, count, view.Shape)
 	}
-	view.scales = make([]float32, count)
-	decodeF32(view.scales, scales.Data)
+	if view.scales = viewFloats(scales.Data); view.scales == nil {
+		view.scales, _ = scales.ConvertToFloats()
+	}
 	view.rowLength = view.length / count
 	return view, nil
 }
@@ -93,9 +94,7 @@ func (v Floats) Measure() Norms {
 	var buffer [chunkLength]float32
 	var norms Norms
 	for offset := 0; offset < v.length; offset += chunkLength {
-		chunk := buffer[:min(chunkLength, v.length-offset)]
-		v.DecodeRange(chunk, offset)
-		norms = norms.Combine(Measure(chunk))
+		norms = norms.Combine(Measure(v.readChunk(&buffer, offset)))
 	}
 	return norms
 }
@@ -105,10 +104,21 @@ func (v Floats) AddTo(sum []float32, coefficient float32) {
 	checkLengths(v.length, len(sum))
 	var buffer [chunkLength]float32
 	for offset := 0; offset < v.length; offset += chunkLength {
-		chunk := buffer[:min(chunkLength, v.length-offset)]
-		v.DecodeRange(chunk, offset)
+		chunk := v.readChunk(&buffer, offset)
 		Axpy(coefficient, chunk, sum[offset:][:len(chunk)])
 	}
+}
+
+// readChunk returns up to chunkLength values from index offset on: in place if it can, and otherwise in buffer.
+func (v *Floats) readChunk(buffer *[chunkLength]float32, offset int) []float32 {
+	chunk := buffer[:min(chunkLength, v.length-offset)]
+	if v.DType == F32 {
+		if values := viewFloats(v.Data[4*offset:][:4*len(chunk)]); values != nil {
+			return values
+		}
+	}
+	v.DecodeRange(chunk, offset)
+	return chunk
 }
 
 // DecodeRange fills destination with the values from index offset on.

@@ -151,6 +151,15 @@ func viewBytes(x []float32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(x))), 4*len(x))
 }
 
+// viewFloats returns the little-endian values in data without a copy, or nil if the byte order or the alignment requires one.
+func viewFloats(data []byte) []float32 {
+	first := unsafe.Pointer(unsafe.SliceData(data))
+	if cpu.IsBigEndian || uintptr(first)%4 != 0 {
+		return nil
+	}
+	return unsafe.Slice((*float32)(first), len(data)/4)
+}
+
 func checkLengths(first, second int) {
 	if first != second {
 		panic(fmt.Sprintf("tensor: operand lengths %d and %d differ", first, second))

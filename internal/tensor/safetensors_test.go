@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func buildBody(header string, dataLength int) []byte {
@@ -154,6 +157,26 @@ func BenchmarkEncodings(b *testing.B) {
 					operation.run()
 				}
 			})
+		}
+	}
+}
+
+func TestFloatsDoNotDependOnAlignment(t *testing.T) {
+	shape := []int{3, chunkLength - 1}
+	values := DrawNormal(rand.New(rand.NewPCG(1, 1)), CountElements(shape), 1)
+	for _, dtype := range []DType{F32, I8} {
+		var builder Builder
+		builder.AddFloats("x", shape, values, dtype)
+		var expected []float32
+		for padding := range 4 {
+			body := append(make([]byte, padding), builder.Encode()...)[padding:]
+			view, sum := require.Value(require.Value(Parse(body)).GetFloats("x", shape)), make([]float32, len(values))
+			if padding == 0 {
+				expected = view.Decode()
+			}
+			if view.AddTo(sum, 1); !slices.Equal(sum, expected) || view.Measure().MaxMagnitude != Measure(expected).MaxMagnitude {
+				t.Errorf("%s: the values differ if the body starts at byte offset %d", dtype, padding)
+			}
 		}
 	}
 }
