@@ -42,6 +42,8 @@ type driver struct {
 	*Runner
 	reviewer                      *backgroundReviewer
 	suspectWorkers, suspectOwners suspects
+	// lastCandidates are the nodes that the last attempt could use as workers.
+	lastCandidates []uint64
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
 	// lastDuration is how long the last successful attempt took, without the owners' pauses.
@@ -177,7 +179,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	if len(available) == 0 {
 		return 0, errors.New("no voter is available")
 	}
-	candidates := d.suspectWorkers.selectNodes(available)
+	candidates, owners := d.selectCandidates(available)
 	workers, syncDurations, err := d.sumSlices(ctx, sealed, candidates, timeout, pacer)
 	if err != nil {
 		return 0, err
@@ -191,7 +193,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 		return err
 	})
 	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed, request, d.suspectOwners.selectNodes(candidates), timeout+pacing)
+	advanced, err := d.advanceSeeds(ctx, sealed, request, owners, timeout+pacing)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return 0, err
 	}
@@ -223,6 +225,17 @@ func (d *driver) listAvailableVoters() (voters []uint64) {
 		}
 	}
 	return voters
+}
+
+// selectCandidates returns the nodes that may be workers, and those that may be owners.
+func (d *driver) selectCandidates(available []uint64) (workers, owners []uint64) {
+	workers = d.suspectWorkers.selectNodes(available)
+	// The loss of a worker fails every owner that still needed its sums. The few others must not get all the seeds.
+	if slices.ContainsFunc(d.lastCandidates, func(node uint64) bool { return !slices.Contains(workers, node) }) {
+		clear(d.suspectOwners)
+	}
+	d.lastCandidates = workers
+	return workers, d.suspectOwners.selectNodes(workers)
 }
 
 // peerCall is one request of a step.

@@ -1,0 +1,24 @@
+package epoch
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestLossOfAWorkerClearsTheSuspicionOfOwners(t *testing.T) {
+	d := &driver{suspectWorkers: suspects{}, suspectOwners: suspects{}}
+	for _, step := range []struct{ failedOwners, available, expectedOwners []uint64 }{
+		{nil, []uint64{1, 2, 3, 4}, []uint64{1, 2, 3, 4}},
+		{[]uint64{2, 3, 4}, []uint64{1, 2, 3}, []uint64{1, 2, 3}},
+		{[]uint64{2}, []uint64{1, 2, 3}, []uint64{1, 3}},
+		{nil, []uint64{1, 2, 3, 4}, []uint64{1, 3, 4}},
+	} {
+		for _, node := range step.failedOwners {
+			d.suspectOwners[node] = time.Now()
+		}
+		if _, owners := d.selectCandidates(step.available); !slices.Equal(owners, step.expectedOwners) {
+			t.Errorf("%+v: owners are %v", step, owners)
+		}
+	}
+}
