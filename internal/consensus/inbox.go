@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
@@ -90,6 +91,10 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 			}
 			s.lastHeartbeatTick = s.tickCount
 			s.stepMessage(message)
+		case raftpb.MsgHeartbeatResp:
+			if s.allowHeartbeatResponse(message.GetFrom()) {
+				s.stepMessage(message)
+			}
 		case raftpb.MsgVoteResp:
 			if message.GetReject() {
 				s.contestedTerm = message.GetTerm()
@@ -99,4 +104,21 @@ func (s *session) stepEnvelope(envelope inboundEnvelope) {
 			s.stepMessage(message)
 		}
 	}
+}
+
+// allowHeartbeatResponse limits a follower that is being probed to one response in heartbeatTicks. Raft answers each one with
+// the same maxAppendBytes of entries. Every read batch sends a heartbeat, so a follower that resumes answers hundreds at once.
+func (s *session) allowHeartbeatResponse(raftID uint64) bool {
+	isProbed := false
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbed = isProbed || id == raftID && progress.State == tracker.StateProbe
+	})
+	if !isProbed {
+		return true
+	}
+	if s.tickCount < s.nextProbeTicks[raftID] {
+		return false
+	}
+	s.nextProbeTicks[raftID] = s.tickCount + heartbeatTicks
+	return true
 }

@@ -73,7 +73,9 @@ type session struct {
 	// contestedTerm is the latest term in which a peer refused this node its vote.
 	contestedTerm uint64
 	// contactTicks has the tickCount of each Raft ID's latest message.
-	contactTicks      map[uint64]uint64
+	contactTicks map[uint64]uint64
+	// nextProbeTicks has, for each Raft ID, the earliest tickCount at which a heartbeat response may repeat a probe.
+	nextProbeTicks    map[uint64]uint64
 	lastNonLeaderTick uint64
 	slowDiskScore     int
 	leadershipTerm    uint64
@@ -106,6 +108,7 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents) *sess
 		applied:        contents.Applied,
 		membership:     contents.Membership,
 		contactTicks:   map[uint64]uint64{},
+		nextProbeTicks: map[uint64]uint64{},
 		alarms:         map[alarmType]string{},
 	}
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
