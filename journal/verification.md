@@ -60,7 +60,11 @@ They do not interact; apart, the largest search has 649,399 states and takes 2 s
   its clock while a goroutine waits for one. Only segment files are delayed now, so a slow log is tested on real machines only.
 - **A removal was confirmed on one lagging node**, and the test then stopped a node that still voted. It now asks every founding node.
 - **An unconditional publish rarely does harm by itself**: a deposed leader cancels its proposal. The planted bug comes with a second edit that makes
-  a late `Publish` race with every fifth epoch, and a control shows that this edit alone is harmless.
+  a late `Publish` race with an epoch, and a control shows that this edit alone is harmless.
+- **That race was at first in every fifth epoch, and the planted bug escaped in 1 of 47 runs, and in 1 of 151 with logging.** The checks were not at fault: the bug never ran.
+  A new leader has no earlier `Publish`, and the planted bug excludes one that holds an operation, so only 0 to 10 races a run took effect (5 on average).
+  The race now recurs in every epoch that has updates until one takes effect. The checks must find one lost epoch instead of five, and the control races throughout.
+  It was found in 150 of 150 runs.
 
 ## An operator's merge of unrelated groups
 

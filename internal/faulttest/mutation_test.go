@@ -36,11 +36,15 @@ func listMutations() []mutation {
 		proposePublish = "\tif _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{"
 		addDelta       = "update.AddTo(sum.model, step.Model)"
 	)
-	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with every fifth epoch.
+	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with
+	// every epoch that has updates, until the ledger applies one. The checks must then find that single lost epoch.
 	latePublish := []edit{
+		{"epoch/runner.go", "type Runner struct {", "var isLatePublishApplied atomic.Bool; type Runner struct {"},
 		{"epoch/driver.go", "type driver struct {", "type driver struct { previous *ledgerpb.Publish"},
-		{"epoch/driver.go", proposePublish, `if d.previous != nil && number%5 == 0 {
-			d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: d.previous}})
+		{"epoch/driver.go", proposePublish, `if d.previous != nil && d.previous.Epoch < number && len(sealed.updates) > 0 && !isLatePublishApplied.Load() {
+			if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: d.previous}}); err == nil {
+				isLatePublishApplied.Store(true)
+			}
 		}
 		d.previous = publish
 		` + proposePublish},
