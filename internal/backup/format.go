@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -72,10 +73,21 @@ func newFrameReader(reader io.Reader) (*frameReader, error) {
 func (r *frameReader) readRecord() (*backuppb.Record, error) {
 	r.recordCount++
 	record, err := r.decodeFrame()
+	if err == nil && record.GetState() != nil {
+		err = r.checkEndOfFile()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: record %d: %w", ErrInvalid, r.recordCount, err)
 	}
 	return record, nil
+}
+
+// checkEndOfFile refuses concatenated backups, of which a restore would load only the oldest.
+func (r *frameReader) checkEndOfFile() error {
+	if _, err := r.reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return cmp.Or(err, errors.New("data follows the last record"))
+	}
+	return nil
 }
 
 func (r *frameReader) decodeFrame() (*backuppb.Record, error) {

@@ -42,7 +42,7 @@ func TestDamagedFileIsRefused(t *testing.T) {
 	if err := readFile(file); err != nil {
 		t.Fatalf("intact file: %v", err)
 	}
-	damagedFiles := [][]byte{slices.Concat(file[:offsets[0]], file[offsets[1]:])}
+	damagedFiles := [][]byte{slices.Concat(file[:offsets[0]], file[offsets[1]:]), slices.Concat(file, file)}
 	for offset := range file {
 		flipped := bytes.Clone(file)
 		flipped[offset] ^= 1
