@@ -98,3 +98,4 @@ One million clients in 10 communities, signature size 2,048, a dialect of 0.1% w
 | Neither retention nor worst fits | 15 |
 
 **Retention earns nothing here.** It is meant for a full sample that turns over many times before a dialect is found, and that case was not measured.
+It and the soft labels were [removed later](split-test.md#third-round).

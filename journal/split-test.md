@@ -240,3 +240,66 @@ None of the recorded workloads showed it; their groups are far smaller.
 | Without doubling | 1, 0 |
 
 The [ablation](grouping-ablations.md) had found no gain from it once searches start from the latest arrivals.
+
+## Third round
+
+Replays without training again, unless a regret is given.
+
+### Retention of close pairs was removed
+
+The false split that remained under `acfl bench` recurred in process, in one of two runs of 200 epochs. Its 8 clients were three unrelated clusters of 3, 3 and 2,
+with cosines of 0.25 to 0.5 inside each and 0 between them. Retention had filled a quarter of the sample with such clusters, at affinities of 4 to 6.
+`dependence` is a median, so it stayed at 1.05. Any large population with rare similar pairs would do the same.
+
+Retention also gained nothing. Among a million clients, the dialect of 0.1% was found in the same epoch with and without it, in all six settings:
+30 to 200 communities, squared shifts of 0.05 to 0.15, and exact or noisy example counts. Without it, neither in-process run had a false split.
+
+`TestChainsOfSimilarPairsSupportNoSplit` builds such a sample directly. With doubling, 20 of 20 draws support a split. Without it, 5 of 300 still do,
+so a population in which a quarter of the clients really have one close neighbor can get a short-lived group.
+
+### Slow communities
+
+The two slow communities of `dialects-hard` are not close to any other. Their clients were spread over four or more groups, with 3 to 6 in each, and a split needs about 10.
+The search of the latest 384 new clients covers about 2.5 hours, and so held about 3 of them.
+
+| Change | Most clients at discovery, seeds 1 to 3 |
+|---|---|
+| None | 22, 37, 37 |
+| Keep close pairs among the newcomers | 21, 21, 30 |
+| Keep newcomers whose runner-up is almost as near as their group | 37, 37, 37. A third of all clients qualified. |
+| Complete a small candidate with the clients that its centroid would win from other groups | 37, 37, 20. Small groups are searched too rarely. |
+| Keep the 96 newcomers whose residuals point most directly at the mean of all centroids | 21, 17, 16. The largest group held two thirds of the 96. |
+| The same, at most 8 of each group (chosen) | 22, 17, 15 |
+| Also accept a proposal at separation 4 if it is spread over groups | 22, 17, 15 |
+
+On seeds 4 to 6, which were not used for the choice, it went from 37, 38 and 41 to 21, 21 and 15. With training, the worst regret of seeds 1 to 3 is 0.009, 0.025 and 0.022 in process.
+The recovered counts of the recorded workloads did not change, nor those of five kinds of mixture with seeds 21 to 24. `--tokens 200` went from 24.1 to 23.7 on nine seeds, and stayed at 24.3 on 18 others.
+The cost is Galician with topics: 21 clients at discovery instead of 19, as a mean of nine seeds, and at most 28 instead of 32.
+
+### Soft labels were removed
+
+One pass of hard labels recovers as many, and gave the expected counts on all five recorded workloads with seeds 1 to 6.
+
+| Mean recovered | Soft labels | Hard labels, one pass | Three passes |
+|---|---|---|---|
+| `--dialect-divergence 0.1`, 9 seeds | 29.1 | 29.1 | 28.8 |
+| `--tokens 200`, 9 seeds | 23.7 | 23.7 | 23.7 |
+| `--tokens 200`, 18 other seeds | 24.3 | 24.3 | |
+
+### What failed
+
+- **A lower separation.** With 200 tokens, the missed dialects have separations of 2.9 to 4.1 under their true labels, and most have a selection ratio below 0.9.
+  Thresholds of 3.6 and 3.1 recovered 24.3 instead of 23.7. A threshold that falls to 3.4 as the smaller side grows from 15 to 30 clients gained 0.8 on six seeds, and nothing at 0.1 nats.
+  But more clients do not help against a continuum: any cut through a uniform one has a separation of up to 3.46. Of 100 such samples of 200 clients,
+  0 were split at 4, 13 at 3.6 and 39 at 3.4; with 70 clients, 6, 21 and 38. The threshold stays.
+- **A better classifier.** Other ridges, clipped partial correlations, per-element scales, tanh, other noise weights and the covariance of all other groups
+  raised the separation under true labels by at most 1.5%.
+- **Another cost of losing a minority client.** 2 gained 0.2 to 0.3 communities on six seeds, 2.5 gained nothing beside the lower separation, and 8 lost 1.8 at 0.1 nats.
+- **pt from the other languages.** A dialect might lean towards related groups, and a topic not. The 58 clients that lean most towards Galician included 16 of pt's 58.
+  Within the span of all 17 other centroids, precision at 80% recall was 0.21 with the true labels.
+
+### Not changed
+
+- The extra group with 5% faulty clients holds those with random signatures: in one run, 96 of them and 6 honest clients. Merging it would put them into a real group.
+- Four communities of 2,500 clients, each with an exponential tail towards the origin, had 1 to 3 splits when the tail's deviation was 3.6 times the noise's.
+  At 7 times they did not settle: 20 to 40 splits in 200 epochs without retained newcomers, and 25 to 55 with them. A tail passes at a separation just over 4, grows, and is merged at 3.1.

@@ -236,17 +236,3 @@ func TestShiftOfFewElementsIsTakenForHabit(t *testing.T) {
 		t.Errorf("the effect size is %.2f among clients without personal differences; expected at least %v", effectSize, threshold)
 	}
 }
-
-func TestSoftLabelsCorrectMisassignedClients(t *testing.T) {
-	g := newGenerator()
-	p := buildTestCohort(g.drawCommunity(30, 0.12), g.drawSamples(500, nil)).newPartition(listRange(45)[10:])
-	errorCount := 0
-	for index, logRatio := range p.estimateLogLikelihoodRatios() {
-		if (logRatio+math.Log(p.getPriorOdds()) > 0) != (index < 30) {
-			errorCount++
-		}
-	}
-	if errorCount > 3 {
-		t.Errorf("%d clients are misassigned, of 25 at the start; expected at most 3", errorCount)
-	}
-}
