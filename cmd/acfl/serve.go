@@ -16,6 +16,7 @@ import (
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
 		_ = daemon.RaiseTimerSlack() // A failure costs only CPU time.
+		daemon.RaiseGOMAXPROCS()
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // A higher timer slack makes them rarer. See journal/check-in-cost.md.
 const (
 	kernelTimerSlack = 50 * time.Microsecond
-	nodeTimerSlack   = 500 * time.Microsecond
+	nodeTimerSlack   = 2 * time.Millisecond
 )
 
 // RaiseTimerSlack executes the program again with nodeTimerSlack, unless it already has another slack than the
