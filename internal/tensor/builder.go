@@ -56,7 +56,7 @@ func SelectSignatureDType(dtype DType, signature []float32) DType {
 		return dtype
 	}
 	// The bits of non-negative floats are ordered as their values are.
-	halfScaleBits := math.Float32bits(computeI8Scale(Measure(signature)) / 2)
+	halfScaleBits := math.Float32bits(computeI8Scale(Measure(signature).MaxMagnitude) / 2)
 	zeroCount, smallCount := 0, 0
 	for _, value := range signature {
 		magnitudeBits := math.Float32bits(value) &^ (1 << 31)
@@ -100,7 +100,12 @@ func (b *Builder) AddTensor(t Tensor) {
 // so that an encoding never saturates a value or hides a NaN.
 func (b *Builder) AddFloats(name string, shape []int, values []float32, dtype DType) {
 	checkLengths(CountElements(shape), len(values))
-	if dtype != F32 {
+	var scales []float32
+	if dtype == I8 {
+		if scales = computeI8Scales(shape, values); !IsFinite(scales) {
+			dtype = F32
+		}
+	} else if dtype != F32 {
 		if magnitude := Measure(values).MaxMagnitude; !isFiniteValue(magnitude) || (dtype == F16 && magnitude > maxF16) {
 			dtype = F32
 		}
@@ -114,33 +119,29 @@ func (b *Builder) AddFloats(name string, shape []int, values []float32, dtype DT
 	case BF16:
 		writeData = func(destination []byte) { encodeBF16(destination, values) }
 	case I8:
-		writeData = b.addScales(name, shape, values)
+		b.AddFloats(api.ScalePrefix+name, []int{len(scales)}, scales, F32)
+		writeData = func(destination []byte) { encodeI8(destination, values, scales) }
 	default:
 		panic(fmt.Sprintf("tensor: dtype %q is not a wire encoding", dtype))
 	}
 	b.addEntry(name, dtype, shape, len(values)*bitsByDType[dtype]/8, writeData)
 }
 
-// addScales adds the scale tensor for values and returns the function that quantizes them.
-func (b *Builder) addScales(name string, shape []int, values []float32) func([]byte) {
+// computeI8Scales returns one scale, or one for each row. The scale of a row with a non-finite value is not finite.
+func computeI8Scales(shape []int, values []float32) []float32 {
 	rowCount := 1
 	if hasRowScales(shape) {
 		rowCount = shape[0]
 	}
-	rowLength := len(values) / rowCount
 	scales := make([]float32, rowCount)
-	for row := range scales {
-		scales[row] = computeI8Scale(Measure(values[row*rowLength:][:rowLength]))
+	findMaxMagnitudes(scales, values)
+	for row, magnitude := range scales {
+		scales[row] = computeI8Scale(magnitude)
 	}
-	b.AddFloats(api.ScalePrefix+name, []int{rowCount}, scales, F32)
-	return func(destination []byte) {
-		for row, scale := range scales {
-			encodeI8(destination[row*rowLength:][:rowLength], values[row*rowLength:][:rowLength], 1/scale)
-		}
-	}
+	return scales
 }
 
-func computeI8Scale(norms Norms) float32 { return max(norms.MaxMagnitude/maxI8, minI8Scale) }
+func computeI8Scale(maxMagnitude float32) float32 { return max(maxMagnitude/maxI8, minI8Scale) }
 
 func (b *Builder) addEntry(name string, dtype DType, shape []int, byteCount int, writeData func([]byte)) {
 	if shape == nil {

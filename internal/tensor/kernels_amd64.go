@@ -112,16 +112,27 @@ func decodeBF16(destination []float32, data []byte) {
 	decodeBF16Portable(destination[n:], tail)
 }
 
-func encodeI8(destination []byte, x []float32, multiplier float32) {
-	n := countVectorized(len(x))
-	tail := destination[n:]
-	if n > 0 {
-		encodeI8AVX2(&destination[0], &x[0], n, multiplier)
+// The I8 kernels loop over the rows in assembly, since a call would cost more than a row of typical length.
+
+func findMaxMagnitudes(magnitudes, x []float32) {
+	rowLength := len(x) / len(magnitudes)
+	if countVectorized(rowLength) == 0 {
+		findMaxMagnitudesPortable(magnitudes, x)
+		return
 	}
-	encodeI8Portable(tail, x[n:], multiplier)
+	findMaxMagnitudesAVX2(&magnitudes[0], &x[0], rowLength, len(magnitudes))
 }
 
-// decodeI8 loops over the rows in assembly, since a call would cost more than a row of typical length.
+func encodeI8(destination []byte, x, scales []float32) {
+	rowLength := len(x) / len(scales)
+	if countVectorized(rowLength) == 0 {
+		encodeI8Portable(destination, x, scales)
+		return
+	}
+	checkLengths(len(destination), len(x))
+	encodeI8AVX2(&destination[0], &x[0], rowLength, &scales[0], len(scales))
+}
+
 func decodeI8(destination []float32, data []byte, scales []float32) {
 	rowLength := len(destination) / len(scales)
 	if countVectorized(rowLength) == 0 {
@@ -169,10 +180,13 @@ func encodeBF16AVX2(destination *byte, source *float32, count int)
 //go:noescape
 func decodeBF16AVX2(destination *float32, source *byte, count int)
 
-//go:noescape
-func encodeI8AVX2(destination *byte, source *float32, count int, multiplier float32)
+// The kernels of rows take any rowLength of at least laneCount.
 
-// decodeI8AVX2 takes any rowLength of at least laneCount.
-//
+//go:noescape
+func findMaxMagnitudesAVX2(magnitudes, source *float32, rowLength, rowCount int)
+
+//go:noescape
+func encodeI8AVX2(destination *byte, source *float32, rowLength int, scales *float32, rowCount int)
+
 //go:noescape
 func decodeI8AVX2(destination *float32, source *byte, rowLength int, scales *float32, rowCount int)

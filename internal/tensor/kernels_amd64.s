@@ -279,23 +279,72 @@ loop:
 	VMOVDQU   Y0, (DI)(AX*4)
 	NEXT
 
-// func encodeI8AVX2(destination *byte, source *float32, count int, multiplier float32)
-TEXT ·encodeI8AVX2(SB), NOSPLIT, $0-28
-	MOVQ         destination+0(FP), DI
-	MOVQ         source+8(FP), SI
-	MOVQ         count+16(FP), CX
-	VBROADCASTSS multiplier+24(FP), Y7
-	XORQ         AX, AX
-	PCALIGN      $32
+// ROW runs STEP over one row. The last step starts at index BX, and may overlap the one before.
+#define ROW(STEP) \
+	XORQ    AX, AX \
+	PCALIGN $32    \
+loop:              \
+	STEP(AX)       \
+	ADDQ    $8, AX \
+	CMPQ    AX, BX \
+	JLT     loop   \
+	STEP(BX)
 
-loop:
-	VMULPS       (SI)(AX*4), Y7, Y0
-	VCVTPS2DQ    Y0, Y0             // Go keeps MXCSR at nearest even.
-	VEXTRACTI128 $1, Y0, X1
-	VPACKSSDW    X1, X0, X0
-	VPACKSSWB    X0, X0, X0
-	VMOVQ        X0, (DI)(AX*1)
-	NEXT
+#define NEXT_ROW \
+	ADDQ $4, R8 \
+	DECQ DX     \
+	JNZ  row    \
+	VZEROUPPER  \
+	RET
+
+#define MAGNITUDE_STEP(INDEX) \
+	VPAND   (SI)(INDEX*4), Y7, Y1 \
+	VPMAXUD Y1, Y0, Y0
+
+// func findMaxMagnitudesAVX2(magnitudes, source *float32, rowLength, rowCount int)
+TEXT ·findMaxMagnitudesAVX2(SB), NOSPLIT, $0-32
+	MOVQ     magnitudes+0(FP), R8
+	MOVQ     source+8(FP), SI
+	MOVQ     rowLength+16(FP), CX
+	MOVQ     rowCount+24(FP), DX
+	LEAQ     -8(CX), BX
+	VPCMPEQD Y7, Y7, Y7
+	VPSRLD   $1, Y7, Y7           // magnitudeMask
+
+row:
+	VPXOR Y0, Y0, Y0
+	ROW(MAGNITUDE_STEP)
+	FOLD(VPMAXUD, Y0, X0)
+	VMOVD X0, (R8)
+	LEAQ  (SI)(CX*4), SI
+	NEXT_ROW
+
+// VCVTPS2DQ rounds as MXCSR says, which Go keeps at nearest even.
+#define ENCODE_I8_STEP(INDEX) \
+	VMULPS       (SI)(INDEX*4), Y7, Y0 \
+	VCVTPS2DQ    Y0, Y0                \
+	VEXTRACTI128 $1, Y0, X1            \
+	VPACKSSDW    X1, X0, X0            \
+	VPACKSSWB    X0, X0, X0            \
+	VMOVQ        X0, (DI)(INDEX*1)
+
+// func encodeI8AVX2(destination *byte, source *float32, rowLength int, scales *float32, rowCount int)
+TEXT ·encodeI8AVX2(SB), NOSPLIT, $0-40
+	MOVQ  destination+0(FP), DI
+	MOVQ  source+8(FP), SI
+	MOVQ  rowLength+16(FP), CX
+	MOVQ  scales+24(FP), R8
+	MOVQ  rowCount+32(FP), DX
+	LEAQ  -8(CX), BX
+	MOVSS $(1.0), X6
+
+row:
+	VDIVSS       (R8), X6, X7
+	VBROADCASTSS X7, Y7
+	ROW(ENCODE_I8_STEP)
+	LEAQ         (SI)(CX*4), SI
+	ADDQ         CX, DI
+	NEXT_ROW
 
 #define DECODE_I8_STEP(INDEX) \
 	VPMOVSXBD (SI)(INDEX*1), Y0 \
@@ -310,23 +359,11 @@ TEXT ·decodeI8AVX2(SB), NOSPLIT, $0-40
 	MOVQ rowLength+16(FP), CX
 	MOVQ scales+24(FP), R8
 	MOVQ rowCount+32(FP), DX
-	LEAQ -8(CX), BX            // The last step of a row starts here, and may overlap the one before.
+	LEAQ -8(CX), BX
 
 row:
 	VBROADCASTSS (R8), Y7
-	XORQ         AX, AX
-	PCALIGN      $32
-
-loop:
-	DECODE_I8_STEP(AX)
-	ADDQ $8, AX
-	CMPQ AX, BX
-	JLT  loop
-	DECODE_I8_STEP(BX)
-	ADDQ CX, SI
-	LEAQ (DI)(CX*4), DI
-	ADDQ $4, R8
-	DECQ DX
-	JNZ  row
-	VZEROUPPER
-	RET
+	ROW(DECODE_I8_STEP)
+	ADDQ         CX, SI
+	LEAQ         (DI)(CX*4), DI
+	NEXT_ROW

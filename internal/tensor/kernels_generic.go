@@ -24,9 +24,9 @@ func encodeBF16(destination []byte, x []float32) { encodeBF16Portable(destinatio
 
 func decodeBF16(destination []float32, data []byte) { decodeBF16Portable(destination, data) }
 
-func encodeI8(destination []byte, x []float32, multiplier float32) {
-	encodeI8Portable(destination, x, multiplier)
-}
+func findMaxMagnitudes(magnitudes, x []float32) { findMaxMagnitudesPortable(magnitudes, x) }
+
+func encodeI8(destination []byte, x, scales []float32) { encodeI8Portable(destination, x, scales) }
 
 func decodeI8(destination []float32, data []byte, scales []float32) {
 	decodeI8Portable(destination, data, scales)

@@ -97,10 +97,23 @@ func decodeBF16Portable(destination []float32, data []byte) {
 	}
 }
 
-// encodeI8Portable requires that every value times multiplier rounds into [-127, 127].
-func encodeI8Portable(destination []byte, x []float32, multiplier float32) {
-	for i, value := range x {
-		destination[i] = byte(int8(math.RoundToEven(float64(value * multiplier))))
+// findMaxMagnitudesPortable measures len(magnitudes) rows of equal length.
+func findMaxMagnitudesPortable(magnitudes, x []float32) {
+	rowLength := len(x) / len(magnitudes)
+	for row := range magnitudes {
+		magnitudeBits, _ := measurePortable(x[row*rowLength:][:rowLength])
+		magnitudes[row] = math.Float32frombits(magnitudeBits)
+	}
+}
+
+// encodeI8Portable encodes len(scales) rows of equal length. Every value over its scale must round into [-127, 127].
+func encodeI8Portable(destination []byte, x, scales []float32) {
+	rowLength := len(x) / len(scales)
+	for row, scale := range scales {
+		output, multiplier := destination[row*rowLength:][:rowLength], 1/scale
+		for i, value := range x[row*rowLength:][:rowLength] {
+			output[i] = byte(int8(math.RoundToEven(float64(value * multiplier))))
+		}
 	}
 }
 

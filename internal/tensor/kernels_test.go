@@ -118,7 +118,7 @@ func TestConversionsAreBitIdenticalToPortableKernels(t *testing.T) {
 	}
 	values := generateValues(3, 10_003)
 	for i := range 1000 {
-		values[i] = float32(i-500) / 8                                    // Ties of I8 with multiplier 2.
+		values[i] = float32(i-500) / 8                                    // Ties of I8 with scale 0.5.
 		values[1000+i] = math.Float32frombits(0x3f800000 + uint32(i)<<12) // Ties of F16 and BF16.
 		values[2000+i] *= 1e-6                                            // Subnormals of F16.
 	}
@@ -132,7 +132,7 @@ func TestConversionsAreBitIdenticalToPortableKernels(t *testing.T) {
 		{"F16", 2, encodeF16, encodeF16Portable, decodeF16, decodeF16Portable},
 		{"BF16", 2, encodeBF16, encodeBF16Portable, decodeBF16, decodeBF16Portable},
 		{"I8", 1,
-			func(d []byte, x []float32) { encodeI8(d, x, 2) }, func(d []byte, x []float32) { encodeI8Portable(d, x, 2) },
+			func(d []byte, x []float32) { encodeI8(d, x, []float32{0.5}) }, func(d []byte, x []float32) { encodeI8Portable(d, x, []float32{0.5}) },
 			func(x []float32, d []byte) { decodeI8(x, d, rowScales) }, func(x []float32, d []byte) { decodeI8Portable(x, d, rowScales) }},
 	}
 	for _, codec := range codecs {
@@ -147,6 +147,24 @@ func TestConversionsAreBitIdenticalToPortableKernels(t *testing.T) {
 		codec.decodePortable(expectedDecoded, everyPattern)
 		if !bytes.Equal(EncodeFloats(decoded), EncodeFloats(expectedDecoded)) {
 			t.Errorf("%s decoding differs from the portable kernel", codec.name)
+		}
+	}
+}
+
+func TestRowKernelsAreBitIdenticalToPortableKernels(t *testing.T) {
+	const rowCount = 5
+	for rowLength := range 42 {
+		values := generateValues(4, rowCount*rowLength)
+		scales, expectedScales := make([]float32, rowCount), make([]float32, rowCount)
+		findMaxMagnitudes(scales, values)
+		if findMaxMagnitudesPortable(expectedScales, values); !slices.Equal(scales, expectedScales) {
+			t.Fatalf("rowLength %d: the magnitudes are %v, expected %v", rowLength, scales, expectedScales)
+		}
+		Scale(1.0/maxI8, scales)
+		encoded, expectedEncoded := make([]byte, len(values)), make([]byte, len(values))
+		encodeI8(encoded, values, scales)
+		if encodeI8Portable(expectedEncoded, values, scales); !bytes.Equal(encoded, expectedEncoded) {
+			t.Fatalf("rowLength %d: the encoding is %x, expected %x", rowLength, encoded, expectedEncoded)
 		}
 	}
 }

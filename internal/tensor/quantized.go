@@ -34,8 +34,8 @@ func NewQuantizedMatrix(rows [][]float32) *QuantizedMatrix {
 	for i, row := range rows {
 		checkLengths(len(row), m.rowLength)
 		norms := Measure(row)
-		m.scales[i] = computeI8Scale(norms)
-		encodeI8(m.getRow(i), row, 1/m.scales[i])
+		m.scales[i] = computeI8Scale(norms.MaxMagnitude)
+		encodeI8(m.getRow(i), row, m.scales[i:i+1])
 		decodeI8(decoded, m.getRow(i), m.scales[i:i+1])
 		m.errorNorms[i] = math.Sqrt(float64(SquaredDistance(row, decoded))) + roundingError*math.Sqrt(float64(norms.SumOfSquares))
 		m.rowNorms[i] = math.Sqrt(float64(dot(decoded, decoded)))
