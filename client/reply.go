@@ -18,6 +18,9 @@ const (
 	// maxReplyBytes fits the largest reference: a task, plus buckets and weights.
 	maxReplyBytes   = 2 * task.MaxTaskBytes
 	maxProblemBytes = 64 << 10
+	// incompleteHeaderBody is the reply of net/http when its header timeout expires within a line. That timeout
+	// starts when the node accepts the connection, so it also affects one that waited unused in the pool.
+	incompleteHeaderBody = "400 Bad Request"
 )
 
 // replyReader consumes a 2xx reply.
@@ -33,6 +36,8 @@ type statusError struct {
 	status     int
 	retryAfter time.Duration
 	cause      error
+	// isHeaderIncomplete is set for incompleteHeaderBody.
+	isHeaderIncomplete bool
 }
 
 func (e *statusError) Error() string { return e.cause.Error() }
@@ -62,8 +67,8 @@ func classifyFailure(err error) failureClass {
 	}
 	switch {
 	case reply.status == http.StatusTooManyRequests, reply.status == http.StatusRequestTimeout,
-		HasCode(err, api.CodeOverloaded), HasCode(err, api.CodeTruncatedBody):
-		// This package sends only complete bodies, so a truncation happened in transit.
+		HasCode(err, api.CodeOverloaded), HasCode(err, api.CodeTruncatedBody), reply.isHeaderIncomplete:
+		// This package sends only complete requests, so a truncation happened in transit.
 		return failureClass{retryAfter: reply.retryAfter}
 	case reply.status >= http.StatusInternalServerError:
 		return failureClass{retryAfter: reply.retryAfter, downTime: max(reply.retryAfter, minDownTime)}
@@ -90,6 +95,7 @@ func readStatusError(reply *http.Response) error {
 		result.cause = &problem
 	} else {
 		result.cause = fmt.Errorf("unexpected reply %s: %.200q", reply.Status, body)
+		result.isHeaderIncomplete = string(body) == incompleteHeaderBody
 	}
 	return result
 }
