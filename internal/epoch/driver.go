@@ -188,12 +188,14 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, PacingMilliseconds: uint64(pacing.Milliseconds())}
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
+	pacingContext, endPacing := context.WithTimeout(ctx, pacing)
 	fetching.Go(func() (err error) {
-		samples, err = d.fetchSamples(ctx, number, workers, timeout, pacing)
+		samples, err = d.fetchSamples(ctx, pacingContext, number, workers, timeout)
 		return err
 	})
 	advanceTime := time.Now()
 	advanced, err := d.advanceSeeds(ctx, sealed, request, owners, timeout+pacing)
+	endPacing()
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return 0, err
 	}

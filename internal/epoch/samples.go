@@ -31,10 +31,14 @@ func (e *sealedEpoch) decodeSample(sample *epochpb.Sample) (review.Sample, error
 }
 
 // fetchSamples asks one worker at a time. Raft's messages would queue behind simultaneous replies on the leader's link.
-func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[uint64]uint64, timeout, pacing time.Duration) (samples []*epochpb.Sample, err error) {
-	deadline, remainingCount := time.Now().Add(pacing), len(workers)
+// The replies are spread until the deadline of pacingContext, and arrive at full speed once it has ended.
+func (d *driver) fetchSamples(ctx, pacingContext context.Context, number uint64, workers map[uint64]uint64, timeout time.Duration) (samples []*epochpb.Sample, err error) {
+	remainingCount := len(workers)
 	for ingress, worker := range workers {
-		callPacing := max(0, time.Until(deadline)/time.Duration(remainingCount))
+		var callPacing time.Duration
+		if deadline, _ := pacingContext.Deadline(); pacingContext.Err() == nil {
+			callPacing = time.Until(deadline) / time.Duration(remainingCount)
+		}
 		remainingCount--
 		var reply epochpb.GetSamplesReply
 		call := peerCall{worker, &epochpb.SliceRequest{Epoch: number, Ingress: ingress}, &reply}
