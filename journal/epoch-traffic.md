@@ -47,3 +47,76 @@ The fault tests also passed once with a limit of 0.
 | Apply lag p99, s | 30 / 15 / 25 | 21 / 21 / 33 |
 
 Both miss the 15 s at that size. The three nodes shared one busy disk, and the spread hides whether the second read lengthens an epoch.
+
+## Pacing inside a message
+
+Pacing whole chunks left bursts. With 1.4 million parameters an owner received 11 sums of 5.6 MB at once, and then sent 11 such blobs.
+They shared the connections of the fragments, so a fragment or its acknowledgment could also wait behind a whole message.
+
+### Method
+
+Twelve nodes ran in network namespaces on five cores, with TLS, their data in memory, 32 initial seeds and the reviewer on. A userspace switch gave each node
+one FIFO queue in each direction, each connection a rate limit, and a round trip of 3 ms. Rates below are before scaling. Every run was verified.
+Old and new alternated, and differ only by the changes of this section and the next. **These are not figures of real machines.**
+
+- *Large model:* the model, the rates and the code's byte limits were divided by 16, but a signature and a paced write only by 4.
+  Links of 220 MB/s were far harsher than the VMs: the old code had a p99 of 688 ms at 100/s, against 244 there. Links of 400 MB/s, with 96 for a connection, gave 301 ms, and were used.
+- *50,000 parameters:* true sizes, links of 220 MB/s and 60 for a connection. The cores were nearly saturated at 333/s, so the Go runtime's clock and the network were slowed by 4.
+  The processors then appear 4 times faster, so these runs **understate** the tail from garbage collection, decoding and the reviewer.
+
+### Change
+
+- Partial sums, blobs and samples have their own connections. The sender writes such a message in pieces of 48 KiB, over a duration that the caller chooses.
+  The duration travels in the upper 16 bits of the call ID, which a node of release 0.1.0 echoes unread.
+- The leader derives the owners' window from the changed bytes, because a paced transfer no longer reveals how long it would take at full speed.
+- A repeated attempt and the rebuild of a slice are paced too. The leader rebuilds no slice, and seeds are assigned to owners by size.
+- The leader sent the result of every fold, although only the last one into each successor is published. It now drops the others.
+
+These parts were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| 1.4 million parameters at 230/s: within 250 ms, % | 91.0 / 89.7 / 89.0 | 100 / 99.9 / 100 |
+| Its p99, ms | 365 / 385 / 397 | 168 / 182 / 161 |
+| Its apply lag p99, s | 13.1 / 12.4 / 12.9 | 12.9 / 13.0 / 13.0 |
+| 50,000 parameters at 667/s: upload p50, ms | 16.1 / 15.7 / 15.9 | 16.5 / 16.6 / 16.6 |
+| Its upload p99, ms | 30.2 / 30.8 / 32.8 | 21.5 / 22.3 / 22.0 |
+
+So the epoch's transfers did cause the tail at 667/s: the upload's p90 rose from 16 to about 30 ms in every epoch, and now to about 20.
+The cost is a later publication. At 667/s the apply lag p99 rose from 2.6 s to 3.8 s in one run without faults.
+With six nodes of release 0.1.0 and a new leader, one run of the large model had 94% on time and no failed attempt.
+
+### What failed
+
+A worker sent a group's I8 bodies whenever they were smaller than their float32 sum. That is exact, and saved 4% of a node's bytes. But with links of 256 MB/s the p99 was
+188 / 216 / 216 ms against 207 / 213 / 213. It was not kept, because it adds a second path by which an update is applied.
+
+A bound on the bytes in flight was not built. It would tie an epoch's duration to the round trip time.
+
+### What remains
+
+The leader sends the blobs of all merges and retirements within 1 s. With 1.4 million parameters, several folds in one epoch saturate its link:
+during the warm-up, the median rose to 200 ms for two seconds, and to over 500 ms with links of 256 MB/s.
+
+A node that fails late in a long epoch leaves no time to pace the repeated attempt, and the epoch can pass the 8 s at which nodes shed load.
+One run of the large model with a pause and a kill had 94% on time and 83 refusals, against 67% and 81 before.
+
+## A follower that fails or resumes
+
+The runs at 667/s went on to pause one follower for 4 s and to kill another. They exposed two faults.
+
+- When a worker failed during step 7, every owner that still needed its sums failed too, and was passed over for 10 s. In one run a single owner then moved every model.
+  The loss of a worker now clears the suspicion of owners.
+- Raft repeats its probe of a lagging follower, with up to 1 MiB of entries, for each heartbeat response. Every read batch sends a heartbeat, and a resumed follower answers all that
+  it has buffered. Encoding the copies stalled the leader for about 0.2 s of real time, and the follower served no read for about 1 s. The leader now takes one such response in a heartbeat interval.
+
+| The 15 s with both faults | Before | After |
+|---|---|---|
+| Check-in p99, ms | 56 / 61 / 51 | 38 / 38 / 37 |
+| Check-ins over 100 ms, % | 0.44 / 0.77 / 0.10 | 0.12 / 0.11 / 0.08 |
+| Check-ins over 70 ms around the resumption | 56 / 86 / 28 | 5 / 0 / 1 |
+| Failed epoch attempts | 0 / 0 / 0 | 2 / 2 / 2 |
+| Apply lag p99 of the whole run, s | 2.6 / 2.6 / 2.6 | 5.6 / 5.6 / 5.5 |
+
+With pacing alone, one run had a p99 of 49 ms, and 45 slow check-ins around the resumption. A longer epoch is more likely to be interrupted by a fault.
+Most check-ins that remain slow went to the paused node in its first second, so the p99 of that one second can still be several hundred milliseconds.

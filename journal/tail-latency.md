@@ -56,7 +56,7 @@ The profile is flat: system calls 19%, copies 7%, AES 7%, tokens 6%, applying th
 and the slowest VM sets the latency of every upload.
 
 With 1.4 million parameters, an owner sends 62 MB for each changed model at once, and replication rises from 15 to over 100 ms for half of every epoch.
-Pacing inside a blob would need a rate for the link, which a node does not know. It was not built.
+Pacing inside a blob would need a rate for the link, which a node does not know. That was wrong: see [epoch-traffic.md](epoch-traffic.md#pacing-inside-a-message).
 
 ## Runs at the limit
 

@@ -20,8 +20,8 @@ import (
 	"github.com/acfl/acfl/internal/transport"
 )
 
-// maxChunkBytes bounds the vectors that an owner advances at a time, unless one seed's are larger. A chunk is
-// received from every worker and sent to every voter, so a small one keeps check-ins from queuing behind it.
+// maxChunkBytes bounds the vectors that an owner advances at a time, unless one seed's are larger. A chunk is received
+// from every worker and sent to every voter, so a small one keeps check-ins from queuing behind an unpaced transfer.
 const maxChunkBytes = 256 << 10
 
 func (e *sealedEpoch) computeChangedBytes() map[uint64]int {
