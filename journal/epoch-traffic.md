@@ -84,7 +84,8 @@ These parts were not measured apart.
 
 So the epoch's transfers did cause the tail at 667/s: the upload's p90 rose from 16 to about 30 ms in every epoch, and now to about 20.
 The cost is a later publication. At 667/s the apply lag p99 rose from 2.6 s to 3.8 s in one run without faults.
-With six nodes of release 0.1.0 and a new leader, one run of the large model had 94% on time and no failed attempt.
+From 48 MiB of changed models an epoch takes the whole 6 s, however fast the links are.
+Mixed with nodes of release 0.1.0, the large model had no failed attempt: 90 to 98% were on time in three runs with six old nodes and a new leader, and 82% in one with nine and an old leader.
 
 ### What failed
 
