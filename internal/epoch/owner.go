@@ -1,12 +1,9 @@
 package epoch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,32 +20,6 @@ import (
 // maxChunkBytes bounds the vectors that an owner advances at a time, unless one seed's are larger. A chunk is received
 // from every worker and sent to every voter, so a small one keeps check-ins from queuing behind an unpaced transfer.
 const maxChunkBytes = 256 << 10
-
-func (e *sealedEpoch) computeChangedBytes() map[uint64]int {
-	modelBytes, centroidBytes, changedBytes := map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
-	for _, step := range e.plan.Steps {
-		modelBytes[step.Group] = 4 * e.state.Task.ParameterCount
-		centroidBytes[step.Winner], centroidBytes[step.Rival] = 4*e.state.Task.SignatureSize, 4*e.state.Task.SignatureSize
-	}
-	for _, seed := range e.view.Catalog.Seeds {
-		changedBytes[seed.Id] = modelBytes[seed.Id] + centroidBytes[seed.Id]
-	}
-	return changedBytes
-}
-
-func (e *sealedEpoch) countChangedBytes(seeds []uint64) (byteCount int) {
-	for _, seed := range seeds {
-		byteCount += e.changedBytes[seed]
-	}
-	return byteCount
-}
-
-// listSeedsBySize returns all seeds in descending order of changed bytes, so that a round-robin assignment is even.
-func (e *sealedEpoch) listSeedsBySize() []uint64 {
-	return slices.SortedFunc(maps.Keys(e.changedBytes), func(left, right uint64) int {
-		return cmp.Or(cmp.Compare(e.changedBytes[right], e.changedBytes[left]), cmp.Compare(left, right))
-	})
-}
 
 // splitIntoChunks groups seeds by their changed bytes.
 func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {

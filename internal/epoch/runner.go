@@ -1,6 +1,6 @@
 // Package epoch turns a sealed set of updates into the next catalog.
 //
-// The leader drives each epoch, and all nodes share its arithmetic:
+// The leader drives each epoch, and assigns its arithmetic to all nodes (assignment.go):
 //
 //  1. The updates are cut into slices by ingress. A worker, normally that ingress, sums each slice per seed (worker.go).
 //  2. The owner of each seed adds the partial sums, steps the seed and replicates its blobs (owner.go).
@@ -11,10 +11,7 @@
 package epoch
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/catalog"
-	"github.com/acfl/acfl/internal/grouping"
-	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/replicated"
 	"github.com/acfl/acfl/internal/payload"
 	"github.com/acfl/acfl/internal/transport"
@@ -37,9 +32,6 @@ var (
 	methodAdvanceSeeds   = transport.Method{Name: "epoch.v1.AdvanceSeeds", Bulk: true}
 	methodForgetClient   = transport.Method{Name: "epoch.v1.ForgetClient"}
 )
-
-// sealWaitTimeout is how far a node's ledger may lag before the leader gives its work to another node.
-const sealWaitTimeout = 2 * time.Second
 
 // Options are the dependencies of a Runner.
 type Options struct {
@@ -90,80 +82,4 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	options.Transport.Handle(methodForgetClient, runner.handleForgetClient)
 	return runner
-}
-
-// sealedEpoch is what every node derives from the ledger for the sealed epoch.
-type sealedEpoch struct {
-	number uint64
-	view   *ledger.View
-	// state is the catalog that the epoch starts from.
-	state *catalog.State
-	// updates, plan.Steps and view.SealedUpdates have the same order.
-	updates []grouping.Update
-	plan    *grouping.Plan
-	// slices holds the update indexes of each ingress.
-	slices map[uint64][]int
-	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
-	changedBytes map[uint64]int
-
-	mutex sync.Mutex
-	// sums holds the slices that this node has summed, by ingress. It is guarded by mutex.
-	sums map[uint64]*sliceSum
-}
-
-// loadSealedEpoch returns the epoch with that number, once this node has applied its seal.
-func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpoch, error) {
-	waitContext, cancel := context.WithTimeout(ctx, sealWaitTimeout)
-	defer cancel()
-	view, err := r.Ledger.WaitForView(waitContext, func(view *ledger.View) bool { return view.GetOpenEpoch() > number })
-	if err != nil {
-		return nil, fmt.Errorf("wait for the seal of epoch %d: %w", number, err)
-	}
-	if err := r.planning.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.planning.Release(1)
-	if r.sealed != nil && r.sealed.number == number {
-		return r.sealed, nil
-	}
-	state, err := r.Catalog.Load(ctx, view)
-	if err != nil {
-		return nil, err
-	}
-	if state.GetVersion() >= number {
-		return nil, fmt.Errorf("epoch %d is already published", number)
-	}
-	sealed, err := planEpoch(view, state)
-	if err == nil {
-		r.sealed = sealed
-	}
-	return sealed, err
-}
-
-func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
-	sealed := &sealedEpoch{
-		number:  view.Control.Sealed.Epoch,
-		view:    view,
-		state:   state,
-		updates: make([]grouping.Update, len(view.SealedUpdates)),
-		slices:  map[uint64][]int{},
-		sums:    map[uint64]*sliceSum{},
-	}
-	for index, record := range view.SealedUpdates {
-		update := &sealed.updates[index]
-		if err := update.UnmarshalStatistics(record.Statistics); err != nil {
-			return nil, fmt.Errorf("decode update %d of epoch %d: %w", index, sealed.number, err)
-		}
-		update.Client = grouping.ClientKey(record.Client)
-		update.Group = view.ResolveGroup(record.Group).Id
-		update.Balance, update.Alignment = record.Balance, record.Alignment
-		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
-	}
-	sealed.plan = state.Pool.PlanEpoch(sealed.updates, sealed.getTaskTime())
-	sealed.changedBytes = sealed.computeChangedBytes()
-	return sealed, nil
-}
-
-func (e *sealedEpoch) getTaskTime() float64 {
-	return catalog.ConvertToSeconds(e.view.GetSealedTaskTime())
 }

@@ -1,20 +1,15 @@
 package epoch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/acfl/acfl/internal/bufferpool"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/ledger"
 	"github.com/acfl/acfl/internal/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/payload"
 	"github.com/acfl/acfl/internal/review"
 	"github.com/acfl/acfl/internal/task"
 	"github.com/acfl/acfl/internal/tensor"
@@ -23,17 +18,6 @@ import (
 // maxSliceModelBytes bounds the model sums that a worker holds for one slice. The groups that it meets beyond
 // that limit are deferred: it reads their payloads a second time when their owner asks for the sum.
 const maxSliceModelBytes = 64 << 20
-
-// ComputeBodyDigest returns the digest by which the ledger knows the body of an update.
-func ComputeBodyDigest(body []byte) []byte {
-	digest := xxh3.Hash128(body).Bytes()
-	return digest[:]
-}
-
-// GetPayloadKey returns the key under which the body of update is stored.
-func GetPayloadKey(update *ledgerpb.Update) payload.Key {
-	return payload.Key{Stamp: update.Stamp, Attempt: [16]byte(update.Attempt)}
-}
 
 // seedSum accumulates the updates of one seed. A vector is nil until an update touches it.
 type seedSum struct {
@@ -96,50 +80,6 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 	return e.sums[ingress]
 }
 
-// updateReader visits the given updates of the sealed epoch, and returns those whose payload is missing or corrupt.
-// visit must not retain update.
-type updateReader func(updateIndexes []int, visit func(updateIndex int, update *task.Update)) (missing, corrupt []int, err error)
-
-func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updateReader {
-	return func(updateIndexes []int, visit func(int, *task.Update)) (missing, corrupt []int, err error) {
-		keys := make([]payload.Key, len(updateIndexes))
-		for keyIndex, updateIndex := range updateIndexes {
-			keys[keyIndex] = GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
-		}
-		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, body []byte) error {
-			updateIndex := updateIndexes[keyIndex]
-			if !bytes.Equal(ComputeBodyDigest(body), sealed.view.SealedUpdates[updateIndex].BodyDigest) {
-				corrupt = append(corrupt, updateIndex)
-				return nil
-			}
-			update, err := sealed.state.Task.ParseUpdate(body)
-			if err != nil {
-				return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
-			}
-			visit(updateIndex, update)
-			bufferpool.PutFloats(update.Signature)
-			return nil
-		})
-		for _, keyIndex := range missingKeys {
-			missing = append(missing, updateIndexes[keyIndex])
-		}
-		return missing, corrupt, err
-	}
-}
-
-type unreadablePayloadsError struct{ missingCount, corruptCount int }
-
-func (e unreadablePayloadsError) Error() string {
-	return fmt.Sprintf("%d payloads are missing and %d are corrupt", e.missingCount, e.corruptCount)
-}
-
-func checkPayloads(missing, corrupt []int) error {
-	if len(missing)+len(corrupt) > 0 {
-		return unreadablePayloadsError{len(missing), len(corrupt)}
-	}
-	return nil
-}
-
 func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, pacing time.Duration) (*sliceSum, error) {
 	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxSliceModelBytes}
 	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
@@ -167,10 +107,10 @@ func (s *sliceSum) countUpdate(sealed *sealedEpoch, updateIndex int) *ledgerpb.T
 }
 
 func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, update *task.Update, isSampled bool) {
-	task, step := sealed.state.Task, sealed.plan.Steps[updateIndex]
+	step, parameterCount, signatureSize := sealed.plan.Steps[updateIndex], sealed.state.Task.ParameterCount, sealed.state.Task.SignatureSize
 	sum := s.seeds.getSum(step.Group)
-	if modelBytes := 4 * task.ParameterCount; sum.model == nil && modelBytes <= s.freeModelBytes {
-		sum.model = make([]float32, task.ParameterCount)
+	if modelBytes := 4 * parameterCount; sum.model == nil && modelBytes <= s.freeModelBytes {
+		sum.model = make([]float32, parameterCount)
 		s.freeModelBytes -= modelBytes
 	}
 	if sum.model != nil {
@@ -180,10 +120,10 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, update *task.
 	}
 	s.countUpdate(sealed, updateIndex).AppliedCount++
 	if step.Winner != 0 {
-		tensor.Axpy(step.Pull, update.Signature, allocateVector(&s.seeds.getSum(step.Winner).centroid, task.SignatureSize))
+		tensor.Axpy(step.Pull, update.Signature, allocateVector(&s.seeds.getSum(step.Winner).centroid, signatureSize))
 	}
 	if step.Rival != 0 {
-		tensor.Axpy(step.Push, update.Signature, allocateVector(&s.seeds.getSum(step.Rival).centroid, task.SignatureSize))
+		tensor.Axpy(step.Push, update.Signature, allocateVector(&s.seeds.getSum(step.Rival).centroid, signatureSize))
 	}
 	// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
 	if isSampled && len(s.samples) < sealed.getSampleLimit() {

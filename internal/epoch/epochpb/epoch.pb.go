@@ -7,12 +7,14 @@
 package epochpb
 
 import (
-	ledgerpb "github.com/acfl/acfl/internal/ledger/ledgerpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	ledgerpb "github.com/acfl/acfl/internal/ledger/ledgerpb"
 )
 
 const (
