@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/blob"
 	"github.com/acfl/acfl/internal/ledger"
+	"github.com/acfl/acfl/internal/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/syncutil"
 )
 
@@ -113,4 +114,30 @@ func (s *Store) scrubPeriodically(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// ListDigests returns the digest of every blob that view refers to. Digests may repeat.
+func ListDigests(view *ledger.View) []blob.Digest {
+	return listDigests(view.Control.Task.GetDefinition(), view.Catalog.Seeds)
+}
+
+func listDigests(taskDefinition []byte, seeds []*ledgerpb.Seed) []blob.Digest {
+	var digests []blob.Digest
+	add := func(candidates ...[]byte) {
+		for _, digest := range candidates {
+			if len(digest) > 0 {
+				digests = append(digests, blob.Digest(digest))
+			}
+		}
+	}
+	addSeed := func(seed *ledgerpb.Seed) { add(seed.GetCentroid(), seed.GetWorkingModel(), seed.GetServedModel()) }
+	add(taskDefinition)
+	for _, seed := range seeds {
+		addSeed(seed)
+		for _, checkpoint := range seed.Checkpoints {
+			add(checkpoint.ServedModel)
+			addSeed(checkpoint.Merged)
+		}
+	}
+	return digests
 }
