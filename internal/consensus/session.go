@@ -3,9 +3,6 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,15 +77,6 @@ type session struct {
 	slowDiskScore     int
 	leadershipTerm    uint64
 }
-
-type alarmType int
-
-const (
-	unverifiedDiskAlarm alarmType = iota
-	promotionAlarm
-	stateHashAlarm
-	lagAlarm
-)
 
 func newSession(r *Replica, opened *store.Store, contents *store.Contents) *session {
 	s := &session{
@@ -286,79 +274,4 @@ func (s *session) routeMessage(message *raftpb.Message) {
 // stepMessage ignores Raft's refusals: each is equivalent to a lost message.
 func (s *session) stepMessage(message *raftpb.Message) {
 	_ = s.raft.Step(message)
-}
-
-// publishState makes the loop's state visible, and then wakes the readers.
-func (s *session) publishState() {
-	s.Replica.applied.Store(s.applied)
-	status := s.raft.BasicStatus()
-	s.updateLeadership(&status)
-	next := view{
-		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
-		membership: s.membership, leadership: s.leadership, isLagging: s.lag.isLagging(),
-	}
-	if len(s.alarms) > 0 {
-		next.alarms = slices.Sorted(maps.Values(s.alarms))
-	}
-	current := s.view.Load()
-	isNewLeader := next.leaderNodeID != current.leaderNodeID || next.term != current.term
-	if isNewLeader && next.leaderNodeID != 0 {
-		s.options.Logger.Info("leader elected", "leader", next.leaderNodeID, "term", next.term)
-		s.metrics.leaderChanges.Inc()
-		clear(s.outbox.expressPeers)
-		s.proposals.requeueSentBefore(time.Now())
-		s.reads.retryIfSentBefore(time.Now())
-	}
-	if isNewLeader || current.session != s || next.state != current.state || next.membership != current.membership ||
-		next.leadership != current.leadership || next.isLagging != current.isLagging || !slices.Equal(next.alarms, current.alarms) {
-		s.publishView(new(next))
-	}
-	s.reads.releaseThrough(s.applied.Position.GetIndex())
-}
-
-func (s *session) computeState() string {
-	switch {
-	case s.isRemoved():
-		return StateRemoved
-	case !s.recovery.isAdmitted:
-		return StateStarting
-	case s.isPromoted.Load():
-		return StateServing
-	default:
-		return StateRecovering
-	}
-}
-
-// setAlarm raises an alarm, or clears it if text is empty.
-func (s *session) setAlarm(alarm alarmType, text string) {
-	if text == "" {
-		delete(s.alarms, alarm)
-	} else if s.alarms[alarm] != text {
-		s.options.Logger.Warn("alarm", "detail", text)
-		s.alarms[alarm] = text
-	}
-}
-
-// reportAlarm is setAlarm for goroutines other than the loop.
-func (s *session) reportAlarm(alarm alarmType, text string) {
-	_ = s.runOnLoop(s.ctx, func() error {
-		s.setAlarm(alarm, text)
-		return nil
-	})
-}
-
-// raftLogger demotes Raft's informational lines, which name Raft IDs, to debug level.
-type raftLogger struct {
-	*raft.DefaultLogger
-	logger *slog.Logger
-}
-
-func newRaftLogger(logger *slog.Logger) raftLogger {
-	return raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}, logger}
-}
-
-func (l raftLogger) Info(values ...any) { l.Infof("%s", fmt.Sprint(values...)) }
-
-func (l raftLogger) Infof(format string, values ...any) {
-	l.logger.Debug("raft", "detail", fmt.Sprintf(format, values...))
 }

@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/acfl/acfl/internal/consensus/wire"
@@ -122,4 +124,45 @@ func (r *Replica) GetStatus() Status {
 		status.Members[index] = Member{NodeID: member.NodeId, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0, Recovering: member.LearnerId != 0}
 	}
 	return status
+}
+
+// publishState makes the loop's state visible, and then wakes the readers.
+func (s *session) publishState() {
+	s.Replica.applied.Store(s.applied)
+	status := s.raft.BasicStatus()
+	s.updateLeadership(&status)
+	next := view{
+		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
+		membership: s.membership, leadership: s.leadership, isLagging: s.lag.isLagging(),
+	}
+	if len(s.alarms) > 0 {
+		next.alarms = slices.Sorted(maps.Values(s.alarms))
+	}
+	current := s.view.Load()
+	isNewLeader := next.leaderNodeID != current.leaderNodeID || next.term != current.term
+	if isNewLeader && next.leaderNodeID != 0 {
+		s.options.Logger.Info("leader elected", "leader", next.leaderNodeID, "term", next.term)
+		s.metrics.leaderChanges.Inc()
+		clear(s.outbox.expressPeers)
+		s.proposals.requeueSentBefore(time.Now())
+		s.reads.retryIfSentBefore(time.Now())
+	}
+	if isNewLeader || current.session != s || next.state != current.state || next.membership != current.membership ||
+		next.leadership != current.leadership || next.isLagging != current.isLagging || !slices.Equal(next.alarms, current.alarms) {
+		s.publishView(new(next))
+	}
+	s.reads.releaseThrough(s.applied.Position.GetIndex())
+}
+
+func (s *session) computeState() string {
+	switch {
+	case s.isRemoved():
+		return StateRemoved
+	case !s.recovery.isAdmitted:
+		return StateStarting
+	case s.isPromoted.Load():
+		return StateServing
+	default:
+		return StateRecovering
+	}
 }
