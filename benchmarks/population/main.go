@@ -6,7 +6,6 @@ package main
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"flag"
 	"io"
 	"log"
@@ -30,8 +29,7 @@ func main() {
 func addClients(input io.Reader, output io.Writer, clientCount uint) error {
 	keys := make([]grouping.ClientKey, clientCount)
 	for index := range keys {
-		digest := sha256.Sum256([]byte(bench.FormatClientID(index)))
-		copy(keys[index][:], digest[:])
+		keys[index] = grouping.ComputeClientKey(bench.FormatClientID(index))
 	}
 	slices.SortFunc(keys, func(a, b grouping.ClientKey) int { return bytes.Compare(a[:], b[:]) })
 	return backup.AddSyntheticClients(input, output, func(yield func([]byte) bool) {

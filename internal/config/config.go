@@ -112,14 +112,20 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// The defaults that also apply to a node without a configuration file.
+const (
+	DefaultEpochInterval  = 2 * time.Second
+	DefaultTicketLifetime = 7 * 24 * time.Hour
+)
+
 // NewDefault returns the values of the settings that a file may omit.
 func NewDefault() Config {
 	return Config{
 		DataDirectory: "data",
-		EpochInterval: Duration{2 * time.Second},
+		EpochInterval: Duration{DefaultEpochInterval},
 		Log:           Log{Level: slog.LevelInfo, Format: "json"},
 		HTTP:          HTTP{DrainTimeout: Duration{20 * time.Second}},
-		Tickets:       Tickets{Lifetime: Duration{7 * 24 * time.Hour}},
+		Tickets:       Tickets{Lifetime: Duration{DefaultTicketLifetime}},
 		Limits: Limits{
 			MaxConnections:          20_000,
 			MaxBufferedBytes:        512 << 20,

@@ -6,7 +6,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,10 +82,10 @@ func (c *Coordinator) Run(ctx context.Context) {
 	running.Wait()
 }
 
-// computeClientKey returns the fixed-size key by which the ledger and the reviewer know a client.
+// computeClientKey returns the client's key in the form that the ledger takes.
 func computeClientKey(clientID string) []byte {
-	digest := sha256.Sum256([]byte(clientID))
-	return digest[:len(grouping.ClientKey{})]
+	key := grouping.ComputeClientKey(clientID)
+	return key[:]
 }
 
 // readView returns a linearizable view, with or without a task.

@@ -122,7 +122,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 			return err
 		}
 	}
-	return c.Epochs.ForgetClient(ctx, grouping.ClientKey(computeClientKey(clientID)))
+	return c.Epochs.ForgetClient(ctx, grouping.ComputeClientKey(clientID))
 }
 
 func (c *Coordinator) changeClient(ctx context.Context, clientID string, action ledgerpb.ChangeClient_Action) error {

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/node"
+	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/syncutil"
 	"github.com/acfl/acfl/internal/verify"
 )
@@ -38,7 +38,7 @@ func listProcedures() []procedure {
 		{"publish", func(ctx context.Context, c *cluster) { _, _ = c.admin.Flush(ctx, api.FlushRequest{}) }, includeAll},
 		{"merge", func(ctx context.Context, c *cluster) { _ = c.run.Operate(ctx, c.run.ChooseOperation()) }, includeAll},
 		{"snapshot", rejoinWipedNode, func(s step) bool { return s.nodeID == wipedNodeID && s.disk != nil }},
-		{"collection", func(ctx context.Context, _ *cluster) { syncutil.Sleep(ctx, 10*node.DefaultEpochInterval) }, isCollectionStep},
+		{"collection", func(ctx context.Context, _ *cluster) { syncutil.Sleep(ctx, 10*config.DefaultEpochInterval) }, isCollectionStep},
 	}
 }
 

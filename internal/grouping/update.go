@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -9,6 +10,12 @@ import (
 
 // ClientKey is the fixed-size hash of a client ID.
 type ClientKey [16]byte
+
+// ComputeClientKey returns the key by which the ledger and the reviewer know a client.
+func ComputeClientKey(clientID string) ClientKey {
+	digest := sha256.Sum256([]byte(clientID))
+	return ClientKey(digest[:])
+}
 
 // BalanceOne is the fixed-point balance weight 1.
 const BalanceOne = 1 << 16

@@ -18,6 +18,7 @@ import (
 
 	"github.com/acfl/acfl/internal/blob"
 	"github.com/acfl/acfl/internal/catalog"
+	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/consensus"
 	"github.com/acfl/acfl/internal/coordinator"
 	"github.com/acfl/acfl/internal/epoch"
@@ -25,12 +26,6 @@ import (
 	"github.com/acfl/acfl/internal/ledger/replicated"
 	"github.com/acfl/acfl/internal/payload"
 	"github.com/acfl/acfl/internal/transport"
-)
-
-// Defaults of the options.
-const (
-	DefaultEpochInterval  = 2 * time.Second
-	defaultTicketLifetime = 7 * 24 * time.Hour
 )
 
 // The subdirectories of the data directory.
@@ -68,8 +63,8 @@ type Options struct {
 }
 
 func (o *Options) setDefaults() {
-	o.TicketLifetime = cmp.Or(o.TicketLifetime, defaultTicketLifetime)
-	o.EpochInterval = cmp.Or(o.EpochInterval, DefaultEpochInterval)
+	o.TicketLifetime = cmp.Or(o.TicketLifetime, config.DefaultTicketLifetime)
+	o.EpochInterval = cmp.Or(o.EpochInterval, config.DefaultEpochInterval)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Network = cmp.Or[transport.Network](o.Network, transport.TCP{})
 	o.Logger = cmp.Or(o.Logger, slog.Default())

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/config"
 	"github.com/acfl/acfl/internal/grouping"
 	"github.com/acfl/acfl/internal/require"
 )
@@ -45,7 +46,7 @@ func TestFollowerFlushesWhileEpochsAreSlow(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		for id, options := range c.options {
 			c.stopNode(id)
-			options.EpochInterval = DefaultEpochInterval
+			options.EpochInterval = config.DefaultEpochInterval
 			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, blobDirectory) {
 					time.Sleep(blobSyncDuration)
