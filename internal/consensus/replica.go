@@ -144,7 +144,7 @@ func (r *Replica) superviseSessions(s *session) {
 			s, err = r.openSession()
 		}
 		if s != nil {
-			err = s.run()
+			err = s.runUntilStopped()
 			s = nil
 		}
 		if !r.handleSessionEnd(err) {

@@ -131,10 +131,10 @@ func (s *session) buildRaft() {
 	})
 }
 
-// run returns the reason for the end of the session, with its store closed.
-func (s *session) run() error {
-	s.appender.start(s, s.runAppendJobs)
-	s.applier.start(s, s.applyMessages)
+// runUntilStopped returns the reason for the end of the session, with its store closed.
+func (s *session) runUntilStopped() error {
+	s.appender.startLoop(s, s.runAppendJobs)
+	s.applier.startLoop(s, s.applyMessages)
 	s.tasks.Go(s.runPolls)
 	s.tasks.Go(s.runPromotion)
 	s.tasks.Go(s.runAudits)
@@ -236,8 +236,8 @@ func (s *session) processReady() {
 	if s.raft.HasReady() {
 		s.dispatchReady(s.raft.Ready())
 	}
-	s.appender.dispatch()
-	s.applier.dispatch()
+	s.appender.dispatchGroup()
+	s.applier.dispatchGroup()
 }
 
 func (s *session) dispatchReady(ready raft.Ready) {

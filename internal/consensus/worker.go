@@ -16,8 +16,8 @@ type worker[Job, Result any] struct {
 	results   chan Result
 }
 
-// start runs process for each group. An error ends the session.
-func (w *worker[Job, Result]) start(s *session, process func([]Job) (Result, error)) {
+// startLoop runs process for each group. An error ends the session.
+func (w *worker[Job, Result]) startLoop(s *session, process func([]Job) (Result, error)) {
 	w.groups, w.results = make(chan []Job, 1), make(chan Result, 1)
 	s.tasks.Go(func() {
 		for {
@@ -36,7 +36,7 @@ func (w *worker[Job, Result]) start(s *session, process func([]Job) (Result, err
 	})
 }
 
-func (w *worker[Job, Result]) dispatch() {
+func (w *worker[Job, Result]) dispatchGroup() {
 	if !w.isBusy && len(w.queue) > 0 {
 		w.groups <- w.queue
 		w.queue, w.isBusy, w.busySince = nil, true, time.Now()

@@ -64,7 +64,7 @@ func newSender(selector *holder.Selector) *sender {
 	return &sender{selector: selector, hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{}}
 }
 
-// enqueueDeliveries leads to one call of round.finishDelivery for each delivery, unless run has returned.
+// enqueueDeliveries leads to one call of round.finishDelivery for each delivery, unless runFlushes has returned.
 func (s *sender) enqueueDeliveries(deliveries []delivery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -87,7 +87,7 @@ func (s *sender) enqueueDeliveries(deliveries []delivery) {
 	syncutil.Notify(s.hasWork)
 }
 
-func (s *sender) run(ctx context.Context) {
+func (s *sender) runFlushes(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	for {

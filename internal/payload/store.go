@@ -111,7 +111,7 @@ func Open(options Options) (*Store, error) {
 		s.dataShardLimit = 1
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go(func() { s.sender.run(s.ctx) })
+	s.goroutines.Go(func() { s.sender.runFlushes(s.ctx) })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
 	return s, nil

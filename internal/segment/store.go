@@ -152,7 +152,7 @@ func Open(options Options) (*Store, error) {
 	s.metrics = newMetrics(s)
 	s.refreshDiskUsage()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go((&writer{store: s}).run)
+	s.goroutines.Go((&writer{store: s}).commitBatches)
 	s.goroutines.Go(s.runMaintenance)
 	return s, nil
 }

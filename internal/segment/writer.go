@@ -88,7 +88,7 @@ type writer struct {
 	staleBytes int64
 }
 
-func (w *writer) run() {
+func (w *writer) commitBatches() {
 	defer w.sealActive()
 	s := w.store
 	for isClosed := false; !isClosed; {

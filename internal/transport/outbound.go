@@ -28,8 +28,8 @@ type outbound struct {
 	pending    map[uint64]chan frame
 }
 
-// run dials the peer and reads replies until the connection fails.
-func (o *outbound) run(bulk bool) {
+// runConnection dials the peer and reads replies until the connection fails.
+func (o *outbound) runConnection(bulk bool) {
 	s, err := o.transport.dialPeer(o.ctx, o.peer, bulk)
 	if err != nil {
 		if !bulk && o.ctx.Err() == nil {

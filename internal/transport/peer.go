@@ -128,7 +128,7 @@ func (p *peer) openLane(index int) *outbound {
 		return lane
 	}
 	lane := &outbound{connection: newConnection(p.ctx, p.transport), peer: p, pending: map[uint64]chan frame{}}
-	if p.ctx.Err() != nil || !p.transport.startGoroutine(func() { lane.run(index != controlLane) }) {
+	if p.ctx.Err() != nil || !p.transport.startGoroutine(func() { lane.runConnection(index != controlLane) }) {
 		return nil
 	}
 	p.lanes[index] = lane
