@@ -255,9 +255,7 @@ func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
 		for content, expected := range map[string]string{
 			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":2}`: "format version 2", `{"format_`: "corrupt",
 		} {
-			if err := os.WriteFile(store.Path, []byte(content), 0o600); err != nil {
-				h.Fatal(err)
-			}
+			require.NoError(h, os.WriteFile(store.Path, []byte(content), 0o600))
 			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {
 				h.Errorf("state %s: error = %v, expected %q", content, err, expected)
 			}

@@ -120,9 +120,7 @@ func newTableReplica(b *testing.B) *tableReplica {
 		if err == nil && (len(page) >= 1<<20 || index+1 == *tableClientCount) {
 			err, page = staging.AddPage(page), page[:0]
 		}
-		if err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, err)
 	}
 	require.NoError(b, s.Install(staging, &raftpb.Message{}, r.applied, &wire.Membership{}))
 	r.applyCommands(&ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: &ledgerpb.CreateTask{

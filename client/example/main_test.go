@@ -8,14 +8,13 @@ import (
 
 	"github.com/acfl/acfl/internal/localcluster"
 	"github.com/acfl/acfl/internal/localcluster/clustertest"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestServedModelConvergesToTheData(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1})
 	var output strings.Builder
-	if err := trainDevices(t.Context(), cluster.GetEndpoints()[0], &output); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, trainDevices(t.Context(), cluster.GetEndpoints()[0], &output))
 	t.Log(output.String())
 	_, lastLine, _ := strings.Cut(output.String(), fmt.Sprintf("round %d: ", roundCount))
 	var x, y float64

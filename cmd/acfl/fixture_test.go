@@ -44,15 +44,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
-
 func readTestFile(t *testing.T, path ...string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(path...))
@@ -185,7 +176,7 @@ type httpReply struct {
 func (c *testCluster) sendRequest(nodeIndex int, token, target string, body []byte, header ...string) (reply httpReply) {
 	c.t.Helper()
 	method, path, _ := strings.Cut(target, " ")
-	waitUntil(c.t, target+" has a definite reply", func() bool {
+	require.WaitUntil(c.t, testTimeout, target+" has a definite reply", func() bool {
 		request, err := http.NewRequest(method, c.GetEndpoints()[nodeIndex]+path, bytes.NewReader(body))
 		require.NoError(c.t, err)
 		request.Header.Set("Authorization", "Bearer "+token)

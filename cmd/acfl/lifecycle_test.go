@@ -110,7 +110,7 @@ func TestClusterUpKeepsItsDataAndStopsItsNodes(t *testing.T) {
 	for _, arguments := range [][]any{{"task", "create", model}, {"task", "show"}} {
 		up := startProcess(t, "cluster", "up", "--nodes", "2", "--base-port", "0", "--data-dir", directory)
 		var description clusterDescription
-		waitUntil(t, "cluster.json exists", func() bool {
+		require.WaitUntil(t, testTimeout, "cluster.json exists", func() bool {
 			content, err := os.ReadFile(filepath.Join(directory, localcluster.DescriptionFile))
 			return err == nil && json.Unmarshal(content, &description) == nil
 		})
@@ -162,7 +162,7 @@ func TestNodeWithoutQuorumStaysReachableAndRefuses(t *testing.T) {
 	c := startTestCluster(t, 2, nil)
 	c.createTask()
 	require.NoError(t, c.Kill(2))
-	waitUntil(t, "node 1 is not ready", func() bool {
+	require.WaitUntil(t, testTimeout, "node 1 is not ready", func() bool {
 		response, err := c.http.Get(c.GetEndpoints()[0] + "/readyz")
 		require.NoError(t, err)
 		defer response.Body.Close()
@@ -179,7 +179,7 @@ func (c *testCluster) reloadNode(expected string) {
 	countLines := func() int { return bytes.Count(readTestFile(c.t, node.LogFile), []byte(expected)) }
 	before := countLines()
 	require.NoError(c.t, c.Signal(node.ID, syscall.SIGHUP))
-	waitUntil(c.t, "the log contains "+expected, func() bool { return countLines() > before })
+	require.WaitUntil(c.t, testTimeout, "the log contains "+expected, func() bool { return countLines() > before })
 	c.http.CloseIdleConnections()
 }
 

@@ -218,7 +218,7 @@ func TestMembershipChanges(t *testing.T) {
 	c.createTask()
 	c.contributeUpdate(0, "before")
 	waitForVoter := func(nodeID uint64, address string) {
-		waitUntil(t, fmt.Sprintf("node %d votes", nodeID), func() bool {
+		require.WaitUntil(t, testTimeout, fmt.Sprintf("node %d votes", nodeID), func() bool {
 			return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: nodeID, PeerAddress: address, Voter: true, Reachable: true})
 		})
 	}
@@ -238,7 +238,7 @@ func TestMembershipChanges(t *testing.T) {
 
 	c.requireOutput("Node 1 is removed", "member", "remove", 1)
 	require.NoError(t, c.Terminate(1))
-	waitUntil(t, "the inventory's remaining nodes serve", func() bool {
+	require.WaitUntil(t, testTimeout, "the inventory's remaining nodes serve", func() bool {
 		_, err := c.tryCommand("cluster", "status")
 		return err == nil
 	})
@@ -247,11 +247,11 @@ func TestMembershipChanges(t *testing.T) {
 	// Only the two new nodes are left, and they are a majority only if node 1 is gone.
 	c.contributeUpdate(1, "after")
 	c.requireAppliedCount(3)
-	waitUntil(t, "node 3 is listed as unreachable", func() bool {
+	require.WaitUntil(t, testTimeout, "node 3 is listed as unreachable", func() bool {
 		return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: 3, PeerAddress: c.GetNodes()[2].PeerAddress, Voter: true})
 	})
 	// Each node detects the failure by itself, and any of them may answer.
-	waitUntil(t, "the table shows node 3 as unreachable", func() bool {
+	require.WaitUntil(t, testTimeout, "the table shows node 3 as unreachable", func() bool {
 		output, err := c.tryCommand("member", "list")
 		require.NoError(t, err)
 		return strings.Contains(strings.Join(strings.Fields(output), " "), "3 "+c.GetNodes()[2].PeerAddress+" voter false")

@@ -22,9 +22,7 @@ import (
 // writeEditedFile writes content as a Windows editor saves it.
 func writeEditedFile(t *testing.T, path, content string) string {
 	t.Helper()
-	if err := os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(content, "\n", "\r\n")), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(content, "\n", "\r\n")), 0o600))
 	return path
 }
 
@@ -124,12 +122,8 @@ func TestReloadRotatesKeysAndSurvivesInvalidFiles(t *testing.T) {
 	requireIdentity(t, verifier, newToken, Identity{})
 
 	installKey(t, settings, newSigner)
-	if err := os.Remove(filepath.Join(settings.ClientKeysDirectory, oldSigner.KeyID+".pem")); err != nil {
-		t.Fatal(err)
-	}
-	if err := verifier.Reload(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Remove(filepath.Join(settings.ClientKeysDirectory, oldSigner.KeyID+".pem")))
+	require.NoError(t, verifier.Reload())
 	requireIdentity(t, verifier, oldToken, Identity{})
 	requireIdentity(t, verifier, newToken, aliceIdentity)
 

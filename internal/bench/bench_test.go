@@ -68,9 +68,7 @@ func startServer(t *testing.T, intercept interceptor) *testServer {
 func runBenchmark(t *testing.T, options Options) *Report {
 	t.Helper()
 	report, err := Run(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return report
 }
 
@@ -231,9 +229,7 @@ func TestShardsShareOneClusterAndMerge(t *testing.T) {
 			return
 		}
 		merged, err := MergeReports(reports)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		assertVerified(t, merged)
 		if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
 			t.Errorf("merged %d updates of %d clients, with latencies %+v", merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/segment"
 	"github.com/acfl/acfl/internal/storetest"
 )
@@ -37,9 +38,7 @@ func generateBlobs(firstSeed, count, size int) (blobs [][]byte) {
 func (c testCluster) replicateBlobs(stamp uint64, blobs [][]byte) []Digest {
 	c.t.Helper()
 	digests, err := c.Nodes[1].Store.Replicate(c.t.Context(), stamp, blobs, c.Voters, 0)
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	return digests
 }
 
@@ -91,9 +90,7 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 		c.Nodes[2].Disk.FlipBit(t, blobs[7], 5)
 		for _, id := range []uint64{1, 5} {
 			store := c.Nodes[id].Store
-			if err := errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), 1, digests, c.Voters)); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), 1, digests, c.Voters)))
 			c.expectDurable(id, blobs)
 		}
 		c.Nodes[5].Disk.FailOperations(errorfs.OpOpen, errorfs.OpCreate, errorfs.OpFileWrite)
@@ -113,16 +110,12 @@ func TestCollectRespectsLiveSetAndRaisedStamps(t *testing.T) {
 		c.replicateBlobs(5, blobs[1:2])
 		c.expectDurable(1, blobs)
 		store := c.Nodes[1].Store
-		if err := store.Ensure(t.Context(), 5, digests[2:3], nil); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, store.Ensure(t.Context(), 5, digests[2:3], nil))
 		store.Collect(4, digests[:1])
 		if _, err := store.Get(t.Context(), digests[3], c.Voters); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Get of a collected blob returned %v", err)
 		}
-		if err := store.Ensure(t.Context(), 0, digests[:3], nil); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, store.Ensure(t.Context(), 0, digests[:3], nil))
 	})
 }
 

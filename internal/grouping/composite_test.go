@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestOperatorMergeOfDistantGroupsKeepsItsClients(t *testing.T) {
@@ -11,9 +12,7 @@ func TestOperatorMergeOfDistantGroupsKeepsItsClients(t *testing.T) {
 	seeds := newTestPool(larger, smaller, foreign, []float32{0, 0, 0}).ListSeeds()
 	seeds[0].state.Support, seeds[0].state.CentroidMass, seeds[3].Spare = 30, 100, true
 	pool, _, err := NewPool(DefaultConfig(), seeds).ApplyIntent(Intent{Type: api.EventMerge, Group: 2, Successor: 1, ByOperator: true}, 5, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	signatures := [][]float32{larger, larger, larger, smaller}
 	for epoch := range 200 {
 		updates := newFreshUpdates(pool, len(signatures))

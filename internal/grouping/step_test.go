@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 )
 
 func sumCoefficients(steps []Step) (total float64) {
@@ -41,9 +42,7 @@ func TestReleasedMassAdvancesWithServedModel(t *testing.T) {
 	}
 	for eventType, expectedMass := range map[api.EventType]float64{api.EventMerge: 11, api.EventRetire: 9} {
 		next, _, err := pool.ApplyIntent(Intent{Type: eventType, Group: 2, Successor: 1}, 3, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		checkClose(t, "the released mass after "+string(eventType), next.GetSeed(1).GetReleasedMass(), expectedMass)
 	}
 }

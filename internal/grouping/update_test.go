@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestValidateNamesEveryKey(t *testing.T) {
-	if err := DefaultConfig().Validate(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, DefaultConfig().Validate())
 	for field := range reflect.TypeFor[Config]().Fields() {
 		config := DefaultConfig()
 		if value := reflect.ValueOf(&config).Elem().FieldByIndex(field.Index); value.CanFloat() {

@@ -10,15 +10,14 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/acfl/acfl/internal/bufferpool"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/storetest"
 )
 
 func encodeFragments(t rapid.TB, selected code, data []byte) (fragments [][]byte) {
 	e := encoding{code: selected, payloadBytes: len(data), checksum: xxh3.Hash(data)}
 	shards, scratch, err := new(coder).encodeShards(e, data)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for index, shard := range shards {
 		fragments = append(fragments, append(e.appendHeader(nil, index), shard...))
 	}

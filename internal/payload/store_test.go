@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/segment"
 	"github.com/acfl/acfl/internal/storetest"
 )
@@ -71,9 +72,7 @@ func (c *testCluster) tryReplicate(ingress, stamp uint64) error {
 func (c *testCluster) replicatePayloads(ingress uint64, count int) {
 	c.t.Helper()
 	for range count {
-		if err := c.tryReplicate(ingress, 1); err != nil {
-			c.t.Fatal(err)
-		}
+		require.NoError(c.t, c.tryReplicate(ingress, 1))
 	}
 }
 
@@ -145,9 +144,7 @@ func (c *testCluster) expectSurvival() {
 // getDataShardCount returns the data shard count of the last payload's latest encoding.
 func (c *testCluster) getDataShardCount() int {
 	fragments, err := parseFragments(slices.Concat(c.fetchLocal(c.keys[len(c.keys)-1])...))
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	return slices.MinFunc(fragments, func(a, b fragment) int { return a.dataShardCount - b.dataShardCount }).dataShardCount
 }
 
@@ -368,9 +365,7 @@ func TestReadAvoidsCorruptAndIsolatedHolders(t *testing.T) {
 
 func TestCollectDeletesThroughItsStampAndReleaseDeletesNothing(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
-		if err := errors.Join(c.tryReplicate(1, 1), c.tryReplicate(1, 2), c.tryReplicate(1, 3)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(c.tryReplicate(1, 1), c.tryReplicate(1, 2), c.tryReplicate(1, 3)))
 		c.Nodes[1].Store.Release(3)
 		c.expectAllPayloads(1)
 		for _, node := range c.Nodes {

@@ -1,9 +1,10 @@
-// Package require has the error assertions that the tests share. Each stops the test if it fails.
+// Package require has the assertions that the tests share. Each stops the test if it fails.
 package require
 
 import (
 	"errors"
 	"strings"
+	"time"
 )
 
 // TestingT is the part of testing.TB that rapid.T shares.
@@ -43,4 +44,14 @@ func Value[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// WaitUntil polls condition, and requires that it holds within timeout.
+func WaitUntil(t TestingT, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
 }

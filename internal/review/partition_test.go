@@ -9,6 +9,7 @@ import (
 	"gonum.org/v1/gonum/mat"
 
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -103,9 +104,7 @@ func TestScoresEqualExplicitLeaveOneOut(t *testing.T) {
 			products.SetVec(row, getKernel(heldOut, index))
 		}
 		var coefficients mat.VecDense
-		if err := coefficients.SolveVec(system, targets); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, coefficients.SolveVec(system, targets))
 		if expected := c.radii[heldOut] * mat.Dot(products, &coefficients); math.Abs(p.scores[heldOut]-expected) > 1e-3 {
 			t.Errorf("client %d has the score %v; expected %v", heldOut, p.scores[heldOut], expected)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/grouping"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/tensor"
 )
 
@@ -98,9 +99,7 @@ func TestForceSplitDividesHomogeneousGroup(t *testing.T) {
 	}
 	r.Observe(samples, 0)
 	intent, err := r.ForceSplit(pool, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if pool, _, err = pool.ApplyIntent(intent, 2, 0); err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/storetest"
 )
 
@@ -14,9 +15,7 @@ import (
 func BenchmarkPut(b *testing.B) {
 	const writerCount, recordsPerEpoch = 11, 800
 	s, err := Open(Options{Directory: b.TempDir()})
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	defer s.Close()
 	body := storetest.GenerateBytes(1, 129_000)
 	var sequence atomic.Uint64

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/storetest"
 )
 
@@ -24,9 +25,7 @@ const (
 func openStore(t testing.TB, disk *storetest.Disk) *Store {
 	t.Helper()
 	s, err := Open(Options{Name: "test", FS: disk.FS, Directory: storetest.Directory, SegmentBytes: testSegmentBytes})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
 }
@@ -37,9 +36,7 @@ func makeRecord(number int, stamp uint64) Record {
 
 func putRecords(t testing.TB, s *Store, records ...Record) {
 	t.Helper()
-	if err := s.Put(t.Context(), records...); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, s.Put(t.Context(), records...))
 }
 
 func expectRecords(t testing.TB, s *Store, records ...Record) {
@@ -56,6 +53,14 @@ func expectAbsent(t testing.TB, s *Store, record Record) {
 	if _, err := s.Get(record.Key); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("record %x has error %v, expected ErrNotFound", record.Key[:2], err)
 	}
+}
+
+// runWithStore runs test on a simulated clock, with a store on an empty disk.
+func runWithStore(t *testing.T, test func(*testing.T, *storetest.Disk, *Store)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.NewDisk()
+		test(t, disk, openStore(t, disk))
+	})
 }
 
 // runWorkload writes, collects, recycles and compacts, and reports each acknowledged record that is never collected.
@@ -114,9 +119,7 @@ func TestAcknowledgedRecordsSurviveCrashAtEveryOperation(t *testing.T) {
 
 func TestAcknowledgedRecordsSurviveErrorAtEveryOperation(t *testing.T) {
 	for failingIndex, wasInjected := int32(1), true; wasInjected; failingIndex++ {
-		synctest.Test(t, func(t *testing.T) {
-			disk := storetest.NewDisk()
-			s := openStore(t, disk)
+		runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
 			var operationCount atomic.Int32
 			disk.SetFault(func(op errorfs.Op) error {
 				if op.Kind != errorfs.OpGetDiskUsage && operationCount.Add(1) == failingIndex {
@@ -140,9 +143,8 @@ func TestAcknowledgedRecordsSurviveErrorAtEveryOperation(t *testing.T) {
 
 func TestFailedWriteIsReportedUntilTheDiskRecovers(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData, errorfs.OpFileSync} {
-		synctest.Test(t, func(t *testing.T) {
-			disk := storetest.NewDisk()
-			s, record := openStore(t, disk), makeRecord(1, 1)
+		runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
+			record := makeRecord(1, 1)
 			disk.FailOperations(kind)
 			if err := s.Put(t.Context(), record); !errors.Is(err, syscall.EIO) {
 				t.Fatalf("operation kind %d: Put returned %v", kind, err)
@@ -164,9 +166,7 @@ func TestFailedWriteIsReportedUntilTheDiskRecovers(t *testing.T) {
 }
 
 func TestConcurrentPutsShareSyncs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.NewDisk()
-		s := openStore(t, disk)
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
 		var syncCount atomic.Int32
 		disk.SetFault(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData {
@@ -202,9 +202,8 @@ func TestBitFlipLosesOnlyItsRecord(t *testing.T) {
 }
 
 func TestTransientReadErrorKeepsTheRecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.NewDisk()
-		s, record := openStore(t, disk), makeRecord(1, 2)
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
+		record := makeRecord(1, 2)
 		putRecords(t, s, record, makeRecord(2, 1))
 		disk.FailOperations(errorfs.OpFileReadAt)
 		s.Collect(1, nil)
@@ -219,9 +218,7 @@ func TestTransientReadErrorKeepsTheRecord(t *testing.T) {
 }
 
 func TestCollectedBytesLeaveAnIdleDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.NewDisk()
-		s := openStore(t, disk)
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
 		for number := range 40 {
 			putRecords(t, s, makeRecord(number, 1))
 		}
@@ -242,9 +239,7 @@ func TestCollectedBytesLeaveAnIdleDisk(t *testing.T) {
 }
 
 func TestSteadyLoadRecyclesFilesAndStaleContentIsErased(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.NewDisk()
-		s := openStore(t, disk)
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
 		var createCount atomic.Int32
 		disk.SetFault(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate {
@@ -278,9 +273,7 @@ func TestSteadyLoadRecyclesFilesAndStaleContentIsErased(t *testing.T) {
 }
 
 func TestStampNeverDecreases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.NewDisk()
-		s := openStore(t, disk)
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
 		for _, stamp := range []uint64{2, 9, 5} {
 			putRecords(t, s, makeRecord(1, stamp))
 		}
@@ -311,9 +304,7 @@ func TestRecordsSurviveReopenOnTheRealFileSystem(t *testing.T) {
 	records := []Record{{Key: Key{9, 9, 9}, Stamp: 9, Body: storetest.GenerateBytes(1, 3*writeBufferBytes+1)}, {Key: Key{8, 8, 8}, Stamp: 9}}
 	for round := range 3 {
 		s, err := Open(options)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if round == 0 {
 			putRecords(t, s, records...)
 		}

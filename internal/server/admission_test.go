@@ -21,7 +21,7 @@ func newUpdateBody() io.Reader { return bytes.NewReader(make([]byte, updateBytes
 
 func (f *fixture) waitForBufferedBytes(expected int64) {
 	f.Helper()
-	waitUntil(f.T, fmt.Sprintf("%d bytes are buffered", expected), func() bool {
+	require.WaitUntil(f.T, testTimeout, fmt.Sprintf("%d bytes are buffered", expected), func() bool {
 		usedBytes, _ := f.server.clientBodies.getUsage()
 		return usedBytes == expected
 	})

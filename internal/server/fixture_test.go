@@ -121,15 +121,6 @@ func runOverEachProtocol(t *testing.T, coordinator Coordinator, configure func(*
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
-
 type reply struct {
 	status int
 	header http.Header

@@ -85,12 +85,18 @@ func TestInvalidRequests(t *testing.T) {
 	}
 }
 
-func TestUploadPassesItsParametersVerbatim(t *testing.T) {
+// startRecordingServer returns a server, and the uploads that reach its coordinator.
+func startRecordingServer(t *testing.T) (*fixture, <-chan api.UploadRequest) {
 	requests := make(chan api.UploadRequest, 1)
 	f := startServer(t, &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
 		requests <- request
 		return api.Receipt{}, nil
 	}}, nil)
+	return f, requests
+}
+
+func TestUploadPassesItsParametersVerbatim(t *testing.T) {
+	f, requests := startRecordingServer(t)
 	for countText, count := range map[string]uint32{"5": 5, "": 0, "-1": 0, "1.5": 0, "4294967297": 0} {
 		f.requireReceipt(f.sendRequest("PUT /v1/clients/a%2Fb%20%C3%A9/updates/9007199254740991", strings.NewReader("body"),
 			api.HeaderTicket, "ticket", api.HeaderExampleCount, countText))
@@ -102,11 +108,7 @@ func TestUploadPassesItsParametersVerbatim(t *testing.T) {
 }
 
 func TestSlashIsAClientID(t *testing.T) {
-	requests := make(chan api.UploadRequest, 1)
-	f := startServer(t, &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
-		requests <- request
-		return api.Receipt{}, nil
-	}}, nil)
+	f, requests := startRecordingServer(t)
 	for segment, expected := range map[string]string{"%2F": "/", "%2f": "/", "%2F%2F": "//", "%252F": "%2F", "..%2F": "../"} {
 		f.requireReceipt(f.sendRequest("PUT /v1/clients/"+segment+"/updates/7", strings.NewReader("body")))
 		if r := <-requests; r.ClientID != expected || r.Sequence != 7 {

@@ -32,6 +32,6 @@ func TestLargeModelArrivesIntactOverTLS(t *testing.T) {
 			}
 		}
 		client.CloseIdleConnections()
-		waitUntil(t, "the table forgets the connection", func() bool { return f.server.connections.open.Len() == 0 })
+		require.WaitUntil(t, testTimeout, "the table forgets the connection", func() bool { return f.server.connections.open.Len() == 0 })
 	}
 }

@@ -22,18 +22,12 @@ func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount, m.DurationHours = 240, 60, 64, 2625, 28
 	m.MaxStaleHours, m.CommunityDivergence = 1, 0.8
 	w, err := workload.Generate(m, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	population, err := NewPopulation(t.Context(), w)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true})
 	backend, err := ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer backend.Close()
 	requireClientLibrarySignature(t, backend.cluster, population)
 
@@ -45,17 +39,13 @@ func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 		}
 		return nil
 	}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expectedCount := len(slices.DeleteFunc(slices.Clone(w.Trace), func(row workload.CheckIn) bool { return row.IsDropOut }))
 	if run.AcknowledgedCount != uint64(expectedCount) || run.AppliedCount != run.AcknowledgedCount {
 		t.Errorf("%d updates are acknowledged and %d applied, expected %d", run.AcknowledgedCount, run.AppliedCount, expectedCount)
 	}
 	local, err := EvaluateLocal(t.Context(), w)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	report := NewReport(w, run, &Baselines{Local: local, Global: local, Oracle: local})
 	if report.GroupCount != 3 || report.RecoveredCount != 3 || !report.HasNoHarm {
 		t.Errorf("partition is %+v with verdicts %+v, expected 3 recovered communities that beat local training", report.Partition, report.Verdicts)
@@ -105,9 +95,7 @@ func requireClientLibrarySignature(t *testing.T, cluster *client.Cluster, popula
 	w := population.Workload
 	gradient := model.ComputeGradient(w.InitialParameters, w.Clients[0].Phases[0].Train)
 	expected, err := cluster.ComputeSignature(nameParameters(w.Tensors, gradient))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if distance := tensor.SquaredDistance(population.NewCheckIn(0, 0).Signature, expected); !(distance < 1e-9*tensor.Dot(expected, expected)) {
 		t.Fatalf("the simulated signature is at squared distance %g from the client library's", distance)
 	}

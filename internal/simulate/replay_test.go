@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate/workload"
 	"github.com/acfl/acfl/internal/tensor"
 )
@@ -53,18 +54,14 @@ func generateWorkload(t *testing.T) *workload.Workload {
 	m := workload.ResizeMixture(2)
 	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount = 20, 5, 64, 10
 	w, err := workload.Generate(m, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return w
 }
 
 func replayWorkload(t *testing.T, w *workload.Workload, options ReplayOptions, uploadErr error) (*Run, *recordingBackend, error) {
 	t.Helper()
 	population, err := NewPopulation(t.Context(), w)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	backend := &recordingBackend{initial: w.InitialParameters, uploadErr: uploadErr, uploads: map[int]Upload{}, uploadTimes: map[int]float64{}}
 	run, err := Replay(t.Context(), population, backend, options)
 	return run, backend, err
@@ -80,9 +77,7 @@ func TestReplayOrdersFetchesAndUploadsBySimulatedTime(t *testing.T) {
 		{Client: 3, FetchSeconds: 30, UploadSeconds: 40},
 	}
 	run, backend, err := replayWorkload(t, w, ReplayOptions{}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if run.AcknowledgedCount != 2 || run.AppliedCount != 2 {
 		t.Fatalf("%d updates are acknowledged and %d applied, expected 2: one client drops out and one has no data", run.AcknowledgedCount, run.AppliedCount)
 	}
@@ -106,9 +101,7 @@ func TestReplayAppliesFaultsAndDrift(t *testing.T) {
 	w.Clients[4].Phases = append(w.Clients[4].Phases, drift)
 	w.Trace = append(w.Trace, workload.CheckIn{Client: 4, FetchSeconds: 99, UploadSeconds: 200}, workload.CheckIn{Client: 4, FetchSeconds: 100, UploadSeconds: 201})
 	_, backend, err := replayWorkload(t, w, ReplayOptions{}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	honest := backend.uploads[0]
 	for order, expected := range map[int]float64{1: -1, 2: 100, 3: 0, 5: 1} {
 		if actual := tensor.Dot(backend.uploads[order].Delta, honest.Delta) / tensor.Dot(honest.Delta, honest.Delta); math.Abs(float64(actual)-expected) > 0.05 {
@@ -151,9 +144,7 @@ func TestReplayStopsAtARefusal(t *testing.T) {
 func TestLocalBaselineBeatsInitialModelAndFixedSchedule(t *testing.T) {
 	w := generateWorkload(t)
 	scores, err := EvaluateLocal(t.Context(), w)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var tuned, initial, fixed float64
 	for i, client := range w.Clients {
 		phase := client.Phases[0]

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate/model"
 	"github.com/acfl/acfl/internal/simulate/workload"
 )
@@ -107,9 +108,7 @@ func TestReportHasTheDocumentedFields(t *testing.T) {
 	run.Events = []api.Event{{Type: api.EventMerge}}
 	report := NewReport(w, run, &Baselines{run.Scores, run.Scores, run.Scores})
 	encoded, err := json.Marshal(report)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, field := range strings.Fields(`group_count adjusted_rand_index acknowledged_count applied_count events type at_s
 		communities name client_count recovered discovered_at_s loss local_loss global_loss oracle_loss no_harm near_oracle settled`) {
 		if !strings.Contains(string(encoded), `"`+field+`":`) {

@@ -28,9 +28,7 @@ func TestParseAcceptsUnusualValidLayouts(t *testing.T) {
 		formatEntry("empty", "I64", "[3,0]", "[1,1]"), `"__metadata__":{"format":"pt"}`,
 	}, ",") + "}   "
 	file, err := Parse(buildBody(header, 5))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for name, expected := range map[string]int{"unaligned": 4, "scalar": 1, "empty": 0} {
 		if actual, found := file.FindTensor(name); !found || len(actual.Data) != expected {
 			t.Errorf("tensor %q: found = %v with %d bytes, expected %d", name, found, len(actual.Data), expected)
@@ -87,13 +85,9 @@ func encodeAndParse(t testing.TB, values []float32, shape []int, dtype DType) Fl
 	var builder Builder
 	builder.AddFloats("x", shape, values, dtype)
 	file, err := Parse(builder.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	view, err := file.GetFloats("x", shape)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return view
 }
 

@@ -3,15 +3,15 @@ package ticket
 import (
 	"errors"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 func TestVerify(t *testing.T) {
 	oldKey, newKey := []byte("old key"), []byte("new key")
 	issued := Ticket{Group: 7, Version: 9, AbsorbedMass: 1.5, TaskTimeMilliseconds: 11, IssueTimeUnixSeconds: 13}
 	text, err := Keys{oldKey}.Sign(issued, "task", "client")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if verified, err := (Keys{newKey, oldKey}).Verify(text, "task", "client"); err != nil || verified != issued {
 		t.Errorf("after a key rotation, got %+v and %v, expected %+v", verified, err, issued)
 	}

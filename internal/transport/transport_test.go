@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/transport"
 	"github.com/acfl/acfl/internal/transport/memnet"
 )
@@ -33,14 +34,10 @@ func startNode(t *testing.T, network *memnet.Network, id uint64, configure ...fu
 		apply(&options)
 	}
 	node, err := transport.New(options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	node.Handle(echoMethod, echoRequest)
 	node.Handle(bulkEchoMethod, echoRequest)
-	if err := node.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, node.Start())
 	node.SetPeers(addresses)
 	t.Cleanup(func() { node.Close() })
 	return node

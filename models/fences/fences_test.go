@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 const (
@@ -26,9 +28,7 @@ func searchModel(t *testing.T, macros string) string {
 		}
 	}
 	model, err := filepath.Abs("fences.pml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	generate := []string{"spin"}
 	for macro := range strings.FieldsSeq(macros) {
 		generate = append(generate, "-D"+macro)

@@ -17,27 +17,17 @@ func TestCompareRanksTheMethodsOnDistinctCommunities(t *testing.T) {
 	m.ClientCount, m.MinCommunitySize, m.VocabularySize, m.CheckInCount, m.DurationHours = 150, 40, 64, 900, 12
 	m.StaleShare, m.CommunityDivergence = 0, 0.8
 	w, err := workload.Generate(m, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	population, err := simulate.NewPopulation(t.Context(), w)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	e := Experiment{Population: population, Config: grouping.DefaultConfig(), Seed: 1, OnStart: func(string) {}}
 	e.Config.InitialSeeds = 8
 	product, err := e.replayTrace(t.Context(), "product", e.NewBackend(), false)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	baselines, err := e.RunBaselines(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	methods, err := e.Compare(t.Context(), product, baselines)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	bestRegrets := map[string]float64{}
 	for _, method := range methods {
 		if best, found := bestRegrets[method.Method]; !found || method.MeanRegret < best {

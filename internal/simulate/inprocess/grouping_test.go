@@ -135,9 +135,7 @@ func TestReviewerSkipsPinnedGroups(t *testing.T) {
 	config.InitialSeeds = 3
 	p := newPopulation(t, config, testSignatureSize)
 	for id := range uint64(3) {
-		if err := p.backend.applyIntent(grouping.Intent{Type: api.EventPin, Group: id + 1}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, p.backend.applyIntent(grouping.Intent{Type: api.EventPin, Group: id + 1}))
 	}
 	var clients []int
 	for range 6 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/acfl/acfl/internal/require"
 	"github.com/acfl/acfl/internal/simulate/model"
 )
 
@@ -26,9 +27,7 @@ func TestGenerateFollowsTheMixture(t *testing.T) {
 	m := ResizeMixture(8)
 	m.ClientCount, m.VocabularySize, m.MedianTokenCount, m.FaultyShare, m.DriftShare = 1000, 64, 50, 0.1, 0.2
 	w, err := Generate(m, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	sizes, faultyCount, driftCount := map[string]int{}, 0, 0
 	for _, client := range w.Clients {
 		sizes[client.Phases[0].Community]++

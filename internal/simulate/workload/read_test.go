@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 var sampleFiles = map[string]string{
@@ -25,9 +27,7 @@ func writeFiles(t *testing.T, files map[string]string) string {
 	t.Helper()
 	directory := t.TempDir()
 	for name, content := range files {
-		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	return directory
 }
@@ -55,9 +55,7 @@ func TestReadAcceptsEveryFormOfTheFiles(t *testing.T) {
 				files[name] = content
 			}
 			w, err := Read(writeFiles(t, files), 1)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			expected := []CheckIn{{Client: 1, FetchSeconds: 1.5, UploadSeconds: 60}, {Client: 0, FetchSeconds: 2, IsDropOut: true}}
 			if !slices.Equal(w.Trace, expected) {
 				t.Errorf("trace is %v, expected %v", w.Trace, expected)
@@ -116,9 +114,7 @@ func TestReadRotatedImagesDividesEachRotationAmongClients(t *testing.T) {
 	}
 	traffic := Traffic{CheckInCount: 10, DurationHours: 1}
 	w, err := ReadRotatedImages(writeFiles(t, files), traffic, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	last := w.Clients[len(w.Clients)-1].Phases[0]
 	if len(w.Clients) != 8 || last.Community != "rotation-270" || last.Train.CountExamples() != 100 || last.Test.CountExamples() != 5 {
 		t.Errorf("there are %d clients, and the last is %+v", len(w.Clients), last)
