@@ -1,10 +1,16 @@
 package internal
 
 import (
-	"os/exec"
+	"errors"
+	"go/build"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/acfl/acfl/internal/require"
 )
 
 const modulePath = "github.com/acfl/acfl/"
@@ -21,17 +27,24 @@ var layers = [][]string{
 	{"cmd", "benchmarks", "deploy", "examples", "models", "internal"},
 }
 
-// listImports returns the direct imports of each package of the module, tests excluded.
+// listImports returns the direct imports of each package of the module, tests excluded. It reads the files
+// in this process, because the test cache would not notice a change in those that "go list" reads.
 func listImports(t *testing.T) map[string][]string {
-	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePath+"...").Output()
-	if err != nil {
-		t.Fatalf("go list: %v", err)
-	}
 	imports := map[string][]string{}
-	for line := range strings.Lines(string(output)) {
-		fields := strings.Fields(line)
-		imports[fields[0]] = fields[1:]
-	}
+	require.NoError(t, fs.WalkDir(os.DirFS(".."), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == "." {
+			return err
+		}
+		if strings.HasPrefix(entry.Name(), ".") {
+			return fs.SkipDir
+		}
+		parsed, err := build.ImportDir(filepath.Join("..", path), 0)
+		if _, isEmpty := errors.AsType[*build.NoGoError](err); isEmpty {
+			return nil
+		}
+		imports[modulePath+path] = parsed.Imports
+		return err
+	}))
 	return imports
 }
 
@@ -58,7 +71,7 @@ func TestImportsPointDown(t *testing.T) {
 func TestLedgerImportsNoSourceOfNondeterminism(t *testing.T) {
 	imports := listImports(t)[modulePath+"internal/ledger"]
 	if len(imports) == 0 {
-		t.Fatal("go list reported no imports of the ledger")
+		t.Fatal("no imports of the ledger were found")
 	}
 	for _, imported := range imports {
 		root, _, _ := strings.Cut(imported, "/")
