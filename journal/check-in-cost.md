@@ -76,6 +76,36 @@ One node. The variants of a row ran side by side on separate cores, two at a tim
 | On 3 cores | 2,393 | 2,319 | 2,550 / 2,630 |
 | p99 on 3 cores at 1,200/s, ms | 75 | 61 | 22 / 34 |
 
+## On 12 VMs
+
+The slack of every thread was switched each second, on all nodes at once, for 24 s. Busy time is the mean of the 12 VMs, tunnel included.
+Latency is the mean of each second's median. **The gain is far smaller than on one machine**, and nearly absent under heavy load.
+
+| Slack | Busy at 667/s | Latency, ms | Busy at 6,667/s | Latency, ms |
+|---|---|---|---|---|
+| 0.05 ms | 42% | 41 | 70% | 123 |
+| 0.5 ms | 39% | 39 | 68% | 107 |
+| **2 ms** | 37% | 41 | 69% | 115 |
+
+Two clusters on the same VMs differed in `GOMAXPROCS`. One run each, the first row always first; cells are the share on time and the p99 in ms.
+
+| `GOMAXPROCS` | 667/s | 6,667/s | 7,500/s | 3,400/s in F32 |
+|---|---|---|---|---|
+| 4 | 100%; 83 | 97.0%; 296 | 27%; 6,356 | 2%; 3,325 |
+| **6** | 100%; 73 | 99.5%; 227 | 59%; 3,375 | 1%; 3,325 |
+
+These VMs lost 1 to 5% of their time to other tenants, and those of [the 0.1.0 figures](tail-latency.md#the-figures-of-010) up to a third. 0.1.0 did not run here,
+so **how much of the rise from 5,500 to 6,667 a second is due to the code is unknown**. The ratio to NATS in F32 did not change.
+
+Runs that [performance.md](../docs/performance.md) leaves out:
+
+| Run | On time | Why it is left out |
+|---|---|---|
+| Both clusters at once, 2,500/s each | 59% and 33% | The warm-up of new VMs |
+| NATS at 1,500/s; `baseline` at 1,000/s; F32 at 2,700/s | 33% and 61%; 51%; 98.6% | The warm-up before the three rounds. NATS then reached 97 to 99% at 1,600 |
+| 5 nodes down, 1,500/s | 88% | A second cluster on the same VMs was still publishing large models. Alone, it gave 99.99% |
+| 200 hidden groups at 6,000 and 5,200/s | 99.8% and 99.99% | Meant for 20 million clients, but the load created its task before the restore ended, which was then refused. Under 500,000 clients were known, and the groups grew from 96 to 200 meanwhile |
+
 ## What failed
 
 | Attempt | Result |

@@ -88,3 +88,19 @@ With the data on the loop device, three alternating runs of 15 s:
 
 One run of 10 minutes at 6,667 a second in I8 acknowledged and applied all 4,054,968 updates, 94.4% of them within 250 ms.
 Its p99 was 379 ms (281 ms for the upload alone), and 99% were published within 10 s.
+
+## The figures of 0.1.0
+
+Commit `9d05ba2`, with the data on the VMs' own disks. They lost up to a third of their time to other tenants.
+
+| System | Encoding | Offered, a second | Within 250 ms, % | p99, ms | p99 of the upload alone, ms |
+|---|---|---|---|---|---|
+| acfl | I8, the default | 667 | 100 / 100 / 100 | 64 / 66 / 68 | 42 / 42 / 43 |
+| acfl | I8 | 5,500 | 99.8 / 99.8 / 98.3 | 213 / 226 / 268 | 163 / 168 / 204 |
+| acfl | F32 | 2,600 | 95.4 / 97.0 / 96.9 | 326 / 301 / 289 | 247 / 226 / 208 |
+| `baseline` | F32 | 1,100 | 97.2 / 96.9 / 99.1 | 276 / 279 / 246 | 205 / 199 / 176 |
+| NATS JetStream | 200 KB messages | 1,500 | 98.6 / 98.1 / 97.6 | | 308 / 843 / 621 |
+
+Two minutes of `cdf3cc7` at 6,667 a second in I8 had 95.3% on time, and a p99 of 326 ms. With 20 million clients, `dc5a4dd` had 92% on time at 6,000 a second,
+and 11% in the minute after the restore. A soak of `9d05ba2` at 2,500 a second verified 4,526,174 updates, but [false splits](split-test.md#doubling-was-removed)
+grew its blobs from 68 to 335 MiB, and its memory from 760 to 1,487 MB.

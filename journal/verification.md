@@ -85,3 +85,35 @@ The whole fault list at 2,500 check-ins a second then still gave 2 violations in
 after its merge. The search found no supported partition, and the fallback halved the sample with a separation of 0.3, so the sample held almost only one community.
 Both halves followed that one, and the other had no group for two epochs. Such a split is now refused, and the same run gave 0 in 11,427.
 Why the sample was so one-sided was not established; two local runs did not reproduce it.
+
+## Runs on 12 machines
+
+| Commit | Load | Result |
+|---|---|---|
+| `849e0ca` | The fault list, with a power loss of the leader and 5 machines destroyed | No check failed |
+| `9d05ba2` | 2,500 a second, 50,000 parameters, 480 s | No check failed over 959,724 updates. The median latency was 1.3 s, and a fifth of the check-ins were abandoned |
+| `882f1b6` | 3,333 a second, 20,000 parameters, 420 s | See [guarantees](../docs/guarantees.md#measured-under-faults) |
+
+The second run probably saturated its one load machine, which by calculation sent 240 MB/s with F32 signatures. `--encoding i8` now covers the signatures too.
+
+In the third run, one wiped node was restarted before its old process had released the port, and stayed down for 52 s. The rollback fell into that time.
+Three observations were not explained, though none broke a promise:
+
+- Three receipts arrived 1 to 3 s after the sixth node lost power.
+- The median latency rose to 0.6 s between the leader's pause and its successor's kill, with all nodes up.
+- With 5 machines destroyed, acknowledgments stopped once for 0.6 s without an election.
+
+Ten of its 23 leader changes were handovers, since every restarted process may make one. Each drops the reviewer's sample.
+
+Single situations, at `849e0ca` or earlier, with 50,000 parameters:
+
+| Situation | Load | Result |
+|---|---|---|
+| The leader loses power, is killed or is paused | 667 to 2,500 a second | No acknowledgment for 0.5 to 0.7 s (7 losses) |
+| 5 nodes down | 667 a second, i8 | All acknowledged. The p99 of each second is 319 ms as they fail, and then 58 to 249 ms |
+| 5 nodes down | 667 a second, f32 | All acknowledged. The p99 of each second has a median of 187 ms, and exceeds 250 ms in 2 of 29 seconds |
+| 6 nodes down | 667 a second, f32 | Nothing is acknowledged, and each refusal has a `Retry-After`. Requests in progress are refused in about 1 s, and later ones in under 25 ms |
+| Those 6 nodes restart | 667 and 2,500 a second | Acknowledgments resume within 7 s (3 runs) |
+| A follower is paused, or loses power | 667 a second, i8 | The p99 of that second is 187 or 528 ms, against 49 to 152 ms in the seconds before |
+| One disk is capped at 5 MiB/s and 50 operations a second | 667 and 2,500 a second | The rate holds |
+| Overload, from four load machines | 6,000 a second, f32 | 2,946 a second are acknowledged (1,800 in the worst seconds), against 3,214 when 3,200 are offered. Peak memory is 2.8 to 3.6 GB a node. The 10 smallest of 30 communities get 9.9% of the updates, against 10.0% |
