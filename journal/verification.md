@@ -86,6 +86,13 @@ after its merge. The search found no supported partition, and the fallback halve
 Both halves followed that one, and the other had no group for two epochs. Such a split is now refused, and the same run gave 0 in 11,427.
 Why the sample was so one-sided was not established; two local runs did not reproduce it.
 
+### Merges in quick succession
+
+In the soak of `fbdee7b`, an operator merged two unrelated groups every minute and pinned none. The reviewer made 42 splits for those 28 merges.
+Most came within 10 s, but five of over 300 clients came 36 to 72 s after the operator's latest command.
+Once, about 15 clients were split off one of two merged groups and merged into the other, seven times in 40 s, until the operator merged one of the two again.
+So one community was probably served by both. The cause was not traced, and the code is unchanged.
+
 ## Runs on 12 machines
 
 | Commit | Load | Result |
