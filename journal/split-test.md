@@ -253,6 +253,7 @@ with cosines of 0.25 to 0.5 inside each and 0 between them. Retention had filled
 
 Retention also gained nothing. Among a million clients, the dialect of 0.1% was found in the same epoch with and without it, in all six settings:
 30 to 200 communities, squared shifts of 0.05 to 0.15, and exact or noisy example counts. Without it, neither in-process run had a false split.
+A 30-minute `acfl bench --clients 200000 --rate 2500 --parameters 5000` on one node had no split, and no event after 18 s.
 
 `TestChainsOfSimilarPairsSupportNoSplit` builds such a sample directly. With doubling, 20 of 20 draws support a split. Without it, 5 of 300 still do,
 so a population in which a quarter of the clients really have one close neighbor can get a short-lived group.
@@ -275,6 +276,12 @@ The search of the latest 384 new clients covers about 2.5 hours, and so held abo
 On seeds 4 to 6, which were not used for the choice, it went from 37, 38 and 41 to 21, 21 and 15. With training, the worst regret of seeds 1 to 3 is 0.009, 0.025 and 0.022 in process.
 The recovered counts of the recorded workloads did not change, nor those of five kinds of mixture with seeds 21 to 24. `--tokens 200` went from 24.1 to 23.7 on nine seeds, and stayed at 24.3 on 18 others.
 The cost is Galician with topics: 21 clients at discovery instead of 19, as a mean of nine seeds, and at most 28 instead of 32.
+
+On clusters, with hard labels too, the worst regret went from 0.034, 0.019 and 0.045 to 0.010, 0.016 and 0.016.
+One in-process run (seed 2) did not recover one slow community. Only 17 of its clients check in twice, so 8 foreign clients in its group are enough for that.
+
+The final mixtures showed a second cost: up to 7 splits of 8 or 9 clients in a run, each merged into a third group an epoch later. They appear to be misassigned clients that
+accumulate among the retained newcomers. Unlike the search of a group, that of the newcomers does not call `isNewCommunity`.
 
 ### Soft labels were removed
 
