@@ -282,6 +282,7 @@ One in-process run (seed 2) did not recover one slow community. Only 17 of its c
 
 The final mixtures showed a second cost: up to 7 splits of 8 or 9 clients in a run, each merged into a third group an epoch later. They appear to be misassigned clients that
 accumulate among the retained newcomers. Unlike the search of a group, that of the newcomers does not call `isNewCommunity`.
+A replay with that call had 10 and 2 fewer events on two such mixtures, and missed a community on the third. It had no control without training, so the question is open.
 
 ### Soft labels were removed
 
