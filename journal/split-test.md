@@ -284,6 +284,9 @@ The final mixtures showed a second cost: up to 7 splits of 8 or 9 clients in a r
 accumulate among the retained newcomers. Unlike the search of a group, that of the newcomers does not call `isNewCommunity`.
 A replay with that call had 10 and 2 fewer events on two such mixtures, and missed a community on the third. It had no control without training, so the question is open.
 
+One cluster run of `languages-topical` split two languages and recovered 15. In process, with seeds 1 to 10, both 0.1.0 and this version recovered 16 every time.
+0.1.0 had a 17th group in three of those runs, and this version in none.
+
 ### Soft labels were removed
 
 One pass of hard labels recovers as many, and gave the expected counts on all five recorded workloads with seeds 1 to 6.

@@ -91,7 +91,8 @@ Why the sample was so one-sided was not established; two local runs did not repr
 In the soak of `fbdee7b`, an operator merged two unrelated groups every minute and pinned none. The reviewer made 42 splits for those 28 merges.
 Most came within 10 s, but five of over 300 clients came 36 to 72 s after the operator's latest command.
 Once, about 15 clients were split off one of two merged groups and merged into the other, seven times in 40 s, until the operator merged one of the two again.
-So one community was probably served by both. The cause was not traced, and the code is unchanged.
+So one community was probably served by both. The likely cause is the search of the newcomers: its split leaves the parent's mixed centroid in place,
+and [does not check](split-test.md#slow-communities) whether the clients belong to a third group. That was not confirmed, and the code is unchanged.
 
 ## Runs on 12 machines
 
