@@ -109,8 +109,7 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 }
 
 // advanceSeeds spreads the seeds over owners, and returns their combined replies.
-func (d *driver) advanceSeeds(ctx context.Context, sealed *sealedEpoch, template *epochpb.AdvanceSeedsRequest, owners []uint64, timeout time.Duration) (*epochpb.AdvanceSeedsReply, error) {
-	seeds := sealed.listSeedsBySize()
+func (d *driver) advanceSeeds(ctx context.Context, seeds []uint64, template *epochpb.AdvanceSeedsRequest, owners []uint64, timeout time.Duration) (*epochpb.AdvanceSeedsReply, error) {
 	var calls []peerCall
 	for ownerIndex, owner := range owners[:min(len(owners), len(seeds))] {
 		request := proto.CloneOf(template)

@@ -164,7 +164,8 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	if err != nil {
 		return 0, err
 	}
-	pacing := pacer.computeOwnerPacing(sealed.countChangedBytes(sealed.listSeedsBySize()), d.lastTransferDuration)
+	seeds := sealed.listSeedsBySize()
+	pacing := pacer.computeOwnerPacing(sealed.countChangedBytes(seeds), d.lastTransferDuration)
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, PacingMilliseconds: uint64(pacing.Milliseconds())}
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
@@ -174,7 +175,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 		return err
 	})
 	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed, request, owners, timeout+pacing)
+	advanced, err := d.advanceSeeds(ctx, seeds, request, owners, timeout+pacing)
 	endPacing()
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return 0, err

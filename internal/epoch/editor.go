@@ -79,7 +79,7 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	}
 	// Of several folds into one successor, only the last one's model is published.
 	e.batch.DropUnreferenced(publish.Seeds)
-	pacing := pacer.computeEditPacing(e.batch.CountBytes() * (len(control.Voters) - 1))
+	pacing := pacer.computeSerialPacing(e.batch.CountBytes() * (len(control.Voters) - 1))
 	return publish, d.Catalog.Replicate(ctx, &e.batch, sealed.number, control.Voters, pacing)
 }
 

@@ -47,8 +47,9 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 		remainingBytes: 2 * sealed.countChangedBytes(request.Seeds),
 	}
 	for _, seeds := range sealed.splitIntoChunks(request.Seeds) {
+		chunkBytes := sealed.countChangedBytes(seeds)
 		var sums seedSums
-		err := schedule.runTransfer(ctx, sealed.countChangedBytes(seeds), func(pacing time.Duration) (err error) {
+		err := schedule.runTransfer(ctx, chunkBytes, func(pacing time.Duration) (err error) {
 			sums, err = r.gatherPartialSums(ctx, request, seeds, pacing)
 			return err
 		})
@@ -67,7 +68,7 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 				reply.Tallies = append(reply.Tallies, sum.tally)
 			}
 		}
-		err = schedule.runTransfer(ctx, sealed.countChangedBytes(seeds), func(pacing time.Duration) error {
+		err = schedule.runTransfer(ctx, chunkBytes, func(pacing time.Duration) error {
 			return r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters, pacing)
 		})
 		if err != nil {

@@ -49,15 +49,15 @@ func (p pacer) limitToDeadline(pacing time.Duration) time.Duration {
 }
 
 func (p pacer) computeRebuildPacing(payloadBytes int) time.Duration {
-	return p.limitToDeadline(min(p.computeTransferPacing(payloadBytes), maxSerialPacing))
+	return p.limitToDeadline(p.computeSerialPacing(payloadBytes))
 }
 
 func (p pacer) computeOwnerPacing(changedBytes int, lastBusyDuration time.Duration) time.Duration {
 	return p.limitToDeadline(max(p.computeTransferPacing(changedBytes), pacingPerDuration*lastBusyDuration))
 }
 
-func (p pacer) computeEditPacing(sentBytes int) time.Duration {
-	return min(p.computeTransferPacing(sentBytes), maxSerialPacing)
+func (p pacer) computeSerialPacing(byteCount int) time.Duration {
+	return min(p.computeTransferPacing(byteCount), maxSerialPacing)
 }
 
 // transferSchedule divides the time until deadline among consecutive transfers, in proportion to their bytes.

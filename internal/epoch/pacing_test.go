@@ -57,7 +57,7 @@ func TestPacingStaysWithinItsLimits(t *testing.T) {
 		})
 	}
 	var unpaced pacer
-	if total := unpaced.computeRebuildPacing(largeBytes) + unpaced.computeOwnerPacing(largeBytes, second) + unpaced.computeEditPacing(largeBytes); total != 0 {
+	if total := unpaced.computeRebuildPacing(largeBytes) + unpaced.computeOwnerPacing(largeBytes, second) + unpaced.computeSerialPacing(largeBytes); total != 0 {
 		t.Errorf("the zero pacer assigns %v, expected 0", total)
 	}
 }
