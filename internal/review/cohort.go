@@ -125,16 +125,6 @@ func applyRadiusFloor(squaredRadii []float64) float64 {
 	return median
 }
 
-// changeLabel updates coefficients, which are precision times the targets, for a change of one client's label.
-func (c *cohort) changeLabel(coefficients []float32, index int, change float64) {
-	tensor.Axpy(float32(change/c.radii[index]), c.precision[index], coefficients)
-}
-
-// computeHeldOutError returns a client's label minus its prediction from all other clients.
-func (c *cohort) computeHeldOutError(coefficients []float32, index int) float64 {
-	return c.errorFactors[index] * float64(coefficients[index])
-}
-
 // visitPartialCorrelations passes each client's row of partial correlations, in a reused slice.
 func (c *cohort) visitPartialCorrelations(visit func(index int, correlations []float32)) {
 	scales := make([]float32, len(c.members))

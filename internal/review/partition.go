@@ -81,12 +81,13 @@ func (p *partition) toggleLabel(index int) {
 		change = -1
 	}
 	p.labels[index] = !p.labels[index]
-	p.cohort.changeLabel(p.coefficients, index, change)
+	tensor.Axpy(float32(change/p.cohort.radii[index]), p.cohort.precision[index], p.coefficients)
 }
 
 func (p *partition) updateScores() {
 	for index, label := range p.labels {
-		p.scores[index] = -p.cohort.computeHeldOutError(p.coefficients, index)
+		heldOutError := p.cohort.errorFactors[index] * float64(p.coefficients[index])
+		p.scores[index] = -heldOutError
 		if label {
 			p.scores[index]++
 		}
