@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"api", "client", "base", "learn/task", "learn/tensor", "cluster/transport", "testutil"},
 	{"learn"},
 	{"cluster", "storage"},
-	{"cluster/epoch", "storage/catalog"},
+	{"epoch", "storage/catalog"},
 	{"serve/coordinator", "serve/ticket", "storage/backup"},
 	{"serve"},
 	{"tools"},

@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
-	"github.com/acfl/acfl/internal/cluster/epoch"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"

@@ -39,9 +39,9 @@ func listMutations() []mutation {
 	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with
 	// every epoch that has updates, until the ledger applies one. The checks must then find that single lost epoch.
 	latePublish := []edit{
-		{"cluster/epoch/runner.go", "type Runner struct {", "var isLatePublishApplied atomic.Bool; type Runner struct {"},
-		{"cluster/epoch/driver.go", "type driver struct {", "type driver struct { previous *ledgerpb.Publish"},
-		{"cluster/epoch/driver.go", proposePublish, `if d.previous != nil && d.previous.Epoch < number && len(sealed.updates) > 0 && !isLatePublishApplied.Load() {
+		{"epoch/runner.go", "type Runner struct {", "var isLatePublishApplied atomic.Bool; type Runner struct {"},
+		{"epoch/driver.go", "type driver struct {", "type driver struct { previous *ledgerpb.Publish"},
+		{"epoch/driver.go", proposePublish, `if d.previous != nil && d.previous.Epoch < number && len(sealed.updates) > 0 && !isLatePublishApplied.Load() {
 			if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: d.previous}}); err == nil {
 				isLatePublishApplied.Store(true)
 			}
@@ -69,9 +69,9 @@ func listMutations() []mutation {
 		{"unconditional publish", verify.CheckMarks, "kill-leader", slices.Concat(latePublish, []edit{publishUnconditionally})},
 		// The counters and tallies stay right under the next three, so only the parameters show them.
 		{"update left out of a sum", verify.CheckMarks, "kill-leader", []edit{
-			{"cluster/epoch/worker.go", addDelta, "if updateIndex != 20 { " + addDelta + " }"}}},
+			{"epoch/worker.go", addDelta, "if updateIndex != 20 { " + addDelta + " }"}}},
 		{"update summed twice", verify.CheckMarkWeights, "kill-leader", []edit{
-			{"cluster/epoch/worker.go", addDelta, addDelta + "; if updateIndex == 20 { " + addDelta + " }"}}},
+			{"epoch/worker.go", addDelta, addDelta + "; if updateIndex == 20 { " + addDelta + " }"}}},
 		{"merge drops a model", verify.CheckMarks, "kill-leader", []edit{
 			{"learn/engine/vector.go", "reader.addVector(float64(foldWeight),", "reader.addVector(0,"}}},
 	}

@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
 // suspicionDuration is how long a node that failed a step is excluded from that step.

@@ -2,19 +2,17 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/cluster/epoch/epochpb/epoch.proto
+// source: internal/epoch/epochpb/epoch.proto
 
 package epochpb
 
 import (
+	ledgerpb "github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	ledgerpb "github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
 const (
@@ -35,7 +33,7 @@ type SliceRequest struct {
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[0]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +45,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[0]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +58,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SliceRequest) GetEpoch() uint64 {
@@ -85,7 +83,7 @@ type SumSliceReply struct {
 
 func (x *SumSliceReply) Reset() {
 	*x = SumSliceReply{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[1]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +95,7 @@ func (x *SumSliceReply) String() string {
 func (*SumSliceReply) ProtoMessage() {}
 
 func (x *SumSliceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[1]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +108,7 @@ func (x *SumSliceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumSliceReply.ProtoReflect.Descriptor instead.
 func (*SumSliceReply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
 }
 
 type GetSamplesReply struct {
@@ -122,7 +120,7 @@ type GetSamplesReply struct {
 
 func (x *GetSamplesReply) Reset() {
 	*x = GetSamplesReply{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +132,7 @@ func (x *GetSamplesReply) String() string {
 func (*GetSamplesReply) ProtoMessage() {}
 
 func (x *GetSamplesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +145,7 @@ func (x *GetSamplesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSamplesReply.ProtoReflect.Descriptor instead.
 func (*GetSamplesReply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetSamplesReply) GetSamples() []*Sample {
@@ -169,7 +167,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +179,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +192,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sample) GetUpdateIndex() uint32 {
@@ -226,7 +224,7 @@ type AdvanceSeedsRequest struct {
 
 func (x *AdvanceSeedsRequest) Reset() {
 	*x = AdvanceSeedsRequest{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +236,7 @@ func (x *AdvanceSeedsRequest) String() string {
 func (*AdvanceSeedsRequest) ProtoMessage() {}
 
 func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +249,7 @@ func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdvanceSeedsRequest) GetEpoch() uint64 {
@@ -292,7 +290,7 @@ type AdvanceSeedsReply struct {
 
 func (x *AdvanceSeedsReply) Reset() {
 	*x = AdvanceSeedsReply{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +302,7 @@ func (x *AdvanceSeedsReply) String() string {
 func (*AdvanceSeedsReply) ProtoMessage() {}
 
 func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +315,7 @@ func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsReply.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsReply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdvanceSeedsReply) GetSeeds() []*ledgerpb.Seed {
@@ -345,7 +343,7 @@ type GetPartialSumsRequest struct {
 
 func (x *GetPartialSumsRequest) Reset() {
 	*x = GetPartialSumsRequest{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +355,7 @@ func (x *GetPartialSumsRequest) String() string {
 func (*GetPartialSumsRequest) ProtoMessage() {}
 
 func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +368,7 @@ func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsRequest.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetPartialSumsRequest) GetEpoch() uint64 {
@@ -403,7 +401,7 @@ type GetPartialSumsReply struct {
 
 func (x *GetPartialSumsReply) Reset() {
 	*x = GetPartialSumsReply{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +413,7 @@ func (x *GetPartialSumsReply) String() string {
 func (*GetPartialSumsReply) ProtoMessage() {}
 
 func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +426,7 @@ func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsReply.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsReply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetPartialSumsReply) GetSums() []*PartialSum {
@@ -452,7 +450,7 @@ type PartialSum struct {
 
 func (x *PartialSum) Reset() {
 	*x = PartialSum{}
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +462,7 @@ func (x *PartialSum) String() string {
 func (*PartialSum) ProtoMessage() {}
 
 func (x *PartialSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +475,7 @@ func (x *PartialSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSum.ProtoReflect.Descriptor instead.
 func (*PartialSum) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartialSum) GetTally() *ledgerpb.Tally {
@@ -501,11 +499,11 @@ func (x *PartialSum) GetPayloads() map[uint32][]byte {
 	return nil
 }
 
-var File_internal_cluster_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
+var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 
-const file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc = "" +
+const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
-	"*internal/cluster/epoch/epochpb/epoch.proto\x12\n" +
+	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
 	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\">\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -543,22 +541,22 @@ const file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a;\n" +
 	"\rPayloadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B5Z3github.com/acfl/acfl/internal/cluster/epoch/epochpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B-Z+github.com/acfl/acfl/internal/epoch/epochpbb\x06proto3"
 
 var (
-	file_internal_cluster_epoch_epochpb_epoch_proto_rawDescOnce sync.Once
-	file_internal_cluster_epoch_epochpb_epoch_proto_rawDescData []byte
+	file_internal_epoch_epochpb_epoch_proto_rawDescOnce sync.Once
+	file_internal_epoch_epochpb_epoch_proto_rawDescData []byte
 )
 
-func file_internal_cluster_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
-	file_internal_cluster_epoch_epochpb_epoch_proto_rawDescOnce.Do(func() {
-		file_internal_cluster_epoch_epochpb_epoch_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc)))
+func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
+	file_internal_epoch_epochpb_epoch_proto_rawDescOnce.Do(func() {
+		file_internal_epoch_epochpb_epoch_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)))
 	})
-	return file_internal_cluster_epoch_epochpb_epoch_proto_rawDescData
+	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
-var file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_internal_cluster_epoch_epochpb_epoch_proto_goTypes = []any{
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
 	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
 	(*GetSamplesReply)(nil),       // 2: acfl.epoch.GetSamplesReply
@@ -574,7 +572,7 @@ var file_internal_cluster_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*ledgerpb.Seed)(nil),         // 12: acfl.ledger.Seed
 	(*ledgerpb.Tally)(nil),        // 13: acfl.ledger.Tally
 }
-var file_internal_cluster_epoch_epochpb_epoch_proto_depIdxs = []int32{
+var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
 	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
 	9,  // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
 	12, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
@@ -590,26 +588,26 @@ var file_internal_cluster_epoch_epochpb_epoch_proto_depIdxs = []int32{
 	0,  // [0:8] is the sub-list for field type_name
 }
 
-func init() { file_internal_cluster_epoch_epochpb_epoch_proto_init() }
-func file_internal_cluster_epoch_epochpb_epoch_proto_init() {
-	if File_internal_cluster_epoch_epochpb_epoch_proto != nil {
+func init() { file_internal_epoch_epochpb_epoch_proto_init() }
+func file_internal_epoch_epochpb_epoch_proto_init() {
+	if File_internal_epoch_epochpb_epoch_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_cluster_epoch_epochpb_epoch_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_cluster_epoch_epochpb_epoch_proto_goTypes,
-		DependencyIndexes: file_internal_cluster_epoch_epochpb_epoch_proto_depIdxs,
-		MessageInfos:      file_internal_cluster_epoch_epochpb_epoch_proto_msgTypes,
+		GoTypes:           file_internal_epoch_epochpb_epoch_proto_goTypes,
+		DependencyIndexes: file_internal_epoch_epochpb_epoch_proto_depIdxs,
+		MessageInfos:      file_internal_epoch_epochpb_epoch_proto_msgTypes,
 	}.Build()
-	File_internal_cluster_epoch_epochpb_epoch_proto = out.File
-	file_internal_cluster_epoch_epochpb_epoch_proto_goTypes = nil
-	file_internal_cluster_epoch_epochpb_epoch_proto_depIdxs = nil
+	File_internal_epoch_epochpb_epoch_proto = out.File
+	file_internal_epoch_epochpb_epoch_proto_goTypes = nil
+	file_internal_epoch_epochpb_epoch_proto_depIdxs = nil
 }

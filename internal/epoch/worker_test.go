@@ -7,9 +7,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/task"

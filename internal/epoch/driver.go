@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
 const (

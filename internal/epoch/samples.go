@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 

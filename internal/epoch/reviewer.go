@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/storage/catalog"

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/epoch/epochpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/storage/catalog"
