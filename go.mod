@@ -2,6 +2,9 @@ module github.com/acfl/acfl
 
 go 1.26.0
 
+// Some identity providers publish their keys in certificates with a negative serial number.
+godebug x509negativeserial=1
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/chromedp/chromedp v0.24.0

@@ -2,9 +2,11 @@ package auth
 
 import (
 	"crypto"
-	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,29 +17,34 @@ import (
 	"github.com/acfl/acfl/internal/base/textfile"
 )
 
+// errSecretKey fails a whole file, where any other invalid entry is skipped: no node may hold a key that issues tokens.
+var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
+
 // clientKeyMap holds the keys that verify client tokens, by kid.
 type clientKeyMap map[string]clientKey
 
-// loadClientKeys reads the KID.pem files and the JSON Web Key Sets of directory.
-func loadClientKeys(directory string) (clientKeyMap, error) {
-	entries, err := os.ReadDir(directory)
+// keyEntry is one key of a file, or in err the reason why it cannot verify tokens.
+type keyEntry struct {
+	keyID string
+	key   clientKey
+	err   error
+}
+
+// loadClientKeys reads the KID.pem files and the JSON key files of directory.
+func loadClientKeys(directory string, logger *slog.Logger) (clientKeyMap, error) {
+	files, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
 	}
 	keys := clientKeyMap{}
-	for _, entry := range entries {
+	for _, file := range files {
 		// macOS writes the extended attributes of NAME to ._NAME in archives and on foreign file systems.
-		if strings.HasPrefix(entry.Name(), "._") {
+		if strings.HasPrefix(file.Name(), "._") || !slices.Contains([]string{".pem", ".json", ".jwks"}, filepath.Ext(file.Name())) {
 			continue
 		}
-		switch path := filepath.Join(directory, entry.Name()); filepath.Ext(path) {
-		case ".pem":
-			err = keys.loadPEM(path)
-		case ".json", ".jwks":
-			err = keys.loadJWKS(path)
-		}
-		if err != nil {
-			return nil, err
+		path := filepath.Join(directory, file.Name())
+		if err := keys.loadFile(path, logger); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if len(keys) == 0 {
@@ -46,67 +53,93 @@ func loadClientKeys(directory string) (clientKeyMap, error) {
 	return keys, nil
 }
 
-func (m clientKeyMap) addKey(path, keyID string, key clientKey) error {
-	// Every key type that selectSigningMethod accepts has Equal.
-	if other, found := m[keyID]; found && !other.public.(interface{ Equal(crypto.PublicKey) bool }).Equal(key.public) {
-		return fmt.Errorf("%s: kid %q already names a different key", path, keyID)
-	}
-	m[keyID] = key
-	return nil
-}
-
-func (m clientKeyMap) loadPEM(path string) error {
-	public, err := parsePEMFile(path, pemPublicKey, x509.ParsePKIXPublicKey)
+// loadFile logs and skips the keys that it cannot use, as RFC 7517 recommends: an identity provider
+// also publishes keys for encryption and for other algorithms. It fails if no key remains.
+func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
+	entries, err := readKeyFile(path)
 	if err != nil {
 		return err
-	}
-	method, err := selectSigningMethod(public)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return m.addKey(path, strings.TrimSuffix(filepath.Base(path), ".pem"), clientKey{public, method})
-}
-
-// loadJWKS skips the keys that it cannot use, as RFC 7517 recommends: an identity provider also publishes
-// keys for encryption and for other algorithms. It fails if no key remains.
-func (m clientKeyMap) loadJWKS(path string) error {
-	content, err := textfile.Read(path)
-	if err != nil {
-		return err
-	}
-	var set struct{ Keys []json.RawMessage }
-	if err := json.Unmarshal(content, &set); err != nil {
-		return fmt.Errorf("%s is not a JSON Web Key Set: %w", path, err)
 	}
 	var skipReasons []string
-	for index, encoded := range set.Keys {
-		var secret struct{ D, K json.RawMessage }
-		if json.Unmarshal(encoded, &secret) == nil && (secret.D != nil || secret.K != nil) {
-			return fmt.Errorf("%s: keys[%d] is a private or symmetric key, expected only public keys", path, index)
-		}
-		if keyID, key, err := parseJWK(encoded); err != nil {
-			skipReasons = append(skipReasons, fmt.Sprintf("; keys[%d]: %v", index, err))
-		} else if err := m.addKey(path, keyID, key); err != nil {
-			return err
+	for index, entry := range entries {
+		switch other, found := m[entry.keyID]; {
+		case errors.Is(entry.err, errSecretKey):
+			return fmt.Errorf("key %d: %w", index, entry.err)
+		case entry.err != nil:
+			logger.Warn("skipping a client key; tokens with its kid are refused", "file", path, "index", index, "kid", entry.keyID, "reason", entry.err)
+			skipReasons = append(skipReasons, fmt.Sprintf("; kid %.64q: %v", entry.keyID, entry.err))
+		// Every key type that selectSigningMethod accepts has Equal.
+		case found && !other.public.(interface{ Equal(crypto.PublicKey) bool }).Equal(entry.key.public):
+			return fmt.Errorf("kid %q already names a different key", entry.keyID)
+		default:
+			m[entry.keyID] = entry.key
 		}
 	}
-	if len(skipReasons) == len(set.Keys) {
-		return fmt.Errorf(`%s has no usable key in "keys"%s`, path, strings.Join(skipReasons, ""))
+	if len(skipReasons) == len(entries) {
+		return fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
 	}
 	return nil
+}
+
+// readKeyFile reads a PEM file, a JSON Web Key Set, or a JSON object from kid to PEM text, as Firebase publishes.
+func readKeyFile(path string) (entries []keyEntry, _ error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	if keyID, isPEM := strings.CutSuffix(filepath.Base(path), ".pem"); isPEM {
+		return []keyEntry{parsePEMEntry(keyID, content)}, nil
+	}
+	var set struct{ Keys []json.RawMessage }
+	var pemTexts map[string]string
+	if err = json.Unmarshal(content, &set); err == nil && set.Keys == nil {
+		err = json.Unmarshal(content, &pemTexts)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the file is not a JSON Web Key Set or a map of key IDs to certificates: %w", err)
+	}
+	for _, encoded := range set.Keys {
+		keyID, key, err := parseJWK(encoded)
+		entries = append(entries, keyEntry{keyID, key, err})
+	}
+	for _, keyID := range slices.Sorted(maps.Keys(pemTexts)) {
+		entries = append(entries, parsePEMEntry(keyID, []byte(pemTexts[keyID])))
+	}
+	return entries, nil
+}
+
+func parsePEMEntry(keyID string, text []byte) keyEntry {
+	entry := keyEntry{keyID: keyID}
+	if entry.key.public, entry.err = parsePublicKeyPEM(text); entry.err == nil {
+		entry.key.method, entry.err = selectSigningMethod(entry.key.public)
+	}
+	return entry
 }
 
 func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
-	var parsed jose.JSONWebKey
-	if err := json.Unmarshal(encoded, &parsed); err != nil {
+	var members map[string]any
+	if err := json.Unmarshal(encoded, &members); err != nil {
 		return "", key, err
+	}
+	keyID, _ = members["kid"].(string)
+	if members["d"] != nil || members["k"] != nil {
+		return keyID, key, errSecretKey
+	}
+	// The other members define the key, so a certificate or thumbprint that go-jose refuses must not disable it.
+	maps.DeleteFunc(members, func(name string, _ any) bool { return strings.HasPrefix(name, "x5") })
+	var parsed jose.JSONWebKey
+	if encoded, err = json.Marshal(members); err == nil {
+		err = json.Unmarshal(encoded, &parsed)
+	}
+	if err != nil {
+		return keyID, key, err
 	}
 	method, err := selectSigningMethod(parsed.Key)
 	if err != nil {
-		return "", key, err
+		return keyID, key, err
 	}
-	if parsed.KeyID == "" || !slices.Contains([]string{"", "sig"}, parsed.Use) || !slices.Contains([]string{"", method.Alg()}, parsed.Algorithm) {
-		return "", key, fmt.Errorf(`got kid %q, use %q and alg %q, expected a kid, use "sig" and alg %q`, parsed.KeyID, parsed.Use, parsed.Algorithm, method.Alg())
+	if keyID == "" || !slices.Contains([]string{"", "sig"}, parsed.Use) || !slices.Contains([]string{"", method.Alg()}, parsed.Algorithm) {
+		return keyID, key, fmt.Errorf(`got use %q and alg %q, expected a kid, use "sig" and alg %q`, parsed.Use, parsed.Algorithm, method.Alg())
 	}
-	return parsed.KeyID, clientKey{parsed.Key, method}, nil
+	return keyID, clientKey{parsed.Key, method}, nil
 }

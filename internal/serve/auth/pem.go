@@ -4,7 +4,9 @@ import (
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/acfl/acfl/internal/base/textfile"
 )
@@ -33,6 +35,28 @@ func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) 
 		return value, fmt.Errorf("%s: %w", path, err)
 	}
 	return value, nil
+}
+
+// parsePublicKeyPEM returns the key in the first block of text. A certificate only carries its key: its dates and issuer are not checked.
+func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
+	switch block, _ := pem.Decode(text); {
+	case block == nil:
+		return nil, errors.New("got no PEM block")
+	case strings.HasSuffix(block.Type, pemPrivateKey):
+		return nil, errSecretKey
+	case block.Type == pemPublicKey:
+		return x509.ParsePKIXPublicKey(block.Bytes)
+	case block.Type == "RSA "+pemPublicKey:
+		return x509.ParsePKCS1PublicKey(block.Bytes)
+	case block.Type == pemCertificate:
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		return certificate.PublicKey, nil
+	default:
+		return nil, fmt.Errorf("got a PEM block of type %.40q, expected %s or %s", block.Type, pemPublicKey, pemCertificate)
+	}
 }
 
 func encodePrivateKey(key crypto.Signer) ([]byte, error) {

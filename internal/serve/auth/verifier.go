@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -82,19 +83,20 @@ type keySet struct {
 // Verifier authenticates bearer tokens. It is safe for concurrent use.
 type Verifier struct {
 	settings config.Auth
+	logger   *slog.Logger
 	parser   *jwt.Parser
 	keys     atomic.Pointer[keySet]
 }
 
-// NewVerifier loads the files that settings names.
-func NewVerifier(settings config.Auth) (*Verifier, error) {
-	v := &Verifier{settings: settings, parser: jwt.NewParser(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway))}
+// NewVerifier loads the files that settings names. logger receives a warning for each key that a load skips.
+func NewVerifier(settings config.Auth, logger *slog.Logger) (*Verifier, error) {
+	v := &Verifier{settings: settings, logger: logger, parser: jwt.NewParser(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway))}
 	return v, v.Reload()
 }
 
 // Reload reads the files again. After an error the previous keys stay in use.
 func (v *Verifier) Reload() error {
-	clientKeys, err := loadClientKeys(v.settings.ClientKeysDirectory)
+	clientKeys, err := loadClientKeys(v.settings.ClientKeysDirectory, v.logger)
 	if err != nil {
 		return fmt.Errorf("auth.client_keys_directory: %w", err)
 	}
@@ -143,8 +145,8 @@ func (v *Verifier) validateClaims(claims clientClaims) error {
 		return errors.New("the token's sub claim is not a valid client_id")
 	case audience == "" && len(claims.Audience) > 0, audience != "" && !slices.Contains(claims.Audience, audience):
 		return fmt.Errorf("the token's aud claim, %.100q, does not match the setting auth.audience", strings.Join(claims.Audience, ","))
-	case claims.Issuer != v.settings.Issuer:
-		return fmt.Errorf("the token's iss claim, %.100q, does not match the setting auth.issuer", claims.Issuer)
+	case claims.Issuer != v.settings.Issuer && (claims.Issuer == "" || !slices.Contains(v.settings.IssuerAliases, claims.Issuer)):
+		return fmt.Errorf("the token's iss claim, %.100q, does not match the setting auth.issuer or auth.issuer_aliases", claims.Issuer)
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func TestEachKeyTypeVerifies(t *testing.T) {
 	for _, key := range []crypto.Signer{require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(GenerateSigner()).key} {
 		signer := require.Value(LoadSigner(writeEditedFile(t, filepath.Join(t.TempDir(), "key"), string(require.Value(encodePrivateKey(key))))))
 		installKey(t, settings, signer)
-		verifier := require.Value(NewVerifier(settings))
+		verifier := require.Value(NewVerifier(settings, discardLogger))
 		requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 		requireIdentity(t, verifier, adminToken, Identity{Role: RoleAdmin})
 	}
@@ -68,7 +68,7 @@ func TestEachKeyTypeVerifies(t *testing.T) {
 func TestInvalidTokensAreRefused(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	settings.Audience = "acfl"
-	verifier := require.Value(NewVerifier(settings))
+	verifier := require.Value(NewVerifier(settings, discardLogger))
 	signToken := func(method jwt.SigningMethod, key any, change func(header map[string]any, claims jwt.MapClaims)) string {
 		claims := jwt.MapClaims{"sub": "alice", "aud": "acfl", "exp": time.Now().Add(time.Hour).Unix()}
 		token := jwt.NewWithClaims(method, claims)
@@ -110,7 +110,7 @@ func TestAudienceAndIssuerMustMatchTheirSettings(t *testing.T) {
 	pairs := [][2]string{{"", ""}, {"a", ""}, {"b", ""}, {"", "a"}, {"", "b"}, {"a", "b"}}
 	for _, configured := range pairs {
 		settings.Audience, settings.Issuer = configured[0], configured[1]
-		verifier := require.Value(NewVerifier(settings))
+		verifier := require.Value(NewVerifier(settings, discardLogger))
 		for _, claimed := range pairs {
 			signer.Audience, signer.Issuer = claimed[0], claimed[1]
 			if _, err := verifier.Verify(require.Value(signer.IssueToken("alice", time.Hour))); (err == nil) != (claimed == configured) {
@@ -120,10 +120,20 @@ func TestAudienceAndIssuerMustMatchTheirSettings(t *testing.T) {
 	}
 }
 
+func TestIssuerAliasIsAccepted(t *testing.T) {
+	settings, signer, _ := createSettings(t)
+	settings.Issuer, settings.IssuerAliases = "https://accounts.google.com", []string{"accounts.google.com", ""}
+	verifier := require.Value(NewVerifier(settings, discardLogger))
+	for issuer, expected := range map[string]Identity{settings.Issuer: aliceIdentity, "accounts.google.com": aliceIdentity, "google.com": {}, "": {}} {
+		signer.Issuer = issuer
+		requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), expected)
+	}
+}
+
 func TestCachedTokenExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		settings, signer, _ := createSettings(t)
-		verifier, token := require.Value(NewVerifier(settings)), require.Value(signer.IssueToken("alice", time.Hour))
+		verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
 		requireIdentity(t, verifier, token, aliceIdentity)
 		time.Sleep(time.Hour + clockLeeway + time.Second)
 		requireIdentity(t, verifier, token, Identity{})
@@ -132,7 +142,7 @@ func TestCachedTokenExpires(t *testing.T) {
 
 func TestReloadRotatesKeysAndSurvivesInvalidFiles(t *testing.T) {
 	settings, oldSigner, adminToken := createSettings(t)
-	verifier, newSigner := require.Value(NewVerifier(settings)), require.Value(GenerateSigner())
+	verifier, newSigner := require.Value(NewVerifier(settings, discardLogger)), require.Value(GenerateSigner())
 	oldToken, newToken := require.Value(oldSigner.IssueToken("alice", time.Hour)), require.Value(newSigner.IssueToken("alice", time.Hour))
 	requireIdentity(t, verifier, oldToken, aliceIdentity)
 	requireIdentity(t, verifier, newToken, Identity{})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -74,14 +75,15 @@ func (t TLS) IsEnabled() bool { return t != TLS{} }
 
 // Auth is the [auth] section.
 type Auth struct {
-	ClientKeysDirectory string `toml:"client_keys_directory" comment:"Public keys that verify client tokens, each named KID.pem. Reloaded on SIGHUP."`
-	OperatorTokensFile  string `toml:"operator_tokens_file" comment:"Lines of 'ROLE SHA256', as 'acfl token operator' prints them. Reloaded on SIGHUP."`
-	Audience            string `toml:"audience" comment:"The aud claim of client tokens. If empty, they must have none."`
-	Issuer              string `toml:"issuer" comment:"The iss claim of client tokens. If empty, they must have none."`
+	ClientKeysDirectory string   `toml:"client_keys_directory" comment:"Public keys that verify client tokens, as KID.pem, *.jwks or *.json. Reloaded on SIGHUP."`
+	OperatorTokensFile  string   `toml:"operator_tokens_file" comment:"Lines of 'ROLE SHA256', as 'acfl token operator' prints them. Reloaded on SIGHUP."`
+	Audience            string   `toml:"audience" comment:"The aud claim of client tokens. If empty, they must have none."`
+	Issuer              string   `toml:"issuer" comment:"The iss claim of client tokens. If empty, they must have none."`
+	IssuerAliases       []string `toml:"issuer_aliases,omitempty" comment:"Other spellings of the issuer that its tokens use."`
 }
 
 // IsEnabled reports whether requests need a bearer token.
-func (a Auth) IsEnabled() bool { return a != Auth{} }
+func (a Auth) IsEnabled() bool { return !reflect.ValueOf(a).IsZero() }
 
 // Tickets is the [tickets] section.
 type Tickets struct {

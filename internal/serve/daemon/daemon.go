@@ -174,7 +174,7 @@ func (d *daemon) loadCredentials() (err error) {
 		}
 	}
 	if d.Config.Auth.IsEnabled() {
-		if d.verifier, err = auth.NewVerifier(d.Config.Auth); err != nil {
+		if d.verifier, err = auth.NewVerifier(d.Config.Auth, d.Logger); err != nil {
 			return err
 		}
 	}

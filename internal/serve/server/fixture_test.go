@@ -243,7 +243,7 @@ func createTokens(t *testing.T) (*auth.Verifier, map[auth.Role]string) {
 	settings := config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: filepath.Join(directory, "tokens")}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, signer.KeyID+".pem"), signer.EncodePublicKey(), 0o600))
 	require.NoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine), 0o600))
-	verifier, err := auth.NewVerifier(settings)
+	verifier, err := auth.NewVerifier(settings, slog.Default())
 	require.NoError(t, err)
 	return verifier, map[auth.Role]string{auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken}
 }
