@@ -32,9 +32,9 @@ func (s suspects) selectNodes(candidates []uint64) []uint64 {
 }
 
 // listAvailableVoters omits the voters that are unreachable, and those that cannot know the sealed epoch yet.
-func (d *driver) listAvailableVoters() (voters []uint64) {
-	for _, member := range d.Ledger.Replica.GetStatus().Members {
-		if member.Voter && (member.NodeID == d.NodeID || !member.Recovering && d.Transport.IsReachable(member.NodeID)) {
+func (r *Runner) listAvailableVoters() (voters []uint64) {
+	for _, member := range r.Ledger.Replica.GetStatus().Members {
+		if member.Voter && (member.NodeID == r.NodeID || !member.Recovering && r.Transport.IsReachable(member.NodeID)) {
 			voters = append(voters, member.NodeID)
 		}
 	}

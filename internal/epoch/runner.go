@@ -26,14 +26,14 @@ import (
 	"github.com/acfl/acfl/internal/storage/sample"
 )
 
-// Each node plans an epoch itself. So the version in the names of the steps must rise, with ledger.FormatVersion, in every
+// Each node plans an epoch itself. So the version in the names of the steps must rise, with the ledger's format version, in every
 // release that changes the plan: a node of another release then refuses the work, and no epoch mixes two plans.
 var (
-	methodProbe             = transport.Method{Name: "epoch.v2.Probe"}
-	methodSumSlice          = transport.Method{Name: "epoch.v2.SumSlice", Background: true}
-	methodGetPartialSums    = transport.Method{Name: "epoch.v2.GetPartialSums", Background: true}
-	methodGetSamples        = transport.Method{Name: "epoch.v2.GetSamples", Background: true}
-	methodAdvanceSeeds      = transport.Method{Name: "epoch.v2.AdvanceSeeds", Background: true}
+	methodProbe             = transport.Method{Name: "epoch.v3.Probe"}
+	methodSumSlice          = transport.Method{Name: "epoch.v3.SumSlice", Background: true}
+	methodGetPartialSums    = transport.Method{Name: "epoch.v3.GetPartialSums", Background: true}
+	methodGetSamples        = transport.Method{Name: "epoch.v3.GetSamples", Background: true}
+	methodAdvanceSeeds      = transport.Method{Name: "epoch.v3.AdvanceSeeds", Background: true}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 	methodForgetClient      = transport.Method{Name: "epoch.v1.ForgetClient"}
 )

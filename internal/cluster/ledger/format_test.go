@@ -9,24 +9,41 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// A replica that knows only version 1 must follow the log up to the first catalog of version 2, and no further.
+// A replica of an earlier version must follow the log up to the first catalog of the latest version, and no further.
 func TestFormatVersionRisesWithTheFirstCatalog(t *testing.T) {
-	h := newEmptyHarness(t)
-	expectVersions := func(command *ledgerpb.Command, expected uint32) {
-		t.Helper()
-		h.expectApplied(command)
-		require.NoError(t, h.Load(h.store))
-		if stored := h.GetView().Control.FormatVersion; command.FormatVersion != expected || stored != expected {
-			t.Errorf("command %v left the stored version %d, expected version %d in both", command, stored, expected)
+	for _, storedVersion := range []uint32{Format1, Format2} {
+		h := newEmptyHarness(t)
+		expectActive := func(command *ledgerpb.Command, isExpected bool) {
+			t.Helper()
+			require.NoError(t, h.Load(h.store))
+			if view := h.GetView(); view.IsFormatActive(Format3) != isExpected || !view.IsFormatActive(storedVersion) {
+				t.Errorf("command %v changed the stored version from %d to %d", command, storedVersion, view.Control.FormatVersion)
+			}
 		}
-	}
-	create := &ledgerpb.CreateTask{Generation: 1, Task: &ledgerpb.Task{Id: "task"}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1}}, NextSeedId: 2}}
-	h.applyEncoded(require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 1, Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})))
-	batch := &ledgerpb.AcceptBatch{Accepts: []*ledgerpb.Accept{h.buildAccept("client", 1, "body", 1)}}
-	expectVersions(&ledgerpb.Command{Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: batch}}, 1)
-	expectVersions(h.buildSeal(), 1)
-	expectVersions(wrapPublish(h.buildPublish()), 2)
+		create := &ledgerpb.CreateTask{Generation: 1, Task: &ledgerpb.Task{Id: "task"}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1}}, NextSeedId: 2}}
+		h.expectAppliedInFormat(storedVersion, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
+		batch := &ledgerpb.AcceptBatch{Accepts: []*ledgerpb.Accept{h.buildAccept("client", 1, "body", 1)}}
+		for _, command := range []*ledgerpb.Command{{Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: batch}}, h.buildSeal()} {
+			if h.expectApplied(command); command.FormatVersion > storedVersion {
+				t.Errorf("command %v would stop a replica of version %d", command, storedVersion)
+			}
+			expectActive(command, false)
+		}
+		rejected := wrapPublish(&ledgerpb.Publish{Epoch: 9})
+		h.expectRejected(rejected)
+		expectActive(rejected, false)
+		publish := wrapPublish(h.buildPublish())
+		h.expectApplied(publish)
+		expectActive(publish, true)
 
-	_, err := h.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 3, Kind: h.buildSeal().Kind})))
-	require.ErrorContains(t, err, "format version 3")
+		_, err := h.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 4, Kind: h.buildSeal().Kind})))
+		require.ErrorContains(t, err, "format version 4")
+	}
+}
+
+// expectAppliedInFormat applies command as a node of an earlier release would have encoded it.
+func (h *harness) expectAppliedInFormat(version uint32, command *ledgerpb.Command) {
+	h.Helper()
+	command.FormatVersion = version
+	require.NoError(h, h.applyEncoded(require.Value(proto.Marshal(command))).Rejection)
 }

@@ -28,7 +28,7 @@ func writeSample(store kv.Store, namespace uint32, sample *ledgerpb.GroupSample)
 	writeRecord(store, buildKey(historyPrefix, namespace, binary.BigEndian.AppendUint32(encodeUint64(sample.Group), sample.Slot)), sample)
 }
 
-// assignReleaseCounts sets the release count of each seed, unless publish is of release 0.1.x and so has no samples.
+// assignReleaseCounts sets the release count of each seed, unless publish is of Format1 and so has no samples.
 func (l *Ledger) assignReleaseCounts(publish *ledgerpb.Publish) {
 	if len(publish.Samples) == 0 {
 		return
@@ -42,7 +42,7 @@ func (l *Ledger) assignReleaseCounts(publish *ledgerpb.Publish) {
 }
 
 // recordHistory stores the samples of the catalog that was just installed. previous is the view before it.
-// Without samples it writes nothing, so that the state hash equals that of a replica of release 0.1.x.
+// A Publish of Format1, which a stored log can hold, has no samples and writes nothing.
 func (l *Ledger) recordHistory(store kv.Store, previous *View, samples []*ledgerpb.GroupSample) {
 	if len(samples) == 0 {
 		return

@@ -65,7 +65,7 @@ func TestOnlyTheLastEndedGroupsKeepTheirHistory(t *testing.T) {
 	}
 }
 
-// During a rolling upgrade, a replica must store the same bytes as one of release 0.1.x.
+// A replica that replays a log of Format1 must store the same bytes as the peers that applied it before their upgrade.
 func TestPublishWithoutSamplesStoresNoHistory(t *testing.T) {
 	h := newHarness(t)
 	h.expectApplied(h.buildSeal())

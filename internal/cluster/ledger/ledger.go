@@ -19,21 +19,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// A command has the lowest format version whose replicas handle it safely, and the stored state has the highest
-// version that was applied to it. A replica stops at a version that it does not know.
-const (
-	baseFormatVersion = 1
-	// FormatVersion is the version of a catalog with named vectors, whose blobs a replica of version 1 would collect.
-	FormatVersion = 2
-)
-
-func checkFormatVersion(subject string, version uint32) error {
-	if version < baseFormatVersion || version > FormatVersion {
-		return fmt.Errorf("%s has format version %d, expected %d to %d; upgrade this node", subject, version, baseFormatVersion, FormatVersion)
-	}
-	return nil
-}
-
 // ErrRejected is wrapped by the result of a command that was refused and changed nothing.
 var ErrRejected = errors.New("rejected by the ledger")
 
@@ -53,7 +38,7 @@ type Ledger struct {
 // New returns an empty ledger.
 func New() *Ledger {
 	return &Ledger{view: View{
-		Control: &ledgerpb.Control{FormatVersion: baseFormatVersion},
+		Control: &ledgerpb.Control{FormatVersion: Format1},
 		Catalog: &ledgerpb.Catalog{},
 	}}
 }
@@ -92,15 +77,6 @@ func (l *Ledger) Load(reader kv.Reader) error {
 		}
 		return true
 	})
-}
-
-// EncodeCommand returns the Raft entry of command.
-func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
-	command.FormatVersion = baseFormatVersion
-	if command.GetCreateTask() != nil || command.GetPublish() != nil {
-		command.FormatVersion = FormatVersion
-	}
-	return proto.Marshal(command)
 }
 
 // Result is the result of a command.

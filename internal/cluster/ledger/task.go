@@ -46,7 +46,7 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 	// The other namespaces hold the records of restores that neither finished nor were aborted.
 	// They also hold the samples of aborted restores: a command of version 1 must have the same writes on every release.
 	prefixes := namespacedPrefixes
-	if formatVersion > baseFormatVersion {
+	if formatVersion >= Format2 {
 		prefixes = append([]byte{historyPrefix}, prefixes...)
 	}
 	for _, prefix := range prefixes {

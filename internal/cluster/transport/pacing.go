@@ -25,7 +25,6 @@ const (
 	// foregroundTimeout is the time after a bulk call for which background frames are paced.
 	foregroundTimeout = 200 * time.Millisecond
 	// backgroundCallFlag marks the ID of a Background call, so that its reply is paced too.
-	// A node of release 0.1.1 reads it as a pacing of 1 ms.
 	backgroundCallFlag = 1 << 48
 
 	// SteadyPacingDuration is the time that a caller should allow for the pacing of one period.

@@ -27,6 +27,9 @@ func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, 
 	if view.HasTask() {
 		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "the cluster trains task %s; a restore needs a cluster with no task", view.Control.Task.Id)
 	}
+	if err := c.requireUpgradedVoters(ctx); err != nil {
+		return api.Event{}, err
+	}
 	switch sequence, err := backup.Restore(ctx, c.Ledger, c.Catalog, input, c.Now()); {
 	case errors.Is(err, backup.ErrInvalid):
 		return api.Event{}, api.NewProblem(api.CodeMalformedBody, "%v", err)

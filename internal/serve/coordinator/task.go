@@ -99,6 +99,9 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, 
 }
 
 func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error {
+	if err := c.requireUpgradedVoters(ctx); err != nil {
+		return err
+	}
 	settings, err := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}.Encode()
 	if err != nil {
 		return api.NewProblem(api.CodeInvalidSettings, "%v", err)

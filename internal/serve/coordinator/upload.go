@@ -17,8 +17,6 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-const minPackedFormatVersion = 2
-
 // Upload makes an update durable, has the ledger accept it, and returns the receipt.
 func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error) {
 	ctx, end := c.beginRequest(ctx, request.Body)
@@ -91,9 +89,8 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		return err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
-	// Nodes of 0.1.x compute the epochs until the ledger's format changes, and could not sum this update.
-	if parsed.IsPacked && c.Ledger.GetView().Control.FormatVersion < minPackedFormatVersion {
-		return api.NewProblem(api.CodeUnavailable, "packed updates are accepted once every node is upgraded from 0.1.x and an epoch is published")
+	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
+		return err
 	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
 		return err

@@ -68,7 +68,9 @@ func TestDataDirectoriesOfEveryReleaseOpen(t *testing.T) {
 		publishedCount, unpublishedCount := len(manifest.PublishedReceipts), len(manifest.UnpublishedReceipts)
 		c.expectUpdateCounts(publishedCount+unpublishedCount, publishedCount)
 
-		if !c.sendUpload(1, manifest.Resend).Duplicate || c.sendUpload(2, manifest.Unsent).Duplicate {
+		isResendDuplicate := c.sendUpload(1, manifest.Resend).Duplicate
+		c.flushEpoch(2)
+		if !isResendDuplicate || c.sendUpload(2, manifest.Unsent).Duplicate {
 			c.Error("expected Resend to be a duplicate, and Unsent to be accepted")
 		}
 		c.flushEpoch(1)

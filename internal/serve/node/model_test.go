@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -23,23 +22,6 @@ func encodePackedBody(delta []float32) []byte {
 	builder.AddTensor(require.Value(tensor.Parse(encodeBody(0, -1))).Tensors[0])
 	builder.AddUnbiased([]tensor.Array{{Name: "w", Shape: []int{len(delta)}, Values: delta}}, rand.NewPCG(1, 1))
 	return builder.Encode()
-}
-
-func TestPackedUpdateWaitsForTheFirstEpochAfterAnUpgrade(t *testing.T) {
-	runWithEachFixture(t, func(t *testing.T, directory string, manifest fixtureManifest) {
-		if isEarlier, _ := filepath.Match("0.1.*", filepath.Base(directory)); !isEarlier {
-			t.Skip("this release sums packed updates")
-		}
-		c := newCluster(t, fixtureNodeCount)
-		c.extractDataDirectories(filepath.Join(directory, fixtureDataFile))
-		c.startNodes()
-		c.expectContent(manifest.Content)
-		manifest.Unsent.Body = encodePackedBody(slices.Repeat([]float32{1}, testParameterCount))
-		_, err := c.getCoordinator(1).Upload(c.ctx, manifest.Unsent)
-		require.ErrorContains(t, err, "packed updates are accepted once every node is upgraded")
-		c.flushEpoch(1)
-		c.sendUpload(1, manifest.Unsent)
-	})
 }
 
 func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {

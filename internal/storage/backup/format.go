@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -20,8 +19,11 @@ import (
 //	length (4) | checksum (8) | backuppb.Record (length)
 //
 // The checksum is the record's XXH3, seeded with the previous frame's checksum, so a missing frame is detected too.
-// Version 2 differs from version 1 only in that its catalog may have named vectors.
-var fileHeader, version1Header = []byte("acfl backup 2\n"), []byte("acfl backup 1\n")
+// The version is the ledger format of the records.
+const fileHeader = "acfl backup 3\n"
+
+// checksumSeeds holds the seed of the first checksum for each readable header. From version 3 it detects a damaged version digit.
+var checksumSeeds = map[string]uint64{"acfl backup 1\n": 0, "acfl backup 2\n": 0, fileHeader: 3}
 
 // maxRecordBytes fits the largest blob, which is a task that release 0.1.x stored in one part.
 const maxRecordBytes = 129 << 20
@@ -40,8 +42,8 @@ type frameWriter struct {
 }
 
 func newFrameWriter(writer io.Writer) (*frameWriter, error) {
-	_, err := writer.Write(fileHeader)
-	return &frameWriter{writer: writer}, err
+	_, err := io.WriteString(writer, fileHeader)
+	return &frameWriter{writer: writer, checksum: checksumSeeds[fileHeader]}, err
 }
 
 func (w *frameWriter) writeRecord(record *backuppb.Record) error {
@@ -65,10 +67,12 @@ type frameReader struct {
 
 func newFrameReader(reader io.Reader) (*frameReader, error) {
 	buffered, header := bufio.NewReader(reader), make([]byte, len(fileHeader))
-	if _, err := io.ReadFull(buffered, header); err != nil || !bytes.Equal(header, fileHeader) && !bytes.Equal(header, version1Header) {
-		return nil, fmt.Errorf("%w: the file does not start with %q or %q", ErrInvalid, fileHeader, version1Header)
+	_, err := io.ReadFull(buffered, header)
+	seed, isReadable := checksumSeeds[string(header)]
+	if err != nil || !isReadable {
+		return nil, fmt.Errorf("%w: the file does not start with %q or an earlier version", ErrInvalid, fileHeader)
 	}
-	return &frameReader{reader: buffered}, nil
+	return &frameReader{reader: buffered, checksum: seed}, nil
 }
 
 func (r *frameReader) readRecord() (*backuppb.Record, error) {

@@ -21,8 +21,7 @@ export function createEventMarker(event, x, y) {
 }
 
 // Returns the parts of the description, in which each mention of one of the event's groups is a link.
-// Behind a load balancer, a node of release 0.1.x can send an event with neither field.
-function linkGroups({ description = "", labels = [] }) {
+function linkGroups({ description, labels = [] }) {
   return description.split(/(group (?:r\d+\.)?\d+)/).map((part) => {
     const label = labels.find((candidate) => part === `group ${formatGroupId(candidate)}`);
     return label ? createHtml("a", { href: getGroupUrl(label.id) }, part) : part;

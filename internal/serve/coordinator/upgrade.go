@@ -1,0 +1,24 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/acfl/acfl/api"
+)
+
+// requireFormat refuses a request that nodes of a ledger format before version could not apply. subject names what it contains.
+func (c *Coordinator) requireFormat(version uint32, subject string) error {
+	if view := c.Ledger.GetView(); !view.IsFormatActive(version) {
+		return api.NewProblem(api.CodeUnavailable, "%s needs ledger format %d, and the cluster has format %d until every node is upgraded and an epoch is published",
+			subject, version, view.Control.FormatVersion)
+	}
+	return nil
+}
+
+// requireUpgradedVoters refuses a request that installs a first catalog, which would stop the nodes of an earlier release.
+func (c *Coordinator) requireUpgradedVoters(ctx context.Context) error {
+	if outdated := c.Epochs.ListOutdatedVoters(ctx); len(outdated) > 0 {
+		return api.NewProblem(api.CodeOperationRejected, "nodes %v run an earlier release; upgrade them first", outdated)
+	}
+	return nil
+}
