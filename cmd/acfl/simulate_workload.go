@@ -46,6 +46,9 @@ func newMixtureFlags(m *workload.Mixture) *pflag.FlagSet {
 	flags.IntVar(&m.MedianTokenCount, "tokens", m.MedianTokenCount, "median size of a client's training text")
 	flags.Float64Var(&m.TokenCountSpread, "token-spread", m.TokenCountSpread, "standard deviation of the logarithm of that size")
 	flags.Float64Var(&m.QuirkShare, "quirk-share", m.QuirkShare, "share of a client's tokens from its personal vocabulary")
+	flags.IntVar(&m.TopicCount, "topics", m.TopicCount, "topics of each community; its dialects share them")
+	flags.IntVar(&m.ClientTopicCount, "client-topics", m.ClientTopicCount, "topics that each client mixes, if --topics is positive")
+	flags.Float64Var(&m.TopicShare, "topic-share", m.TopicShare, "share of a client's tokens from its topics, if --topics is positive")
 	flags.Float64Var(&m.DriftShare, "drift-share", m.DriftShare, "share of clients that draw a new community during the trace")
 	flags.Float64Var(&m.FaultyShare, "faulty-share", m.FaultyShare, "share of clients that send negated, scaled or random updates")
 	return flags

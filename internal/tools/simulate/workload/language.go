@@ -129,18 +129,22 @@ func (l *language) newSampler() sampler {
 	return s
 }
 
-// sampleText draws each token from quirks with probability quirkShare, and otherwise from the language.
-func (s sampler) sampleText(tokenCount int, quirks []uint16, quirkShare float64, random *rand.Rand) []uint16 {
-	tokens, token := make([]uint16, tokenCount), uint16(random.IntN(len(s)))
-	for i := range tokens {
-		if random.Float64() < quirkShare {
-			token = quirks[random.IntN(len(quirks))]
-		} else {
-			token = uint16(sampleIndex(s[token], random))
+// sampleText returns tokenCount tokens of the language, as author writes it.
+func (s sampler) sampleText(tokenCount int, author author, random *rand.Rand) []uint16 {
+	// A phrase has phraseTokenCount tokens, so this rate gives the phrases topicShare of all tokens.
+	phraseRate := author.topicShare / (author.topicShare + phraseTokenCount*(1-author.topicShare))
+	tokens := append(make([]uint16, 0, tokenCount+phraseTokenCount), uint16(random.IntN(len(s))))
+	for len(tokens) <= tokenCount {
+		switch {
+		case phraseRate > 0 && random.Float64() < phraseRate:
+			tokens = append(tokens, author.samplePhrase(random)...)
+		case random.Float64() < author.quirkShare:
+			tokens = append(tokens, author.quirks[random.IntN(len(author.quirks))])
+		default:
+			tokens = append(tokens, uint16(sampleIndex(s[tokens[len(tokens)-1]], random)))
 		}
-		tokens[i] = token
 	}
-	return tokens
+	return tokens[1 : 1+tokenCount]
 }
 
 // sampleIndex draws an index in proportion to the weights whose cumulative sums are given.

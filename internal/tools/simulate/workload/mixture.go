@@ -27,6 +27,9 @@ type Mixture struct {
 	TokenCountSpread float64
 	// QuirkShare is the share of a client's tokens that come from its personal vocabulary.
 	QuirkShare float64
+	// A community has TopicCount topics, which its dialects share. A client takes TopicShare of its tokens from ClientTopicCount of them.
+	TopicCount, ClientTopicCount int
+	TopicShare                   float64
 	// DriftShare is the share of clients that move to another community.
 	DriftShare, FaultyShare float64
 }
@@ -40,7 +43,7 @@ func DefaultMixture() Mixture {
 		},
 		ClientCount: 6000, CommunityCount: 30, DialectCount: 8, MinCommunitySize: 30, VocabularySize: 512,
 		CommunityDivergence: 0.4, DialectDivergence: 0.2, Shape: ShapeDense,
-		MedianTokenCount: 600, TokenCountSpread: 0.7, QuirkShare: 0.02,
+		MedianTokenCount: 600, TokenCountSpread: 0.7, QuirkShare: 0.02, ClientTopicCount: 3, TopicShare: 0.2,
 	}
 }
 
@@ -62,7 +65,6 @@ const (
 	dialectParentCount   = 3
 	publicTokenCount     = 100_000
 	testTokenCount       = 200
-	quirkTokenCount      = 12
 	// Training data sizes are limited to this factor on either side of the median.
 	maxSizeFactor = 8
 )
@@ -76,13 +78,16 @@ func (m Mixture) Validate() error {
 		checkRange("the community count", m.CommunityCount, 1, 1000),
 		checkRange("the dialect count", m.DialectCount, 0, m.CommunityCount-1),
 		checkRange("the smallest community size", m.MinCommunitySize, 1, 100_000),
-		checkRange("the client count", m.ClientCount, m.CommunityCount*m.MinCommunitySize, 1_000_000),
+		checkRange("the client count", m.ClientCount, m.CommunityCount*m.MinCommunitySize, 2_000_000),
 		checkRange("the vocabulary size", m.VocabularySize, 16, model.MaxVocabularySize),
 		checkRange("the community divergence", m.CommunityDivergence, 0, 2),
 		checkRange("the dialect divergence", m.DialectDivergence, 0, 2),
 		checkRange("the median token count", m.MedianTokenCount, 2*maxSizeFactor, 100_000),
 		checkRange("the token count spread", m.TokenCountSpread, 0, 5),
 		checkRange("the quirk share", m.QuirkShare, 0, 1),
+		checkRange("the topic count", m.TopicCount, 0, 10_000),
+		checkRange("the number of topics of a client", m.ClientTopicCount, 1, 100),
+		checkRange("the topic share", m.TopicShare, 0, 1),
 		checkRange("the drift share", m.DriftShare, 0, 1),
 		checkRange("the faulty share", m.FaultyShare, 0, 1),
 		m.validateTraffic(m.CommunityCount),
@@ -97,11 +102,12 @@ func Generate(m Mixture, seed uint64) (*Workload, error) {
 	random := rand.New(rand.NewPCG(seed, streamClients))
 	architecture := model.NewNextToken(m.VocabularySize)
 	public := newLanguage(m.VocabularySize, random)
-	publicText := public.newSampler().sampleText(publicTokenCount, nil, 0, random)
+	publicText := public.newSampler().sampleText(publicTokenCount, author{}, random)
 	w := newTextWorkload("generated", architecture, architecture.NewDataset(publicText), seed)
 	activities := m.assignActivities(m.CommunityCount, random)
 	memberships, phasesByCommunity := m.createClients(w, activities, random)
 	var parents []*language
+	topics := make([][][]uint16, m.CommunityCount)
 	regularCount := m.CommunityCount - m.DialectCount
 	for community, phases := range phasesByCommunity {
 		name := fmt.Sprintf("community-%02d", community)
@@ -109,14 +115,18 @@ func Generate(m Mixture, seed uint64) (*Workload, error) {
 		if community >= regularCount {
 			parent := (community - regularCount) % len(parents)
 			name, source, divergence = fmt.Sprintf("dialect-%02d-of-%02d", community, parent), parents[parent], m.DialectDivergence
+			topics[community] = topics[parent]
 		}
 		derived := source.deriveLanguage(m.Shape, divergence, random)
 		if community < min(dialectParentCount, regularCount) {
 			parents = append(parents, derived)
 		}
 		sampler := derived.newSampler()
+		if community < regularCount {
+			topics[community] = m.sampleTopics(sampler, random)
+		}
 		for _, phase := range phases {
-			train, test := m.sampleClientText(sampler, random)
+			train, test := m.sampleClientText(sampler, m.sampleAuthor(topics[community], random), random)
 			if activities[community] == activityDeparting {
 				test = nil // A community that has left is served no model, so it is not scored.
 			}
@@ -168,12 +178,7 @@ func (m Mixture) createClients(w *Workload, activities []activity, random *rand.
 	return memberships, phases
 }
 
-func (m Mixture) sampleClientText(s sampler, random *rand.Rand) (train, test []uint16) {
-	quirks := make([]uint16, quirkTokenCount)
-	for i := range quirks {
-		quirks[i] = uint16(random.IntN(m.VocabularySize))
-	}
+func (m Mixture) sampleClientText(s sampler, a author, random *rand.Rand) (train, test []uint16) {
 	sizeFactor := min(max(math.Exp(m.TokenCountSpread*random.NormFloat64()), 1.0/maxSizeFactor), maxSizeFactor)
-	return s.sampleText(int(sizeFactor*float64(m.MedianTokenCount)), quirks, m.QuirkShare, random),
-		s.sampleText(testTokenCount, quirks, m.QuirkShare, random)
+	return s.sampleText(int(sizeFactor*float64(m.MedianTokenCount)), a, random), s.sampleText(testTokenCount, a, random)
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"gonum.org/v1/gonum/floats"
+
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/tools/simulate/model"
 )
@@ -48,6 +50,33 @@ func TestGenerateFollowsTheMixture(t *testing.T) {
 	again, _ := Generate(m, 1)
 	if !slices.Equal(w.Trace, again.Trace) || !slices.Equal(w.InitialParameters, again.InitialParameters) {
 		t.Error("the same seed gave another workload")
+	}
+}
+
+func TestAuthorTakesTopicShareOfTokensFromItsTopics(t *testing.T) {
+	const vocabularySize, topicCount, authorCount, tokenCount = 16, 50, 400, 500
+	m, random := DefaultMixture(), rand.New(rand.NewPCG(1, 1))
+	m.VocabularySize = vocabularySize
+	// Topic i repeats the token vocabularySize + i, which the language lacks.
+	var topics [][]uint16
+	for index := range uint16(topicCount) {
+		topics = append(topics, slices.Repeat([]uint16{vocabularySize + index}, topicTokenCount))
+	}
+	s, shares := slices.Repeat(newLanguage(vocabularySize, random).newSampler()[:1], vocabularySize+topicCount), make([]float64, topicCount)
+	for range authorCount {
+		isUsed := map[uint16]bool{}
+		for _, token := range s.sampleText(tokenCount, m.sampleAuthor(topics, random), random) {
+			if token >= vocabularySize {
+				isUsed[token] = true
+				shares[token-vocabularySize] += 1.0 / (authorCount * tokenCount)
+			}
+		}
+		if len(isUsed) > m.ClientTopicCount {
+			t.Fatalf("an author uses %d topics, expected at most %d", len(isUsed), m.ClientTopicCount)
+		}
+	}
+	if total := floats.Sum(shares); math.Abs(total-m.TopicShare) > 0.01 || shares[0] < 3*shares[9] {
+		t.Errorf("the topics have the shares %v, expected a sum of %g and Zipf's law", shares, m.TopicShare)
 	}
 }
 
