@@ -135,6 +135,9 @@ const (
 	StatisticMean     Statistic = "mean"
 	StatisticVariance Statistic = "variance"
 	StatisticNone     Statistic = "none"
+	// StatisticUnknown marks a tensor that is named by its index, and can be a running statistic or a weight.
+	// It is averaged, and has a gradient in the signature. It occurs only in TensorSchema.
+	StatisticUnknown Statistic = "unknown"
 )
 
 // Limits are the bounds beyond which an update is refused.

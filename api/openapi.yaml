@@ -544,7 +544,7 @@ components:
         dtype: {type: string, description: A safetensors dtype}
         shape: {type: array, items: {type: integer}}
         trainable: {type: boolean}
-        statistic: {type: string, enum: [mean, variance], description: "Set for a running statistic, which is uploaded as a delta, averaged, and always served as F32"}
+        statistic: {type: string, enum: [mean, variance, unknown], description: "Set for a running statistic, which is uploaded as a delta, averaged, and always served as F32. An unknown one can also be a weight"}
         aliases: {type: array, items: {type: string}}
     Limits:
       type: object

@@ -1,7 +1,5 @@
 """acfl.flower against a real node, with a client written as Flower's tutorials write one."""
 
-import json
-
 import numpy as np
 import pytest
 import torch
@@ -136,22 +134,34 @@ def test_round_uploads_result_of_fit(cluster, reference):
     assert learner.evaluate(result.parameters, {}) == min(result.losses.values())
 
 
-def test_keras_statistics_are_recognized_by_order():
-    module = nn.Sequential(nn.Linear(2, 3), nn.BatchNorm1d(3), nn.Linear(3, 3), nn.LayerNorm(3))
-    arrays = [tensor.numpy() for tensor in module.state_dict().values() if tensor.ndim]
+@pytest.mark.parametrize(
+    "arrays",
+    [
+        [np.ones(2), np.array([-0.7, 0.2]), np.array(0)],
+        [np.ones(2), np.zeros(2), np.zeros(2), np.full(2, 0.25)],
+    ],
+    ids=["batch_norm_without_statistics", "weights_that_resemble_batch_norm"],
+)
+def test_weight_is_never_treated_as_variance(cluster, arrays):
+    task = cluster.create_task(encode_task(arrays))
+    name = [schema.name for schema in task.tensors if schema.trainable][-1]
+    clients = [acfl.Client(cluster, str(index), None) for index in range(20)]
+    signature = np.ones(task.signature_size)
+    for _ in range(3):
+        for client in clients:
+            assignment = client.check_in(signature)
+            client.upload(assignment, {**assignment.parameters, name: np.array([-0.8, 0.2])}, 1)
+        cluster.flush()
+    assert clients[0].check_in(signature).parameters[name][0] < -0.5
 
-    def get_statistics(**options):
-        return json.loads(decode_tensors(encode_task(arrays, **options))[1]["acfl"])["statistics"]
 
-    assert get_statistics() == {"4": "mean", "5": "variance"}
-    assert get_statistics(frozen_indices=[4], statistics={"5": "none"}) == {"5": "none"}
-
-
-@pytest.mark.parametrize("array_count", [5, 4], ids=["pytorch", "keras"])
-def test_served_variance_stays_between_initial_and_reported_values(cluster, proxy, array_count):
+@pytest.mark.parametrize(
+    "last_arrays", [[np.array(0)], [], [np.zeros(3)]], ids=["pytorch", "keras", "keras_with_prelu"]
+)
+def test_served_variance_stays_between_initial_and_reported_values(cluster, proxy, last_arrays):
     arrays = [tensor.numpy() for tensor in nn.BatchNorm1d(3).state_dict().values()]
-    cluster.create_task(encode_task(arrays[:array_count]))
-    signature = cluster.get_reference().compute_signature({"0": np.ones(3), "1": np.ones(3)})
+    task = cluster.create_task(encode_task(arrays[:4] + last_arrays))
+    signature = np.ones(task.signature_size)
     proxied_cluster = acfl.Cluster(proxy.url)
     clients = [acfl.Client(proxied_cluster, str(index), None) for index in range(20)]
     for _ in range(3):

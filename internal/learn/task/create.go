@@ -3,6 +3,7 @@ package task
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -22,17 +23,26 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 	if err := ValidateClientConfig(options.ClientConfig, nil); err != nil {
 		return nil, nil, api.NewProblem(api.CodeInvalidMetadata, "%v", err)
 	}
+	addedMetadata := map[string]string{}
+	// The encoding of parsed options and of strings cannot fail.
 	if aliases := findTiedWeights(file); len(aliases) > 0 {
 		maps.Copy(aliases, options.Aliases)
 		options.Aliases = aliases
-		encoded, err := json.Marshal(options)
-		if err != nil {
-			return nil, nil, err
-		}
-		body = EncodeWithOptions(file, encoded)
+		encoded, _ := json.Marshal(options)
+		addedMetadata[api.MetadataTaskOptions] = string(encoded)
+	}
+	if slices.ContainsFunc(file.Tensors, func(t tensor.Tensor) bool { return getPrecedingName(t.Name) != "" }) {
+		encoded, _ := json.Marshal(findPossibleStatistics(file))
+		addedMetadata[possibleStatisticsKey] = string(encoded)
+	}
+	if len(addedMetadata) > 0 {
+		body = encodeWithMetadata(file, addedMetadata)
 	}
 	created, err := Parse(body)
-	return created, body, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return created, body, created.validateVariances()
 }
 
 // findTiedWeights returns the aliases that safetensors.torch.save_model records: it stores one name of a shared
@@ -50,9 +60,13 @@ func findTiedWeights(file *tensor.File) map[string]string {
 
 // EncodeWithOptions returns file with the JSON api.TaskOptions in options. It keeps the other metadata.
 func EncodeWithOptions(file *tensor.File, options []byte) []byte {
+	return encodeWithMetadata(file, map[string]string{api.MetadataTaskOptions: string(options)})
+}
+
+func encodeWithMetadata(file *tensor.File, addedMetadata map[string]string) []byte {
 	builder := tensor.Builder{Metadata: map[string]string{}}
 	maps.Copy(builder.Metadata, file.Metadata)
-	builder.Metadata[api.MetadataTaskOptions] = string(options)
+	maps.Copy(builder.Metadata, addedMetadata)
 	for _, t := range file.Tensors {
 		builder.AddTensor(t)
 	}

@@ -2,12 +2,14 @@ package task
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // The names that PyTorch, Keras and Flax give to running statistics. They are matched at every start,
@@ -36,39 +38,90 @@ func findNamedStatistics(tensors []api.TensorSchema) map[string]api.Statistic {
 	return found
 }
 
-// findPositionalStatistics handles tensors that are named by index, as Flower's are. A PyTorch BatchNorm
-// ends with two vectors of one length, running_mean and running_var, and the I64 scalar num_batches_tracked.
-func findPositionalStatistics(tensors []api.TensorSchema) map[string]api.Statistic {
-	shapes, found := map[string][]int{}, map[string]api.Statistic{}
-	for _, schema := range tensors {
-		shapes[schema.Name] = schema.Shape
+// possibleStatisticsKey is the metadata key under which ParseNew stores the result of findPossibleStatistics, as a JSON array.
+// It is not part of the task's ID, since it does not affect the sketch.
+const possibleStatisticsKey = "acfl_possible_statistics"
+
+// getPrecedingName returns the name of the tensor before name, if tensors are named by index as Flower's are, and otherwise "".
+func getPrecedingName(name string) string {
+	index, err := strconv.Atoi(name)
+	if err != nil {
+		return ""
 	}
-	for _, schema := range tensors {
-		index, err := strconv.Atoi(schema.Name)
-		if err != nil || schema.DType != "I64" || len(schema.Shape) > 0 {
-			continue
-		}
-		if mean, variance := strconv.Itoa(index-2), strconv.Itoa(index-1); len(shapes[mean]) == 1 && slices.Equal(shapes[mean], shapes[variance]) {
-			found[mean], found[variance] = api.StatisticMean, api.StatisticVariance
-		}
-	}
-	return found
+	return strconv.Itoa(index - 1)
 }
 
-// ListStatisticOverrides returns the api.TaskOptions.Statistics that gives a new task the statistics of tensors.
+// findPossibleStatistics returns the tensors that are named by index and can be running statistics: each vector that
+// is a valid variance, and the equally long one before it.
+//
+// Shapes and values cannot decide more. A bias and LayerNorm's two vectors equal BatchNorm's statistics and a PReLU slope.
+// An optimizer step can make a variance negative, whereas averaging is also correct for a weight, so all of them are averaged.
+func findPossibleStatistics(file *tensor.File) []string {
+	names := []string{}
+	for _, variance := range file.Tensors {
+		if mean, found := findPrecedingVector(file, variance); found {
+			if values, _ := variance.ConvertToFloats(); len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0 {
+				names = append(names, mean.Name, variance.Name)
+			}
+		}
+	}
+	return names
+}
+
+// findPrecedingVector returns the tensor before vector, if both are vectors of one length.
+func findPrecedingVector(file *tensor.File, vector tensor.Tensor) (tensor.Tensor, bool) {
+	preceding, found := file.FindTensor(getPrecedingName(vector.Name))
+	return preceding, found && len(vector.Shape) == 1 && slices.Equal(preceding.Shape, vector.Shape)
+}
+
+// readPossibleStatistics returns the names that ParseNew stored. A task of 0.2.0 or earlier has no such list, and its
+// stored sums cover the two vectors before each I64 scalar, which is the position of PyTorch's num_batches_tracked.
+func readPossibleStatistics(file *tensor.File) (names []string, _ error) {
+	if text, found := file.Metadata[possibleStatisticsKey]; found {
+		if err := json.Unmarshal([]byte(text), &names); err != nil {
+			return nil, api.NewProblem(api.CodeInvalidMetadata, "metadata key %q: %.300v", possibleStatisticsKey, err)
+		}
+		return names, nil
+	}
+	for _, counter := range file.Tensors {
+		variance, _ := file.FindTensor(getPrecedingName(counter.Name))
+		if mean, found := findPrecedingVector(file, variance); found && counter.DType == "I64" && len(counter.Shape) == 0 {
+			names = append(names, mean.Name, variance.Name)
+		}
+	}
+	return names, nil
+}
+
+// ListStatisticOverrides returns the api.TaskOptions.Statistics that gives a new task the declared statistics of tensors.
 func ListStatisticOverrides(tensors []api.TensorSchema) map[string]api.Statistic {
-	named, positional, overrides := findNamedStatistics(tensors), findPositionalStatistics(tensors), map[string]api.Statistic{}
+	named, overrides := findNamedStatistics(tensors), map[string]api.Statistic{}
 	for _, schema := range tensors {
-		if schema.Trainable && schema.Statistic != cmp.Or(named[schema.Name], positional[schema.Name]) {
+		// Training can give a weight the values of a variance.
+		isIndexedVector := getPrecedingName(schema.Name) != "" && len(schema.Shape) == 1
+		if schema.Trainable && schema.Statistic != api.StatisticUnknown && (isIndexedVector || schema.Statistic != named[schema.Name]) {
 			overrides[schema.Name] = cmp.Or(schema.Statistic, api.StatisticNone)
 		}
 	}
 	return overrides
 }
 
+// validateVariances refuses a variance with a negative element, which is a weight that was declared or named as a variance.
+func (t *Task) validateVariances() error {
+	for _, target := range t.trainable {
+		if t.findSchema(target.name).Statistic != api.StatisticVariance {
+			continue
+		}
+		if minimum := slices.Min(t.InitialParameters[target.begin:target.end]); minimum < 0 {
+			return api.NewProblem(api.CodeInvalidMetadata, "variance %q has the negative element %v; if it is a weight, give it the statistic %q",
+				target.name, minimum, api.StatisticNone)
+		}
+	}
+	return nil
+}
+
 // setStatistics marks the running statistics. It follows setID, since tasks that were stored
 // before statistics were recognized must keep their ID.
-func (t *Task) setStatistics(overrides map[string]api.Statistic) error {
+func (t *Task) setStatistics(file *tensor.File, overrides map[string]api.Statistic) error {
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
 		if !t.isTrainable(name) {
 			return api.NewProblem(api.CodeMissingTensor, "statistic %.200q is not a trainable tensor of the model", name)
@@ -77,19 +130,24 @@ func (t *Task) setStatistics(overrides map[string]api.Statistic) error {
 			return api.NewProblem(api.CodeInvalidMetadata, "statistic %q has kind %.40q, expected one of %q", name, overrides[name], kinds)
 		}
 	}
-	named, positional := findNamedStatistics(t.Tensors), findPositionalStatistics(t.Tensors)
+	possibleNames, err := readPossibleStatistics(file)
+	if err != nil {
+		return err
+	}
+	named := findNamedStatistics(t.Tensors)
 	for index := range t.trainable {
 		target := &t.trainable[index]
-		declaredKind := cmp.Or(overrides[target.name], named[target.name])
-		kind := cmp.Or(declaredKind, positional[target.name], api.StatisticNone)
-		if kind == api.StatisticNone {
+		kind := cmp.Or(overrides[target.name], named[target.name])
+		if kind == "" && slices.Contains(possibleNames, target.name) {
+			kind = api.StatisticUnknown
+		}
+		if kind == "" || kind == api.StatisticNone {
 			continue
 		}
 		t.findSchema(target.name).Statistic, target.isStatistic = kind, true
 		t.Statistics = append(t.Statistics, StatisticRange{target.begin, target.end, kind == api.StatisticVariance})
-		// Training gives a statistic no gradient. But Flower clients take finite differences along these
-		// weights, so the stored centroids of a task with positional names depend on them.
-		if declaredKind != "" {
+		// Training gives a statistic no gradient, but a tensor of unknown kind can be a weight.
+		if kind != api.StatisticUnknown {
 			clear(t.signatureScales[target.begin:target.end])
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -28,7 +29,7 @@ func TestStatisticsAreRecognized(t *testing.T) {
 		"bn.running_mean": "mean", "bn.running_var": "variance", "running_var": "variance",
 		"norm/moving_mean:0": "mean", "norm/moving_variance": "variance",
 		"batch_stats.BatchNorm_0.mean": "mean", "batch_stats/BatchNorm_0/var": "variance",
-		"1": "", "2": "", "3": "mean", "4": "variance",
+		"1": "", "2": "", "3": "unknown", "4": "unknown",
 		"custom": "variance", "head.running_mean": "", "encoder.mean": "", "running_var.weight": "",
 	}
 	parsed := require.Value(Parse(encodeVectorTask(overrides, slices.Collect(maps.Keys(expected))...)))
@@ -37,9 +38,59 @@ func TestStatisticsAreRecognized(t *testing.T) {
 			t.Errorf("tensor %q has statistic %q, expected %q", schema.Name, schema.Statistic, expected[schema.Name])
 		}
 	}
+	overrides["1"], overrides["2"] = api.StatisticNone, api.StatisticNone
 	if actual := ListStatisticOverrides(parsed.Tensors); !maps.Equal(actual, overrides) {
 		t.Errorf("the overrides are %v, expected %v", actual, overrides)
 	}
+}
+
+// encodeIndexedTask names the vectors by their index. A nil vector stands for an I64 scalar.
+func encodeIndexedTask(options string, vectors ...[]float32) []byte {
+	builder := tensor.Builder{Metadata: map[string]string{api.MetadataTaskOptions: options}}
+	for index, values := range vectors {
+		if values == nil {
+			builder.AddTensor(tensor.Tensor{Name: strconv.Itoa(index), DType: "I64", Shape: []int{}, Data: make([]byte, 8)})
+		} else {
+			builder.AddFloats(strconv.Itoa(index), []int{len(values)}, values, tensor.F32)
+		}
+	}
+	return builder.Encode()
+}
+
+func TestEveryPossibleStatisticIsAveragedAndNoneIsBounded(t *testing.T) {
+	zeros, ones, bias := []float32{0, 0}, []float32{1, 1}, []float32{-0.7, 0.2}
+	for name, test := range map[string]struct {
+		vectors  [][]float32
+		expected []string
+	}{
+		"PyTorch BatchNorm":                    {[][]float32{ones, bias, zeros, {0, 3}, nil}, []string{"2", "3"}},
+		"PyTorch BatchNorm without statistics": {[][]float32{ones, bias, nil}, nil},
+		"the same, untrained":                  {[][]float32{ones, zeros, nil}, nil},
+		"Keras BatchNorm and PReLU":            {[][]float32{ones, zeros, zeros, ones, zeros}, []string{"2", "3"}},
+		"Keras BatchNorm without weights":      {[][]float32{{1}, bias, ones}, []string{"1", "2"}},
+	} {
+		body := encodeIndexedTask("", test.vectors...)
+		_, definition, err := ParseNew(body)
+		require.NoError(t, err)
+		created, storedByEarlierRelease := require.Value(Parse(definition)), require.Value(Parse(body))
+		var actual []string
+		for _, schema := range created.Tensors {
+			if schema.Statistic != "" {
+				actual = append(actual, schema.Name)
+			}
+		}
+		if !slices.Equal(actual, test.expected) || created.ID != storedByEarlierRelease.ID {
+			t.Errorf("%s: task %s averages %q, expected %s and %q", name, created.ID, actual, storedByEarlierRelease.ID, test.expected)
+		}
+		if slices.ContainsFunc(slices.Concat(created.Statistics, storedByEarlierRelease.Statistics), func(s StatisticRange) bool { return s.IsVariance }) {
+			t.Errorf("%s: an undeclared tensor is a variance", name)
+		}
+	}
+}
+
+func TestNegativeVarianceIsRefused(t *testing.T) {
+	_, _, err := ParseNew(encodeIndexedTask(`{"statistics":{"0":"variance"}}`, []float32{-0.7, 0.2}))
+	require.ErrorContains(t, err, `variance "0" has the negative element -0.7`)
 }
 
 func TestInvalidStatisticsOptionIsRefused(t *testing.T) {

@@ -124,7 +124,7 @@ func Parse(body []byte) (*Task, error) {
 	}
 	t.setBodyLimits()
 	t.setID(options.Statistics)
-	if err := t.setStatistics(options.Statistics); err != nil {
+	if err := t.setStatistics(file, options.Statistics); err != nil {
 		return nil, err
 	}
 	t.getSketch = sync.OnceValues(t.computeSketch)

@@ -24,7 +24,8 @@ class TensorSchema:
 
     Attributes:
         aliases: The other names of a tied weight.
-        statistic: "mean" or "variance" for a running statistic, which the cluster averages.
+        statistic: "mean" or "variance" for a running statistic, or "unknown" for a vector that can
+            be one. The cluster averages these tensors.
     """
 
     name: str

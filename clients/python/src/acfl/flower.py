@@ -3,7 +3,6 @@
 import importlib
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from itertools import groupby
 from typing import Any, Protocol
 
 import numpy as np
@@ -40,8 +39,8 @@ def encode_task(
         arrays: The initial model: an ArrayRecord, whose keys name the tensors, or the result of
             NumPyClient.get_parameters, whose tensors are named by their index, from "0".
         frozen_indices: Arrays that are left out of updates.
-        statistics: Maps a tensor's name to "mean", "variance" or "none". BatchNorm's statistics
-            are recognized without an entry, in the array order of PyTorch and of Keras.
+        statistics: Maps a tensor's name to "mean", "variance" or "none". Without an entry, the
+            cluster averages every vector that can be a running statistic.
         signature_size: The number of evaluations that one signature costs.
         client_config: The config that training and evaluation receive.
     """
@@ -52,16 +51,10 @@ def encode_task(
     for index in frozen_indices:
         if index not in range(len(names)):
             raise ValueError(f"array index {index} is outside [0, {len(names) - 1}]")
-    frozen = [names[index] for index in frozen_indices]
-    inferred = {
-        name: kind
-        for name, kind in _find_keras_statistics(parameters).items()
-        if name not in frozen
-    }
     return acfl.encode_task(
         parameters,
-        frozen=frozen,
-        statistics={**inferred, **(statistics or {})},
+        frozen=[names[index] for index in frozen_indices],
+        statistics=statistics,
         signature_size=signature_size,
         client_config=client_config,
     )
@@ -156,24 +149,6 @@ class ClientAppLearner(BlackBoxLearner):
                 f"the {message_type} function replied with the error {reply.error.reason!r}"
             )
         return reply.content
-
-
-def _find_keras_statistics(parameters: acfl.Parameters) -> dict[str, str]:
-    """Recognize BatchNorm's running statistics among arrays that are named by their index.
-
-    Keras stores four vectors of one length: a scale, an offset, the mean and a positive variance.
-    PyTorch adds an integer scalar, from which the cluster itself recognizes them.
-    """
-    has_counter = any(array.ndim == 0 and array.dtype.kind == "i" for array in parameters.values())
-    if has_counter or not all(name.isdecimal() for name in parameters):
-        return {}
-    statistics = {}
-    for shape, run in groupby(parameters, lambda name: parameters[name].shape):
-        names = list(run)
-        variance = parameters[names[-1]]
-        if len(names) >= 4 and len(shape) == 1 and variance.dtype.kind == "f" and all(variance > 0):
-            statistics.update({names[-2]: "mean", names[-1]: "variance"})
-    return statistics
 
 
 def _get_metric(content: Any, name: str) -> float:
