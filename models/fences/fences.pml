@@ -6,18 +6,23 @@
  *
  * -DCHECKED selects an invariant:
  *   EXACTLY_ONCE  the catalog holds the update once if its epoch is published, and otherwise not at all
- *   PAYLOADS      every quorum of voters has a holder of each accepted, unpublished payload
- *   BLOBS         every quorum of voters has a holder of the current blob
+ *   PAYLOADS      every quorum of voters can decode each accepted, unpublished payload
+ *   BLOBS         every quorum of voters can decode the current blob
+ *
+ * Four voters store fragments of which two are needed, on three holders: the rule of a degraded cluster, which has no margin.
+ * Three voters store whole copies. For fragments, a removed voter counts as a lost disk until its removal has completed.
  *
  * -DRECONFIGURE adds two membership changes, and -DWIPE two disk losses with a rejoin between them;
  * either takes the place of the second driver.
+ * -DFOUR_VOTERS starts with four voters instead of three.
  * -DREMOVED=FENCE removes one fence; fences_test.go shows that an invariant then fails.
  */
 
 mtype = {
 	EXACTLY_ONCE, PAYLOADS, BLOBS,
 	DEDUPLICATION, ACCEPT_STAMP, ACCEPT_GENERATION, PUBLISH_EPOCH, PUBLISH_TALLY, PUBLISH_GENERATION,
-	PAYLOAD_WINDOW, BLOB_STAMP, STAMP_RAISE, RECONFIGURE_FLUSH, RECONFIGURE_BLOBS, REJOIN_FLUSH, REJOIN_WINDOW, REJOIN_BLOBS
+	PAYLOAD_WINDOW, BLOB_STAMP, STAMP_RAISE, RECONFIGURE_FLUSH, RECONFIGURE_BLOBS, REJOIN_FLUSH, REJOIN_WINDOW, REJOIN_BLOBS,
+	REMOVAL_FLUSH, REMOVAL_BLOBS
 };
 #ifndef REMOVED
 #define REMOVED 0
@@ -34,8 +39,10 @@ mtype = {
 /* Sets of nodes are bit masks. */
 #define COUNT(set)             (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define IS_QUORUM(set, voters) (((set) & ~(voters)) == 0 && 2 * COUNT(set) > COUNT(voters))
-/* No quorum can be formed from nodes that vote and lack the data. */
-#define IS_DURABLE(holders)    (2 * COUNT(voters & ~recovering & ~(holders)) <= COUNT(voters))
+/* No quorum can be formed from nodes that vote and lack the data, and one that has only a fragment. */
+#define IS_DURABLE(holders, fragment_holders) \
+	(2 * (COUNT(voters & ~recovering & ~(holders)) + ((voters & (holders) & (fragment_holders)) != 0 && !is_removing)) <= COUNT(voters))
+#define FRAGMENT_HOLDERS(holders) ((COUNT(voters) == 4) * (holders))
 #define OPEN_EPOCH             (version + 1 + is_sealed)
 #define BLOB(digest, node)     blob_stamp[(digest) * DISK_COUNT + (node)]
 #define HOLDS(digest, node)    ((BLOB(digest, node) != NO_BLOB) << (node))
@@ -46,7 +53,7 @@ mtype = {
 
 /* The ledger. There are only two digests, so that a blob's bytes can recur. */
 byte version, generation, voters = 7;
-bit is_sealed;
+bit is_sealed, is_removing;
 bit catalog_digest[MAX_EPOCH + 1];
 byte applied_count;
 byte accepted_epoch[2];
@@ -54,12 +61,15 @@ byte accepted_epoch[2];
 /* The disks. */
 byte payload_stamp[2], payload_holders[2];
 byte blob_stamp[2 * DISK_COUNT] = { 0, 0, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB };
+/* The holders that have no whole copy, by attempt and by digest. */
+byte payload_fragment_holders[2], blob_fragment_holders[2];
 /* Voters that lost their disk. They store data, but take no part in a quorum. */
 byte recovering;
 
 hidden byte node;
 
-inline put_blob(digest, stamp, holders) {
+inline put_blob(digest, stamp, holders, fragment_holders) {
+	blob_fragment_holders[digest] = blob_fragment_holders[digest] & (~holders | fragment_holders) | fragment_holders & ~BLOB_HOLDERS(digest);
 	for (node : 0 .. DISK_COUNT - 1) {
 		if
 		:: holders >> node & 1 && (BLOB(digest, node) == NO_BLOB || REMOVED != STAMP_RAISE && BLOB(digest, node) < stamp) ->
@@ -85,7 +95,8 @@ proctype ingress(bit attempt) {
 	atomic {
 		payload_stamp[attempt] = OPEN_EPOCH;
 		seen_generation = generation;
-		choose_holders(voters, payload_holders[attempt])
+		choose_holders(voters, payload_holders[attempt]);
+		payload_fragment_holders[attempt] = FRAGMENT_HOLDERS(voters)
 	}
 	/* Accept */
 	d_step {
@@ -95,7 +106,7 @@ proctype ingress(bit attempt) {
 			FENCE(ACCEPT_STAMP, OPEN_EPOCH <= payload_stamp[attempt] + STAMP_WINDOW) &&
 			FENCE(ACCEPT_GENERATION, seen_generation == generation) ->
 			accepted_epoch[attempt] = OPEN_EPOCH
-		:: else -> payload_stamp[attempt] = 0; payload_holders[attempt] = 0
+		:: else -> payload_stamp[attempt] = 0; payload_holders[attempt] = 0; payload_fragment_holders[attempt] = 0
 		fi;
 		seen_generation = 0
 	}
@@ -122,7 +133,7 @@ proctype driver() {
 		:: CHECKS_BLOBS ->
 			if :: digest = 0 :: digest = 1 fi;
 			choose_holders(voters, holders);
-			d_step { put_blob(digest, epoch, holders); holders = 0 }
+			d_step { put_blob(digest, epoch, holders, FRAGMENT_HOLDERS(holders)); holders = 0 }
 		fi
 	}
 	/* Publish */
@@ -150,7 +161,7 @@ inline collect_blob(seen) {
 		:: else
 		fi
 	};
-	skip
+	blob_fragment_holders[1 - catalog_digest[seen]] = blob_fragment_holders[1 - catalog_digest[seen]] & BLOB_HOLDERS(1 - catalog_digest[seen])
 }
 
 proctype collector() {
@@ -169,7 +180,7 @@ inline ensure_blob(holders) {
 	d_step { seen_version = version };
 	d_step {
 		BLOB_HOLDERS(catalog_digest[seen_version]) != 0 ->
-		put_blob(catalog_digest[seen_version], seen_version, holders);
+		put_blob(catalog_digest[seen_version], seen_version, holders, 0);
 		seen_version = 0
 	}
 }
@@ -186,7 +197,11 @@ proctype reconfigure() {
 	wait_for_publication((REMOVED == RECONFIGURE_FLUSH -> 0 : OPEN_EPOCH));
 	choose_holders(voters, holders);
 	ensure_blob((REMOVED == RECONFIGURE_BLOBS -> 0 : holders));
-	d_step { voters = 14; generation++; holders = 0 }
+	d_step { voters = 14; generation++; holders = 0; is_removing = 1 }
+	wait_for_publication((REMOVED == REMOVAL_FLUSH -> 0 : OPEN_EPOCH));
+	choose_holders(voters, holders);
+	ensure_blob((REMOVED == REMOVAL_BLOBS -> 0 : holders));
+	d_step { holders = 0; is_removing = 0 }
 }
 
 inline wipe_node(wiped) {
@@ -213,14 +228,19 @@ proctype wipe() {
 }
 
 #define IS_EXACTLY_ONCE (applied_count == (IS_PUBLISHED(0) || IS_PUBLISHED(1)))
-#define ARE_PAYLOADS_DURABLE ((!IS_PENDING(0) || IS_DURABLE(payload_holders[0])) && (!IS_PENDING(1) || IS_DURABLE(payload_holders[1])))
-#define IS_BLOB_DURABLE IS_DURABLE(BLOB_HOLDERS(catalog_digest[version]))
+#define IS_PAYLOAD_DURABLE(attempt) (!IS_PENDING(attempt) || IS_DURABLE(payload_holders[attempt], payload_fragment_holders[attempt]))
+#define ARE_PAYLOADS_DURABLE (IS_PAYLOAD_DURABLE(0) && IS_PAYLOAD_DURABLE(1))
+#define IS_BLOB_DURABLE IS_DURABLE(BLOB_HOLDERS(catalog_digest[version]), blob_fragment_holders[catalog_digest[version]])
 proctype monitor() {
 	d_step { !(CHECKS_BLOBS -> IS_BLOB_DURABLE : (CHECKED == PAYLOADS -> ARE_PAYLOADS_DURABLE : IS_EXACTLY_ONCE)) -> assert(false) }
 }
 
 init {
 	atomic {
+#if defined(FOUR_VOTERS)
+		voters = 15;
+		BLOB(0, 2) = 0;
+#endif
 		run monitor();
 		run collector();
 		if

@@ -49,7 +49,7 @@ func searchModel(t *testing.T, macros string) string {
 func TestInvariantsHold(t *testing.T) {
 	// The generation in Publish is a second safeguard: the flush before a change already outdates every earlier Publish.
 	searches := []string{"RECONFIGURE REMOVED=PUBLISH_GENERATION CHECKED=" + blobDurability}
-	for _, scenario := range []string{"TWO_DRIVERS", "RECONFIGURE", "WIPE"} {
+	for _, scenario := range []string{"TWO_DRIVERS", "RECONFIGURE", "WIPE", "WIPE FOUR_VOTERS"} {
 		for _, invariant := range []string{exactlyOnce, payloadDurability, blobDurability} {
 			searches = append(searches, scenario+" CHECKED="+invariant)
 		}
@@ -78,6 +78,8 @@ func TestEveryFenceIsNeeded(t *testing.T) {
 		"RECONFIGURE REMOVED=ACCEPT_GENERATION": payloadDurability,
 		"RECONFIGURE REMOVED=RECONFIGURE_FLUSH": payloadDurability,
 		"RECONFIGURE REMOVED=RECONFIGURE_BLOBS": blobDurability,
+		"RECONFIGURE REMOVED=REMOVAL_FLUSH":     payloadDurability,
+		"RECONFIGURE REMOVED=REMOVAL_BLOBS":     blobDurability,
 		"WIPE REMOVED=REJOIN_FLUSH":             payloadDurability,
 		"WIPE REMOVED=REJOIN_WINDOW":            payloadDurability,
 		"WIPE REMOVED=REJOIN_BLOBS":             blobDurability,

@@ -34,6 +34,7 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 		c.crashNodes(followers[1])
 		stopLoad()
 		c.waitForConvergence()
+		c.crashNodes(followers[0])
 		c.requireVoters(min(leader, followers[0]), max(leader, followers[0]))
 	})
 }
@@ -125,6 +126,24 @@ func TestInvalidMembershipChangesAreRejected(t *testing.T) {
 		}
 		require.NoError(t, node.AddMember(ctx, 2, "node2"))
 		c.requireVoters(1, 2, 3)
+	})
+}
+
+func TestRemovalCompletesOnlyAfterSecondPreparation(t *testing.T) {
+	var callCount atomic.Int32
+	configure := func(options *Options) {
+		options.PrepareToReconfigure = func(context.Context) error {
+			if callCount.Add(1) > 1 {
+				return errors.New("an epoch is unpublished")
+			}
+			return nil
+		}
+	}
+	runClusterTest(t, 3, 46, configure, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		require.ErrorIs(t, c.nodes[leader].RemoveMember(c.newContext(5*time.Second), followers[0]), context.DeadlineExceeded)
+		c.crashNodes(followers[0])
+		c.requireVoters(min(leader, followers[1]), max(leader, followers[1]))
 	})
 }
 

@@ -90,6 +90,7 @@ type Options struct {
 	PrepareToVote func(context.Context) error
 	// PrepareToReconfigure, if set, is called on the leader before each change
 	// of the set of voter node IDs, which proceeds only after it returns nil.
+	// It is called again after a removal, before that is reported as complete.
 	PrepareToReconfigure func(context.Context) error
 
 	// LogRetentionBytes is how much applied log is kept for lagging peers. Zero means 64 MiB.

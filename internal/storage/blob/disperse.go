@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/holder"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
@@ -24,51 +24,43 @@ var (
 
 const stampBytes = 8
 
-// Disperse is Replicate for blobs that other nodes seldom read. This node keeps them whole, and every other
-// voter gets one Reed-Solomon fragment. With k data shards it waits for k + majority - 1 voters, so the blobs survive
-// the same losses as after Replicate. If too few answer it lowers k, down to whole copies. See journal/epoch-traffic.md.
-func (s *Store) Disperse(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64) error {
-	majority, err := holder.ComputeMajority(voters)
-	if err != nil {
-		return err
-	}
-	for limit := erasure.MaxDataShards; ; {
-		// One healthy voter is spare.
-		code := erasure.Code{DataShardCount: min(limit, s.holders.RankNodes(voters).HealthyCount-majority), ShardCount: len(voters)}
-		if code.DataShardCount <= 1 {
-			return s.Replicate(ctx, stamp, blobs, voters)
-		}
-		if err := s.sendFragments(ctx, stamp, blobs, voters, code); err == nil || ctx.Err() != nil {
-			return err
-		}
-		limit = code.DataShardCount - 1
-	}
+// digestPrefix is common to the record keys of a blob and of all its fragments.
+type digestPrefix [29]byte
+
+// computeRecordKey differs for each shard of each code, so that writing a blob again replaces none that was counted.
+// The ID of a blob's fragment is its digest.
+func computeRecordKey(f erasure.Fragment) segment.Key {
+	key := segment.Key(f.ID)
+	suffix := key[len(digestPrefix{}):]
+	subtle.XORBytes(suffix, suffix, []byte{byte(f.DataShardCount), byte(f.ShardCount), byte(f.ShardIndex)})
+	return key
 }
 
-func (s *Store) sendFragments(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64, code erasure.Code) error {
-	requests, heldBytes := map[uint64][][]byte{}, 0
-	for _, voter := range voters {
-		requests[voter] = [][]byte{binary.LittleEndian.AppendUint64(nil, stamp)}
-	}
-	var wholeRecords []segment.Record
+// Disperse is Replicate for blobs that other nodes seldom read. This node keeps them whole, and every other
+// voter gets one Reed-Solomon fragment. It returns once they survive the loss of any minority of voters.
+func (s *Store) Disperse(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64) error {
+	return s.writeBlobs(ctx, stamp, blobs, voters, erasure.MaxDataShards)
+}
+
+func (t *transfer) encodeFragments(stamp uint64, blobs map[Digest][]byte) error {
+	shardsByEncoding := map[erasure.Encoding][][]byte{}
 	for digest, data := range blobs {
-		shards, _, err := code.EncodeShards(data)
+		shards, scratch, err := t.round.EncodeShards(data)
 		if err != nil {
 			return err
 		}
-		for index, voter := range voters {
-			requests[voter] = append(requests[voter], encoding{code, digest, len(data)}.encodeHeader(index), shards[index])
-		}
-		wholeRecords = append(wholeRecords, segment.Record{Key: segment.Key(digest), Stamp: stamp, Body: data})
-		heldBytes += transport.SumLengths(shards)
+		shardsByEncoding[erasure.Encoding{Code: t.round.Code, ID: erasure.ID(digest), DataBytes: len(data)}] = shards
+		t.scratch, t.heldBytes = append(t.scratch, scratch), t.heldBytes+len(scratch)
 	}
-	return s.sendToVoters(ctx, voters, code.DataShardCount-1, heldBytes, func(ctx context.Context, voter uint64) error {
-		if voter == s.nodeID {
-			return s.records.Put(ctx, wholeRecords...)
+	t.sendToPeer = func(ctx context.Context, voter uint64) error {
+		parts, shardIndex := [][]byte{binary.LittleEndian.AppendUint64(nil, stamp)}, t.round.GetShardIndex(voter)
+		for encoding, shards := range shardsByEncoding {
+			parts = append(parts, encoding.AppendHeader(nil, shardIndex), shards[shardIndex])
 		}
-		_, err := s.holders.Call(ctx, voter, requests[voter]...)
+		_, err := t.store.holders.Call(ctx, voter, parts...)
 		return err
-	})
+	}
+	return nil
 }
 
 func (s *Store) handleStoreFragments(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
@@ -76,13 +68,13 @@ func (s *Store) handleStoreFragments(ctx context.Context, _ uint64, request []by
 	if len(request) < stampBytes {
 		return nil, fmt.Errorf("blob fragment request has %d bytes, expected at least %d", len(request), stampBytes)
 	}
-	fragments, err := parseFragments(request[stampBytes:])
+	fragments, err := erasure.ParseFragments(request[stampBytes:])
 	if err != nil {
 		return nil, err
 	}
 	records := make([]segment.Record, len(fragments))
 	for index, f := range fragments {
-		records[index] = segment.Record{Key: f.getRecordKey(), Stamp: binary.LittleEndian.Uint64(request), Body: f.encoded}
+		records[index] = segment.Record{Key: computeRecordKey(f), Stamp: binary.LittleEndian.Uint64(request), Body: f.Encoded}
 	}
 	return nil, s.records.Put(ctx, records...)
 }
@@ -100,16 +92,8 @@ func (s *Store) handleFetchFragments(d Digest) (reply []byte, err error) {
 
 // rebuildBlob decodes d from the fragments of nodes.
 func (s *Store) rebuildBlob(ctx context.Context, d Digest, nodes []uint64) ([]byte, error) {
-	var assembler erasure.Assembler[encoding]
-	err := s.fragmentSources.Gather(ctx, s.fragmentSources.RankNodes(nodes).Nodes, func(reply []byte) int {
-		fragments, _ := parseFragments(reply) // A malformed reply counts as an empty one.
-		for _, f := range fragments {
-			if f.digest == d {
-				assembler.AddShard(f.encoding, f.shardIndex, f.encoded[fragmentHeaderBytes:])
-			}
-		}
-		return assembler.CountNeededShards()
-	}, d[:])
+	assembler := erasure.Assembler{IsExpected: func(_ erasure.ID, data []byte) bool { return ComputeDigest(data) == d }}
+	err := s.fragmentSources.Gather(ctx, s.fragmentSources.RankNodes(nodes).Nodes, assembler.AddFragments, d[:])
 	return assembler.Data, err
 }
 

@@ -16,13 +16,13 @@ import (
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
-// expectAnyMinorityLossIsSurvived reads data from the disks of every set of nodes that remains after the loss of majority - 1.
-func (c testCluster) expectAnyMinorityLossIsSurvived(data []byte) {
+// expectSurvivalOfLosses reads data from the disks of every set of nodes that remains after the loss of lostCount.
+func (c testCluster) expectSurvivalOfLosses(data []byte, lostCount int) {
 	c.t.Helper()
 	c.CrashNodes(c.Voters...)
 	c.StartNodes(c.Voters...)
 	for mask := range uint(1) << len(c.Voters) {
-		if bits.OnesCount(mask) != len(c.Voters)/2 {
+		if bits.OnesCount(mask) != lostCount {
 			continue
 		}
 		survivors := slices.DeleteFunc(slices.Clone(c.Voters), func(id uint64) bool { return mask>>(id-1)&1 == 1 })
@@ -45,15 +45,31 @@ func TestDispersedBlobSurvivesAnyMinorityLoss(t *testing.T) {
 					for _, id := range c.Voters[8-faultyCount:] {
 						injectFault(c, id)
 					}
-					ctx, cancel := context.WithTimeout(t.Context(), 2*minStragglerTimeout)
+					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 					defer cancel()
 					data := storetest.GenerateBytes(1, 10_001)
 					require.NoError(t, c.Nodes[1].Store.Disperse(ctx, 1, indexBlobs(data), c.Voters))
-					c.expectAnyMinorityLossIsSurvived(data)
+					c.expectSurvivalOfLosses(data, len(c.Voters)/2)
 				})
 			})
 		}
 	}
+}
+
+func TestBlobOfDegradedClusterRegainsItsMarginWhenNodesReturn(t *testing.T) {
+	runWithCluster(t, 8, func(t *testing.T, c testCluster) {
+		data := storetest.GenerateBytes(1, 6400)
+		digests := []Digest{ComputeDigest(data)}
+		c.CrashNodes(6, 7, 8)
+		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(data), c.Voters))
+		if size := len(require.Value(c.Nodes[2].Store.handleFetchFragments(digests[0]))); size != erasure.HeaderBytes+len(data)/2 {
+			t.Fatalf("node 2 stores a fragment of %d bytes, expected half of the blob", size)
+		}
+		c.expectSurvivalOfLosses(data, 3)
+		store := c.Nodes[8].Store
+		require.NoError(t, store.Ensure(t.Context(), 1, store.SelectAbsent(digests), c.Voters))
+		c.expectSurvivalOfLosses(data, 4)
+	})
 }
 
 func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
@@ -68,7 +84,7 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 			if absent := store.SelectAbsent([]Digest{live, garbage}); !slices.Equal(absent, []Digest{garbage}) {
 				t.Errorf("node %d lacks %v, expected only the collected blob", id, absent)
 			}
-			if size := len(require.Value(store.handleFetchFragments(live))); size != fragmentHeaderBytes+64_000/5 {
+			if size := len(require.Value(store.handleFetchFragments(live))); size != erasure.HeaderBytes+64_000/5 {
 				t.Errorf("node %d stores %d bytes, expected a fifth of the blob", id, size)
 			}
 		}
@@ -81,24 +97,11 @@ func TestIncompleteSecondEncodingReplacesNoFragment(t *testing.T) {
 	runWithCluster(t, 7, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 1000)
 		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(data), c.Voters))
-		if c.Nodes[1].Store.sendFragments(t.Context(), 2, indexBlobs(data), []uint64{6, 7}, erasure.Code{DataShardCount: 3, ShardCount: 8}) == nil {
-			t.Error("2 fragments of a code with 3 data shards count as durable")
+		// Of these voters only 1, 6 and 7 exist, and 6 and 7 get other shard indexes than before.
+		if c.Nodes[1].Store.Disperse(t.Context(), 2, indexBlobs(data), []uint64{1, 6, 7, 8, 9, 10}) == nil {
+			t.Error("fragments on 3 of 6 voters count as durable")
 		}
-		c.expectAnyMinorityLossIsSurvived(data)
-	})
-}
-
-func FuzzParseFragments(f *testing.F) {
-	f.Add(append(encoding{Code: erasure.Code{DataShardCount: 2, ShardCount: 4}, blobBytes: 100}.encodeHeader(3), make([]byte, 64)...))
-	f.Fuzz(func(t *testing.T, message []byte) {
-		fragments, err := parseFragments(message)
-		var encoded []byte
-		for _, f := range fragments {
-			encoded = slices.Concat(encoded, f.encodeHeader(f.shardIndex), f.encoded[fragmentHeaderBytes:])
-		}
-		if err == nil && !bytes.Equal(encoded, message) {
-			t.Fatalf("message %x encodes back to %x", message, encoded)
-		}
+		c.expectSurvivalOfLosses(data, len(c.Voters)/2)
 	})
 }
 

@@ -60,16 +60,14 @@ func decodeStoreRequest(request []byte) (records []segment.Record, err error) {
 }
 
 // handleStore writes a blob again even if it is present, which is what makes its raised stamp durable.
-func (s *Store) handleStore(ctx context.Context, from uint64, request []byte) ([]byte, error) {
+func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	defer bufferpool.Put(request)
 	records, err := decodeStoreRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	if from != s.nodeID {
-		for _, record := range records {
-			s.cache.Add(Digest(record.Key), bytes.Clone(record.Body))
-		}
+	for _, record := range records {
+		s.cache.Add(Digest(record.Key), bytes.Clone(record.Body))
 	}
 	return nil, s.records.Put(ctx, records...)
 }
@@ -77,21 +75,23 @@ func (s *Store) handleStore(ctx context.Context, from uint64, request []byte) ([
 // Replicate sends blobs, whose keys are their digests, to every voter. It returns once a majority has synced
 // all of them with a stamp of at least stamp. The store keeps blobs, which the caller must not modify afterwards.
 func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64) error {
-	heldBytes := 0
 	for digest, data := range blobs {
 		s.cache.Add(digest, data)
-		heldBytes += len(data)
 	}
+	return s.writeBlobs(ctx, stamp, blobs, voters, 1)
+}
+
+func (t *transfer) encodeCopies(stamp uint64, blobs map[Digest][]byte) {
 	requests := encodeStoreRequests(stamp, blobs)
-	return s.sendToVoters(ctx, voters, 0, heldBytes, func(ctx context.Context, voter uint64) error {
+	t.sendToPeer = func(ctx context.Context, voter uint64) error {
 		calls, ctx := errgroup.WithContext(ctx)
 		calls.SetLimit(maxConcurrentRequests)
 		for _, parts := range requests {
 			calls.Go(func() error {
-				_, err := s.transport.Call(ctx, voter, storeMethod, parts...)
+				_, err := t.store.transport.Call(ctx, voter, storeMethod, parts...)
 				return err
 			})
 		}
 		return calls.Wait()
-	})
+	}
 }

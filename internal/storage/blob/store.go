@@ -22,6 +22,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/quorum"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
@@ -74,6 +75,7 @@ type Store struct {
 	records                               *segment.Store
 	cache                                 *bytecache.Cache[Digest]
 	copySources, fragmentSources, holders *holder.Selector
+	writer                                *quorum.Writer
 	loads                                 singleflight.Group
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
 	backgroundBytes *semaphore.Weighted
@@ -101,6 +103,7 @@ func Open(options Options) (*Store, error) {
 		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.writer = quorum.NewWriter(s.ctx.Done(), s.holders, func() time.Duration { return hedgeDelay })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, adaptFetchHandler(s.handleFetch))
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)

@@ -1,4 +1,4 @@
-// Package erasure converts between data and its Reed-Solomon shards.
+// Package erasure converts between data and its Reed-Solomon fragments.
 //
 // With one data shard, every shard is the data itself. Otherwise the shards are those of the systematic
 // Vandermonde code over GF(2^8) that is the default of klauspost/reedsolomon, for the data padded with zeros.
@@ -17,6 +17,8 @@ import (
 const (
 	// MaxDataShards is the limit on Code.DataShardCount.
 	MaxDataShards = 16
+	// MaxShards is the limit on Code.ShardCount.
+	MaxShards = 255
 	// shardAlignment lets the SIMD kernels process whole shards.
 	shardAlignment = 64
 )
@@ -26,13 +28,13 @@ type Code struct {
 	DataShardCount, ShardCount int
 }
 
-// HasShard reports whether the code is valid and has a shard at shardIndex.
-func (c Code) HasShard(shardIndex int) bool {
+// hasShard reports whether the code is valid and has a shard at shardIndex.
+func (c Code) hasShard(shardIndex int) bool {
 	return c.DataShardCount >= 1 && c.DataShardCount <= min(MaxDataShards, c.ShardCount) && shardIndex < c.ShardCount
 }
 
-// ComputeShardBytes returns the size of each shard of dataBytes.
-func (c Code) ComputeShardBytes(dataBytes int) int {
+// computeShardBytes returns the size of each shard of dataBytes.
+func (c Code) computeShardBytes(dataBytes int) int {
 	if c.DataShardCount == 1 {
 		return dataBytes
 	}
@@ -66,7 +68,7 @@ func (c Code) EncodeShards(data []byte) (shards [][]byte, scratch []byte, err er
 	if err != nil {
 		return nil, nil, err
 	}
-	size := c.ComputeShardBytes(len(data))
+	size := c.computeShardBytes(len(data))
 	for shards = make([][]byte, 0, c.ShardCount); len(data) >= size; data = data[size:] {
 		shards = append(shards, data[:size])
 	}
@@ -78,9 +80,9 @@ func (c Code) EncodeShards(data []byte) (shards [][]byte, scratch []byte, err er
 	return shards, scratch, encoder.Encode(shards)
 }
 
-// DecodeShards returns the data, which the caller must verify. shards maps an index to a shard,
+// decodeShards returns the data, which the caller must verify. shards maps an index to a shard,
 // and has at least c.DataShardCount entries.
-func (c Code) DecodeShards(shards map[int][]byte, dataBytes int) ([]byte, error) {
+func (c Code) decodeShards(shards map[int][]byte, dataBytes int) ([]byte, error) {
 	if c.DataShardCount == 1 {
 		return slices.Clone(slices.Collect(maps.Values(shards))[0]), nil
 	}
@@ -88,7 +90,7 @@ func (c Code) DecodeShards(shards map[int][]byte, dataBytes int) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	size := c.ComputeShardBytes(dataBytes)
+	size := c.computeShardBytes(dataBytes)
 	data, all := make([]byte, c.DataShardCount*size), make([][]byte, c.ShardCount)
 	for index := range all {
 		if all[index] = shards[index]; index < c.DataShardCount {
@@ -97,56 +99,4 @@ func (c Code) DecodeShards(shards map[int][]byte, dataBytes int) ([]byte, error)
 		}
 	}
 	return data[:dataBytes], encoder.ReconstructData(all)
-}
-
-// Assembler collects the shards of one piece of data, which may have been encoded several times.
-// Shards are decoded together only if their Encoding values are equal. The zero value is ready for use.
-type Assembler[Encoding interface {
-	comparable
-	GetCode() Code
-	// DecodeAndVerify is Code.DecodeShards followed by a check of the result.
-	DecodeAndVerify(shards map[int][]byte) ([]byte, error)
-}] struct {
-	// Data is set once CountNeededShards returns 0.
-	Data []byte
-
-	isComplete bool
-	shards     map[Encoding]map[int][]byte
-}
-
-// GetCode returns c, for the types that embed it.
-func (c Code) GetCode() Code { return c }
-
-// AddShard keeps a reference to shard.
-func (a *Assembler[Encoding]) AddShard(encoding Encoding, shardIndex int, shard []byte) {
-	if a.shards == nil {
-		a.shards = map[Encoding]map[int][]byte{}
-	}
-	if a.shards[encoding] == nil {
-		a.shards[encoding] = map[int][]byte{}
-	}
-	shards := a.shards[encoding]
-	if shards[shardIndex] = shard; a.isComplete || len(shards) < encoding.GetCode().DataShardCount {
-		return
-	}
-	if data, err := encoding.DecodeAndVerify(shards); err == nil {
-		a.Data, a.isComplete = data, true
-	} else {
-		delete(a.shards, encoding) // The wrong shard is unknown, so start again with other holders.
-	}
-}
-
-// CountNeededShards returns the smallest number of further shards that can complete the data.
-func (a *Assembler[Encoding]) CountNeededShards() int {
-	if a.isComplete {
-		return 0
-	}
-	if len(a.shards) == 0 {
-		return 1
-	}
-	neededCount := MaxDataShards
-	for encoding, shards := range a.shards {
-		neededCount = min(neededCount, encoding.GetCode().DataShardCount-len(shards))
-	}
-	return neededCount
 }

@@ -29,15 +29,6 @@ const (
 	recoveryMultiplier = 4
 )
 
-// ComputeMajority returns the size of a majority of voters, which must be
-// distinct for their acknowledgments to be counted.
-func ComputeMajority(voters []uint64) (int, error) {
-	if len(voters) == 0 || len(slices.Compact(slices.Sorted(slices.Values(voters)))) != len(voters) {
-		return 0, fmt.Errorf("voter list %v is empty or repeats a node", voters)
-	}
-	return len(voters)/2 + 1, nil
-}
-
 // Selector tracks the responsiveness of nodes for one method. It is safe for concurrent use.
 type Selector struct {
 	// GetBusyNode, if set before the first call, returns a node to ask only after the other healthy ones, or 0.

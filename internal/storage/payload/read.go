@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
-	"github.com/acfl/acfl/internal/storage/erasure"
 )
 
 // maxConcurrentFetches bounds the payloads that one Read holds in memory. It
@@ -68,31 +67,14 @@ func (s *Store) Read(ctx context.Context, keys []Key, voters []uint64, visit fun
 
 // fetchPayload asks one node, normally this one, to learn the encoding, and then as many as it lacks shards.
 func (s *Store) fetchPayload(ctx context.Context, key Key, nodes []uint64) ([]byte, error) {
-	a := assembler{key: key}
+	a := key.newAssembler()
 	var replies [][]byte
 	err := s.fetchSelector.Gather(ctx, s.fetchSelector.RankNodes(nodes).Nodes, func(reply []byte) int {
 		replies = append(replies, reply)
-		return a.addFragments(reply)
+		return a.AddFragments(reply)
 	}, key.appendTo(nil))
 	for _, reply := range replies {
 		bufferpool.Put(reply)
 	}
 	return a.Data, err
-}
-
-// An assembler collects the fragments of one payload.
-type assembler struct {
-	erasure.Assembler[encoding]
-	key Key
-}
-
-// addFragments returns CountNeededShards after reply.
-func (a *assembler) addFragments(reply []byte) (neededCount int) {
-	fragments, _ := parseFragments(reply) // A malformed reply counts as an empty one.
-	for _, f := range fragments {
-		if f.key == a.key {
-			a.AddShard(f.encoding, f.shardIndex, f.encoded[fragmentHeaderBytes:])
-		}
-	}
-	return a.CountNeededShards()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/holder"
 )
 
@@ -31,15 +32,8 @@ const (
 	flushBytes = 112 << 10
 )
 
-// A delivery is one shard on its way to one holder.
-type delivery struct {
-	round      *round
-	node       uint64
-	shardIndex int
-}
-
 type holderQueue struct {
-	deliveries   []delivery
+	transfers    []*transfer
 	queuedBytes  int
 	requestCount int
 }
@@ -56,7 +50,7 @@ type sender struct {
 
 	mutex  sync.Mutex
 	queues map[uint64]*holderQueue
-	// unflushedBytes counts one fragment for each call of enqueueDeliveries since the last flush.
+	// unflushedBytes counts one fragment for each call of enqueueTransfer since the last flush.
 	unflushedBytes int
 }
 
@@ -64,24 +58,25 @@ func newSender(selector *holder.Selector) *sender {
 	return &sender{selector: selector, hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{}}
 }
 
-// enqueueDeliveries leads to one call of round.finishDelivery for each delivery, unless runFlushes has returned.
-func (s *sender) enqueueDeliveries(deliveries []delivery) {
+// enqueueTransfer leads to one call of t.finishDelivery for each of nodes, unless runFlushes has returned.
+func (s *sender) enqueueTransfer(t *transfer, nodes []uint64) {
+	fragmentBytes := t.encoding.ComputeFragmentBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, d := range deliveries {
-		queue := s.queues[d.node]
+	for _, node := range nodes {
+		queue := s.queues[node]
 		if queue == nil {
 			queue = &holderQueue{}
-			s.queues[d.node] = queue
+			s.queues[node] = queue
 		}
 		if queue.queuedBytes >= maxQueuedBytes {
-			d.round.finishDelivery(d.node, fmt.Errorf("send queue of node %d exceeds %d bytes", d.node, maxQueuedBytes))
+			t.finishDelivery(node, fmt.Errorf("send queue of node %d exceeds %d bytes", node, maxQueuedBytes))
 			continue
 		}
-		queue.deliveries = append(queue.deliveries, d)
-		queue.queuedBytes += d.round.fragmentBytes
+		queue.transfers = append(queue.transfers, t)
+		queue.queuedBytes += fragmentBytes
 	}
-	if s.unflushedBytes += deliveries[0].round.fragmentBytes; s.unflushedBytes >= flushBytes {
+	if s.unflushedBytes += fragmentBytes; s.unflushedBytes >= flushBytes {
 		syncutil.Notify(s.isFull)
 	}
 	syncutil.Notify(s.hasWork)
@@ -109,17 +104,21 @@ func (s *sender) getPause() time.Duration {
 	return time.Duration(s.pause.Load())
 }
 
+func (s *sender) getHedgeDelay() time.Duration {
+	return s.selector.GetHedgeDelay() + s.getPause()
+}
+
 func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unflushedBytes = 0
 	holderCount := 0
 	for node, queue := range s.queues {
-		if len(queue.deliveries) > 0 {
+		if len(queue.transfers) > 0 {
 			holderCount++
 		}
 		for queue.requestCount < maxRequestsInFlight {
-			batch := queue.takeBatch()
+			batch := queue.takeBatch(node)
 			if len(batch) == 0 {
 				break
 			}
@@ -132,34 +131,35 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 	s.pause.Store(int64(min(time.Duration(max(holderCount-1, 0))*perHolder, maxPause)))
 }
 
-// takeBatch skips the deliveries whose Replicate has returned.
-func (q *holderQueue) takeBatch() (batch []delivery) {
+// takeBatch skips the transfers whose Replicate has returned.
+func (q *holderQueue) takeBatch(node uint64) (batch []*transfer) {
 	takenCount := 0
-	for size := 0; size < requestBytes && takenCount < len(q.deliveries); takenCount++ {
-		d := q.deliveries[takenCount]
-		q.queuedBytes -= d.round.fragmentBytes
-		if d.round.isAbandoned.Load() {
-			d.round.finishDelivery(d.node, context.Canceled)
+	for size := 0; size < requestBytes && takenCount < len(q.transfers); takenCount++ {
+		t := q.transfers[takenCount]
+		q.queuedBytes -= t.encoding.ComputeFragmentBytes()
+		if t.isClosed.Load() {
+			t.finishDelivery(node, context.Canceled)
 			continue
 		}
-		batch = append(batch, d)
-		size += d.round.fragmentBytes
+		batch = append(batch, t)
+		size += t.encoding.ComputeFragmentBytes()
 	}
-	clear(q.deliveries[:takenCount])
-	if takenCount == len(q.deliveries) {
-		q.deliveries = q.deliveries[:0]
+	clear(q.transfers[:takenCount])
+	if takenCount == len(q.transfers) {
+		q.transfers = q.transfers[:0]
 	} else {
-		q.deliveries = q.deliveries[takenCount:]
+		q.transfers = q.transfers[takenCount:]
 	}
 	return batch
 }
 
-func (s *sender) sendBatch(ctx context.Context, node uint64, queue *holderQueue, batch []delivery) {
-	headers := make([]byte, 0, len(batch)*fragmentHeaderBytes)
+func (s *sender) sendBatch(ctx context.Context, node uint64, queue *holderQueue, batch []*transfer) {
+	headers := make([]byte, 0, len(batch)*erasure.HeaderBytes)
 	parts := make([][]byte, 0, 2*len(batch))
-	for _, d := range batch {
-		headers = d.round.appendHeader(headers, d.shardIndex)
-		parts = append(parts, headers[len(headers)-fragmentHeaderBytes:], d.round.shards[d.shardIndex])
+	for _, t := range batch {
+		shardIndex := t.round.GetShardIndex(node)
+		headers = t.encoding.AppendHeader(headers, shardIndex)
+		parts = append(parts, headers[len(headers)-erasure.HeaderBytes:], t.shards[shardIndex])
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -167,11 +167,11 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *holderQueue,
 	if err == nil && len(reply) != 8 {
 		err = errors.New("payload store reply is malformed")
 	}
-	for _, d := range batch {
-		if stamp := d.round.key.Stamp; err == nil && stamp < binary.LittleEndian.Uint64(reply) {
-			d.round.finishDelivery(node, fmt.Errorf("node %d has already collected stamp %d", node, stamp))
+	for _, t := range batch {
+		if stamp := t.stamp; err == nil && stamp < binary.LittleEndian.Uint64(reply) {
+			t.finishDelivery(node, fmt.Errorf("node %d has already collected stamp %d", node, stamp))
 		} else {
-			d.round.finishDelivery(node, err)
+			t.finishDelivery(node, err)
 		}
 	}
 	s.mutex.Lock()

@@ -26,6 +26,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/quorum"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
@@ -73,7 +74,7 @@ type Store struct {
 	records        *segment.Store
 	cache          *cache
 	dataShardLimit int
-	extraBytes     *rate.Limiter
+	writer         *quorum.Writer
 	loadMeter      *rate.Limiter
 	sender         *sender
 	fetchSelector  *holder.Selector
@@ -100,7 +101,6 @@ func Open(options Options) (*Store, error) {
 		records:        records,
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
-		extraBytes:     rate.NewLimiter(extraBytesPerSecond, extraBytesPerSecond),
 		loadMeter:      rate.NewLimiter(lightBytesPerSecond, loadMeterBytes),
 		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),
 		metrics:        newMetrics(options.Registerer),
@@ -111,6 +111,7 @@ func Open(options Options) (*Store, error) {
 		s.dataShardLimit = 1
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.writer = quorum.NewWriter(s.ctx.Done(), s.sender.selector, s.sender.getHedgeDelay)
 	s.goroutines.Go(func() { s.sender.runFlushes(s.ctx) })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
@@ -161,15 +162,15 @@ func (s *Store) GetSyncDuration() time.Duration { return s.records.GetSyncDurati
 // handleStore syncs the fragments whose stamp is at least the one that it replies with.
 func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	defer bufferpool.Put(request)
-	fragments, err := parseFragments(request)
+	fragments, err := erasure.ParseFragments(request)
 	if err := cmp.Or(err, s.CheckWritable()); err != nil {
 		return nil, err
 	}
 	before := s.getCollectedBelow()
 	records := make([]segment.Record, 0, len(fragments))
 	for _, f := range fragments {
-		if f.key.Stamp >= before {
-			records = append(records, segment.Record{Key: f.key.toRecordKey(f.DataShardCount), Stamp: f.key.Stamp, Body: f.encoded})
+		if key := decodeKey([keyBytes]byte(f.ID[len(f.ID)-keyBytes:])); key.Stamp >= before {
+			records = append(records, segment.Record{Key: key.toRecordKey(f.DataShardCount), Stamp: key.Stamp, Body: f.Encoded})
 		}
 	}
 	if err := s.records.Put(ctx, records...); err != nil {

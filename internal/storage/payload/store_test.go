@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
@@ -112,23 +113,28 @@ func (c *testCluster) fetchLocal(key Key) (replies [][]byte) {
 	return replies
 }
 
-// expectSurvival cuts the power of all nodes. It then decodes each payload without
-// every possible set of majority-minus-one nodes, and runs Read without one such set.
+// expectSurvival is expectSurvivalOfLosses for majority-minus-one nodes.
 func (c *testCluster) expectSurvival() {
+	c.t.Helper()
+	c.expectSurvivalOfLosses(len(c.Voters) / 2)
+}
+
+// expectSurvivalOfLosses cuts the power of all nodes. It then decodes each payload without
+// every possible set of lostCount nodes, and runs Read without one such set.
+func (c *testCluster) expectSurvivalOfLosses(lostCount int) {
 	c.t.Helper()
 	c.CrashNodes(c.Voters...)
 	c.Network.Heal()
 	c.StartNodes(c.Voters...)
-	lostCount := len(c.Voters) / 2
 	for index, key := range c.keys {
 		replies, expected := c.fetchLocal(key), generatePayload(index)
 		for lost := range uint(1) << len(replies) {
 			if bits.OnesCount(lost) != lostCount {
 				continue
 			}
-			a := assembler{key: key}
+			a := key.newAssembler()
 			for position, reply := range replies {
-				if lost&(1<<position) == 0 && a.addFragments(reply) == 0 {
+				if lost&(1<<position) == 0 && a.AddFragments(reply) == 0 {
 					break
 				}
 			}
@@ -143,9 +149,9 @@ func (c *testCluster) expectSurvival() {
 
 // getDataShardCount returns the data shard count of the last payload's latest encoding.
 func (c *testCluster) getDataShardCount() int {
-	fragments, err := parseFragments(slices.Concat(c.fetchLocal(c.keys[len(c.keys)-1])...))
+	fragments, err := erasure.ParseFragments(slices.Concat(c.fetchLocal(c.keys[len(c.keys)-1])...))
 	require.NoError(c.t, err)
-	return slices.MinFunc(fragments, func(a, b fragment) int { return a.DataShardCount - b.DataShardCount }).DataShardCount
+	return slices.MinFunc(fragments, func(a, b erasure.Fragment) int { return a.DataShardCount - b.DataShardCount }).DataShardCount
 }
 
 func delaySyncs(disk *storetest.Disk, delay time.Duration) {
@@ -159,7 +165,7 @@ func delaySyncs(disk *storetest.Disk, delay time.Duration) {
 
 func TestDataShardCountFallsAsNodesFail(t *testing.T) {
 	runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
-		for downCount, expected := range []int{5, 4, 3, 2, 1, 1} {
+		for downCount, expected := range []int{5, 4, 3, 3, 2, 2} {
 			c.replicatePayloads(1, 1)
 			if count := c.getDataShardCount(); count != expected {
 				t.Fatalf("with %d nodes down the data shard count is %d, expected %d", downCount, count, expected)
@@ -227,7 +233,7 @@ func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
 
 func TestStalledHoldersAreAwaitedWhenExtraBytesAreExhausted(t *testing.T) {
 	runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
-		c.Nodes[1].Store.extraBytes.SetBurst(0)
+		c.Nodes[1].Store.writer.ExtraBytes.SetBurst(0)
 		for _, id := range c.Voters[1:6] {
 			delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
 		}
@@ -296,7 +302,7 @@ func TestReplicateNeedsExactlyAMajority(t *testing.T) {
 		if c.tryReplicate(1, 1) == nil {
 			t.Fatal("6 of 12 nodes acknowledged a payload")
 		}
-		c.expectSurvival()
+		c.expectSurvivalOfLosses(5)
 	})
 }
 

@@ -1,0 +1,89 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/storage/quorum"
+	"github.com/acfl/acfl/internal/storage/segment"
+)
+
+const (
+	// Sending to the slowest voters continues after writeBlobs returns, within
+	// these limits. A voter that misses a blob fetches it in Ensure.
+	maxBackgroundBytes = 256 << 20
+	backgroundTimeout  = 10 * time.Second
+	// hedgeDelay is constant, because the latency of a paced call says little about its holder.
+	hedgeDelay = 400 * time.Millisecond
+)
+
+// A transfer sends one encoding of a set of blobs. This node stores them whole, whatever the encoding.
+type transfer struct {
+	store        *Store
+	round        *quorum.Round
+	wholeRecords []segment.Record
+	sendToPeer   func(ctx context.Context, voter uint64) error
+	// heldBytes is the memory that sendToPeer refers to. Of it, scratch returns to bufferpool after the last send.
+	heldBytes int
+	scratch   [][]byte
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	sends  sync.WaitGroup
+}
+
+// writeBlobs sends blobs to every voter, and returns once they survive the loss of any minority.
+func (s *Store) writeBlobs(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64, maxDataShardCount int) error {
+	request := quorum.Request{Voters: voters, MaxDataShardCount: maxDataShardCount, Fanout: quorum.FanoutAll}
+	var records []segment.Record
+	for digest, data := range blobs {
+		records = append(records, segment.Record{Key: segment.Key(digest), Stamp: stamp, Body: data})
+		request.DataBytes += len(data)
+	}
+	request.StartTransfer = func(round *quorum.Round) (quorum.Transfer, error) {
+		t := &transfer{store: s, round: round, wholeRecords: records, heldBytes: request.DataBytes}
+		if round.DataShardCount == 1 {
+			t.encodeCopies(stamp, blobs)
+		} else if err := t.encodeFragments(stamp, blobs); err != nil {
+			return nil, err
+		}
+		t.ctx, t.cancel = context.WithCancel(s.ctx)
+		return t, nil
+	}
+	if _, err := s.writer.Write(ctx, request); err != nil {
+		return fmt.Errorf("store blobs: %w", err)
+	}
+	return nil
+}
+
+func (t *transfer) SendFragments(voters []uint64) {
+	for _, voter := range voters {
+		t.sends.Go(func() {
+			if voter == t.store.nodeID {
+				t.round.ReportOutcome(voter, t.store.records.Put(t.ctx, t.wholeRecords...))
+			} else {
+				t.round.ReportOutcome(voter, t.sendToPeer(t.ctx, voter))
+			}
+		})
+	}
+}
+
+// Close lets the remaining sends of a durable encoding run for as long as the background limits allow.
+func (t *transfer) Close(isDurable bool) {
+	go func() {
+		defer t.cancel()
+		if isDurable && t.store.backgroundBytes.TryAcquire(int64(t.heldBytes)) {
+			defer t.store.backgroundBytes.Release(int64(t.heldBytes))
+			defer time.AfterFunc(backgroundTimeout, t.cancel).Stop()
+		} else {
+			t.cancel()
+		}
+		t.sends.Wait()
+		for _, buffer := range t.scratch {
+			bufferpool.Put(buffer)
+		}
+	}()
+}

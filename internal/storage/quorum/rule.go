@@ -1,0 +1,51 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/acfl/acfl/internal/storage/erasure"
+)
+
+// A cluster is degraded while at least 1/degradedDivisor of its voters are unreachable.
+const degradedDivisor = 4
+
+// A rule says how many holders make an encoding durable.
+//
+// The ledger survives the loss of any minority of the voters, so data must too: with k data shards, k + minority
+// voters each sync a different one. An even number of voters has a majority that exceeds the minority by 2, and then
+// one more holder is required, as a margin for a disk that is damaged undetected. A degraded cluster waives that margin,
+// because it would otherwise store whole copies, and so the most bytes, when it has the fewest nodes.
+type rule struct {
+	majority int
+	// toleratedLossCount holders can be lost, and k shards remain.
+	toleratedLossCount int
+}
+
+func newRule(voterCount, reachableCount int) rule {
+	majority := voterCount/2 + 1
+	if degradedDivisor*(voterCount-reachableCount) >= voterCount {
+		return rule{majority, voterCount - majority}
+	}
+	return rule{majority, majority - 1}
+}
+
+// countHolders returns the number of voters that must each sync a different shard.
+func (r rule) countHolders(dataShardCount int) int {
+	return max(r.majority, dataShardCount+r.toleratedLossCount)
+}
+
+// countDataShards returns the most data shards that holderCount holders make durable, and at least 1.
+func (r rule) countDataShards(holderCount int) int {
+	return max(r.majority, holderCount) - r.toleratedLossCount
+}
+
+// sortVoters returns a sorted copy of voters, which must be distinct for their acknowledgments to be counted.
+func sortVoters(voters []uint64) ([]uint64, error) {
+	sorted := slices.Clone(voters)
+	slices.Sort(sorted)
+	if len(voters) == 0 || len(voters) > erasure.MaxShards || len(slices.Compact(sorted)) != len(voters) {
+		return nil, fmt.Errorf("voter list %v must have 1 to %d distinct nodes", voters, erasure.MaxShards)
+	}
+	return sorted, nil
+}
