@@ -36,6 +36,23 @@ func (l GroupLabel) String() string {
 // GetLabel returns the group's label.
 func (g Group) GetLabel() GroupLabel { return GroupLabel{ID: g.ID, ShortID: g.ShortID, Name: g.Name} }
 
+// MaxGroupMatches bounds GroupMatchList.Groups.
+const MaxGroupMatches = 1000
+
+// GroupMatchList is the reply to GET /v1/groups/search. Exact matches are first, and within each kind live groups precede ended ones.
+type GroupMatchList struct {
+	Groups []GroupMatch `json:"groups"`
+}
+
+// GroupMatch is a group whose ID or name contains the text of a search.
+type GroupMatch struct {
+	GroupLabel
+	// Live is false for a merged or retired group.
+	Live bool `json:"live"`
+	// Exact reports that the text is the whole ID or name.
+	Exact bool `json:"exact"`
+}
+
 var groupIDPattern = regexp.MustCompile(`^(r\d+\.)?\d+$`)
 
 // ValidateGroupName returns the reason why a rename cannot use name, or nil. The empty name is valid.

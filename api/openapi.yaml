@@ -229,6 +229,20 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/GroupList"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/search:
+    get:
+      operationId: search_groups
+      tags: [operators]
+      summary: Find live, merged and retired groups by ID or name
+      security: [viewer: [], admin: []]
+      parameters:
+        - {name: text, in: query, description: "A part of the ID, short ID or name, in any case", schema: {type: string}}
+      responses:
+        "200":
+          description: Exact matches first, and within each kind live groups first
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GroupMatchList"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{id}/history:
     get:
       operationId: get_group_history
@@ -251,7 +265,7 @@ paths:
       security: [viewer: [], admin: []]
       parameters:
         - {name: after, in: query, description: Only events with a higher sequence number, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: group, in: query, description: "Only events with this group, successor or child", schema: {type: integer, minimum: 1}}
+        - {name: group, in: query, description: "Only events with this group, successor or child, or that undo its merge", schema: {type: integer, minimum: 1}}
         - {name: limit, in: query, description: The most events to return; a page never exceeds the default, schema: {type: integer, minimum: 1, default: 10000}}
       responses:
         "200":
@@ -601,11 +615,24 @@ components:
         id: {type: integer}
         short_id: {type: string, description: "Present if the group was created after a restore; r2.5 is the fifth group after the second restore"}
         name: {type: string}
+    GroupMatchList:
+      type: object
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupMatch"}, maxItems: 1000}
+    GroupMatch:
+      type: object
+      properties:
+        id: {type: integer}
+        short_id: {type: string, description: As in GroupLabel}
+        name: {type: string}
+        live: {type: boolean, description: False for a merged or retired group}
+        exact: {type: boolean, description: The text is the whole ID or name}
     GroupHistory:
       type: object
       properties:
         group: {$ref: "#/components/schemas/GroupLabel"}
         successor: {$ref: "#/components/schemas/GroupLabel", description: The live group that took over a merged or retired group}
+        restored_as: {$ref: "#/components/schemas/GroupLabel", description: The group that received its clients when a rollback or a split undid the merge}
         samples: {type: array, items: {$ref: "#/components/schemas/GroupSample"}, maxItems: 384, description: "Oldest first, releases included"}
         releases: {type: array, items: {$ref: "#/components/schemas/GroupSample"}, maxItems: 64, description: Oldest first}
     GroupSample:

@@ -64,6 +64,8 @@ type GroupHistory struct {
 	Group GroupLabel `json:"group"`
 	// Successor is the live group that has taken over Group, if that was merged or retired.
 	Successor GroupLabel `json:"successor,omitzero"`
+	// RestoredAs is the group that received the clients of Group when a rollback or a split undid its merge.
+	RestoredAs GroupLabel `json:"restored_as,omitzero"`
 	// Samples include Releases. Their spacing grows with their age.
 	Samples []GroupSample `json:"samples"`
 	// Releases are the last changes of the served model.
@@ -108,7 +110,7 @@ const MaxEventsPerReply = 10_000
 type EventQuery struct {
 	// After selects the events with a higher sequence number.
 	After uint64
-	// Group, unless it is 0, selects the events that have it as Group, Successor or Child.
+	// Group, unless it is 0, selects the events that have it as Group, Successor or Child, or that undo its merge.
 	Group uint64
 	// Limit, unless it is 0, is the most events to return.
 	Limit uint64

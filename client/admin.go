@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 
 	"github.com/acfl/acfl/api"
 )
@@ -60,6 +61,11 @@ func (a *Admin) ListGroups(ctx context.Context) (api.GroupList, error) {
 	return getJSON[api.GroupList](ctx, a, "/v1/groups")
 }
 
+// SearchGroups returns the live, merged and retired groups whose ID or name contains text.
+func (a *Admin) SearchGroups(ctx context.Context, text string) (api.GroupMatchList, error) {
+	return getJSON[api.GroupMatchList](ctx, a, "/v1/groups/search?text="+url.QueryEscape(text))
+}
+
 // GetGroupHistory returns the statistics over time and the last releases of a group, which may be merged or retired.
 func (a *Admin) GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error) {
 	return getJSON[api.GroupHistory](ctx, a, fmt.Sprintf("/v1/groups/%d/history", group))
@@ -67,9 +73,18 @@ func (a *Admin) GetGroupHistory(ctx context.Context, group uint64) (api.GroupHis
 
 // ListEvents returns every event with a sequence number above after, following pagination.
 func (a *Admin) ListEvents(ctx context.Context, after uint64) ([]api.Event, error) {
+	return a.listEventPages(ctx, after, "")
+}
+
+// ListGroupEvents is ListEvents for the events of one group.
+func (a *Admin) ListGroupEvents(ctx context.Context, group, after uint64) ([]api.Event, error) {
+	return a.listEventPages(ctx, after, fmt.Sprint("&group=", group))
+}
+
+func (a *Admin) listEventPages(ctx context.Context, after uint64, querySuffix string) ([]api.Event, error) {
 	events := []api.Event{}
 	for {
-		page, err := getJSON[api.EventList](ctx, a, fmt.Sprintf("/v1/events?after=%d", after))
+		page, err := getJSON[api.EventList](ctx, a, fmt.Sprintf("/v1/events?after=%d%s", after, querySuffix))
 		if err != nil {
 			return nil, err
 		}

@@ -3,12 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/atomicfile"
 )
 
 type backupResult struct {
@@ -20,17 +18,11 @@ func newBackupCommand() *cobra.Command {
 	return defineOperatorCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write an online backup",
-		Long:  "Write a backup that holds every update acknowledged before the call. FILE is replaced only by a complete backup.",
+		Long:  "Write a backup that holds every update acknowledged before the call. FILE is replaced only by a complete backup.\nIf FILE is -, the backup goes to standard output and the result to standard error.",
 	}, func(call operatorCall) (backupResult, error) {
-		path := call.arguments[0]
-		if err := atomicfile.Write(path, func(file io.Writer) error { return call.admin.Backup(call.ctx, file) }); err != nil {
-			return backupResult{}, err
-		}
-		info, err := os.Stat(path)
-		if err != nil {
-			return backupResult{}, err
-		}
-		return backupResult{File: path, ByteCount: info.Size()}, nil
+		var counter byteCounter
+		err := call.writeFile(call.arguments[0], func(file io.Writer) error { return call.admin.Backup(call.ctx, io.MultiWriter(file, &counter)) })
+		return backupResult{File: call.arguments[0], ByteCount: int64(counter)}, err
 	}, func(output io.Writer, result backupResult) {
 		fmt.Fprintf(output, "Wrote %s (%d bytes)\n", result.File, result.ByteCount)
 	})
@@ -40,9 +32,9 @@ func newRestoreCommand() *cobra.Command {
 	return defineOperatorCommand(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into a cluster that has no task",
-		Long:  "Load a backup into a cluster that has no task. The restore starts a new generation, so versions and group IDs never repeat.",
+		Long:  "Load a backup into a cluster that has no task. The restore starts a new generation, so versions and group IDs never repeat.\nIf FILE is -, the backup is read from standard input.",
 	}, func(call operatorCall) (api.Event, error) {
-		file, err := os.Open(call.arguments[0])
+		file, err := call.openFile(call.arguments[0])
 		if err != nil {
 			return api.Event{}, err
 		}

@@ -68,6 +68,7 @@ func printJSON(output io.Writer, value any) error {
 // operatorCall is the context of a command that calls a running cluster.
 type operatorCall struct {
 	ctx       context.Context
+	command   *cobra.Command
 	admin     *client.Admin
 	target    *clusterTarget
 	arguments []string
@@ -93,7 +94,7 @@ func defineOperatorCommand[Result any](command *cobra.Command, run func(operator
 			return result, err
 		}
 		defer admin.Close()
-		result, err = run(operatorCall{ctx: ctx, admin: admin, target: target, arguments: arguments})
+		result, err = run(operatorCall{ctx: ctx, command: command, admin: admin, target: target, arguments: arguments})
 		return result, addHint(err)
 	}, printText)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,14 +19,16 @@ func newEventsCommand() *cobra.Command {
 	after := command.Flags().Uint64("after", 0, "list only events with a higher `sequence` number")
 	reference := command.Flags().String("group", "", "list only the events of this `group`")
 	return defineOperatorCommand(command, func(call operatorCall) (api.EventList, error) {
-		events, err := call.admin.ListEvents(call.ctx, *after)
-		if err != nil || !command.Flags().Changed("group") {
+		if !command.Flags().Changed("group") {
+			events, err := call.admin.ListEvents(call.ctx, *after)
 			return api.EventList{Events: events}, err
 		}
 		group, err := call.resolveGroup("--group", *reference)
-		return api.EventList{Events: slices.DeleteFunc(events, func(event api.Event) bool {
-			return !slices.Contains([]uint64{event.Group, event.Successor, event.Child}, group)
-		})}, err
+		if err != nil {
+			return api.EventList{}, err
+		}
+		events, err := call.admin.ListGroupEvents(call.ctx, group, *after)
+		return api.EventList{Events: events}, err
 	}, func(output io.Writer, list api.EventList) { printEvents(output, list.Events) })
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,24 +64,12 @@ func (call operatorCall) resolveGroup(argumentName, reference string) (uint64, e
 	if strings.Trim(reference, "0123456789") == "" {
 		return parseID(argumentName, reference)
 	}
-	isMatch := func(label api.GroupLabel) bool { return label.ShortID == reference || label.Name == reference }
-	list, err := call.admin.ListGroups(call.ctx)
+	matches, err := call.admin.SearchGroups(call.ctx, reference)
 	if err != nil {
 		return 0, err
 	}
-	for _, group := range list.Groups {
-		if isMatch(group.GetLabel()) {
-			return group.ID, nil
-		}
-	}
-	events, err := call.admin.ListEvents(call.ctx, 0)
-	if err != nil {
-		return 0, err
-	}
-	for _, event := range slices.Backward(events) {
-		if event.Successor != 0 && len(event.Labels) > 0 && isMatch(event.Labels[0]) {
-			return event.Group, nil
-		}
+	if len(matches.Groups) > 0 && matches.Groups[0].Exact {
+		return matches.Groups[0].ID, nil
 	}
 	return 0, fmt.Errorf(`%s: no group has the ID or name %q; "acfl groups" lists them`, argumentName, reference)
 }
@@ -132,7 +119,9 @@ func printHistory(output io.Writer, history api.GroupHistory) {
 		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
 			sample.AppliedUpdateCount, sample.Support, formatEstimate(sample.ServedLoss), formatEstimate(sample.LocalLoss), formatEstimate(sample.WorseThanLocalShare))
 	}
-	if history.Successor.ID != 0 {
+	if history.RestoredAs.ID != 0 {
+		fmt.Fprintf(output, "Group %s has ended, and was restored as group %s\n", history.Group, history.RestoredAs)
+	} else if history.Successor.ID != 0 {
 		fmt.Fprintf(output, "Group %s is now part of group %s\n", history.Group, history.Successor)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/atomicfile"
 	"github.com/acfl/acfl/internal/learn/task"
 )
 
@@ -23,7 +22,8 @@ func newModelCommand() *cobra.Command {
 		Use:   "export GROUP FILE",
 		Short: "Write the model of a group, or of its successor, as float32 safetensors",
 		Long: `Write the model of a group, or of its successor, as float32 safetensors. The metadata holds the task's
-frozen tensors, aliases, signature size and client_config, so that "acfl task create FILE" keeps them.`,
+frozen tensors, aliases, signature size and client_config, so that "acfl task create FILE" keeps them.
+If FILE is -, the model goes to standard output and the result to standard error.`,
 	}
 	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates, for an audit")
 	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
@@ -47,7 +47,10 @@ frozen tensors, aliases, signature size and client_config, so that "acfl task cr
 		if err != nil {
 			return exportResult{}, err
 		}
-		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, atomicfile.WriteBytes(call.arguments[1], body)
+		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, call.writeFile(call.arguments[1], func(file io.Writer) error {
+			_, err := file.Write(body)
+			return err
+		})
 	}, func(output io.Writer, result exportResult) {
 		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
 	})

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +17,8 @@ type lineage struct {
 	successors map[uint64]uint64
 	// endedGroups has the keys of successors, in the order of their events.
 	endedGroups []uint64
+	// restorations has, for each ended group, the last split or rollback that gave its clients a group again.
+	restorations map[uint64]*ledgerpb.Event
 	// renames has each group's rename events, oldest first.
 	renames map[uint64][]*ledgerpb.Event
 	// shortIDs has an entry for each group that was created after a restore.
@@ -29,11 +33,14 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 		return l
 	}
 	l.successors, l.renames, l.shortIDs = copyMap(l.successors), copyMap(l.renames), copyMap(l.shortIDs)
-	l.endedGroups = slices.Clip(l.endedGroups)
+	l.restorations, l.endedGroups = copyMap(l.restorations), slices.Clip(l.endedGroups)
 	for _, event := range events {
 		if event.Successor != 0 {
 			l.successors[event.Group] = event.Successor
 			l.endedGroups = append(l.endedGroups, event.Group)
+		}
+		if restored := FindRestoredGroup(event); l.successors[restored] != 0 {
+			l.restorations[restored] = event
 		}
 		if event.Child != 0 && l.restoreCount > 0 {
 			l.childCount++
@@ -49,6 +56,26 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 	return l
 }
 
+// FindRestoredGroup returns the side of an earlier merge whose clients event gives a group again, or 0.
+func FindRestoredGroup(event *ledgerpb.Event) uint64 {
+	var evidence struct {
+		RestoredGroup  uint64 `json:"restored_group"`
+		SeparatedGroup uint64 `json:"separated_group"`
+	}
+	if event.Child == 0 && event.Type != string(api.EventRollback) || json.Unmarshal(event.Evidence, &evidence) != nil {
+		return 0
+	}
+	return cmp.Or(evidence.RestoredGroup, evidence.SeparatedGroup)
+}
+
+// FindRestoration returns the group that received the clients of an ended group when its merge was undone, or 0.
+func (v *View) FindRestoration(group uint64) uint64 {
+	return cmp.Or(v.restorations[group].GetChild(), v.restorations[group].GetGroup())
+}
+
+// ListEndedGroups returns the merged and retired groups in the order of their events. The caller must not modify the result.
+func (v *View) ListEndedGroups() []uint64 { return v.endedGroups }
+
 // copyMap is maps.Clone with a result that is never nil.
 func copyMap[Value any](source map[uint64]Value) map[uint64]Value {
 	copied := make(map[uint64]Value, len(source))
@@ -59,7 +86,9 @@ func copyMap[Value any](source map[uint64]Value) map[uint64]Value {
 func (l *Ledger) loadLineage(reader kv.Reader) error {
 	var events []*ledgerpb.Event
 	err := l.view.ScanEvents(reader, 0, func(event *ledgerpb.Event) bool {
-		event.Evidence = nil // That of a settings event can have 1 MiB.
+		if FindRestoredGroup(event) == 0 {
+			event.Evidence = nil // That of a settings event can have 1 MiB.
+		}
 		events = append(events, event)
 		return true
 	})

@@ -142,10 +142,14 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 			return nil, fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
 		}
 	}
-	return []Event{{
+	event := Event{
 		Type: change.Type, ByOperator: intent.ByOperator,
 		Group: change.Group, Successor: change.Successor, Child: change.Child, Evidence: change.Evidence,
-	}}, nil
+	}
+	if event.Child != 0 {
+		err = e.recordSeparatedGroup(ctx, &event)
+	}
+	return []Event{event}, err
 }
 
 func (e *Editor) replacePool(pool *grouping.Pool) {

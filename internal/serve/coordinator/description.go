@@ -27,6 +27,7 @@ type eventEvidence struct {
 
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
+	SeparatedGroup       uint64        `json:"separated_group"`
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
@@ -61,6 +62,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("retired group %s into group %s", group, successor)
 	case api.EventSplit:
 		action = fmt.Sprintf("split group %s from group %s", child, group)
+		if evidence.SeparatedGroup != 0 {
+			action += fmt.Sprintf(" for the former clients of group %s", getLabel(evidence.SeparatedGroup))
+		}
 		if evidence.RestoredGroup != 0 {
 			return fmt.Sprintf("The rollback of group %s restored group %s as group %s, pinned.", group, getLabel(evidence.RestoredGroup), child)
 		}

@@ -52,6 +52,7 @@ func TestOperatorEventsStateTheirEffect(t *testing.T) {
 		evidence, expected string
 	}{
 		{api.EventSplit, `{"benefit":0.2,"threshold":1}`, "An operator split group r1.4 from group 1 (Scots)."},
+		{api.EventSplit, `{"separated_group":2}`, "An operator split group r1.4 from group 1 (Scots) for the former clients of group 2."},
 		{api.EventSplit, `{"restored_group":2}`, "The rollback of group 1 (Scots) restored group 2 as group r1.4, pinned."},
 		{api.EventRollback, `{"checkpoint_version":1886793201287170}`, "An operator rolled group 1 (Scots) back to its model of version 1886793201287170."},
 		{api.EventRollback, `{"restored_group":2}`, "A rollback returned group 1 (Scots) to the model that group 2 had before the merge."},

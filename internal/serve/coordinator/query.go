@@ -53,7 +53,7 @@ func (c *Coordinator) GetGroupHistory(ctx context.Context, group uint64) (api.Gr
 	samples, releases, err := view.ReadHistory(snapshot, group)
 	history := api.GroupHistory{Group: view.GetLabel(group), Samples: convertSamples(samples), Releases: convertSamples(releases)}
 	if live.Id != group {
-		history.Successor = view.GetLabel(live.Id)
+		history.Successor, history.RestoredAs = view.GetLabel(live.Id), view.GetLabel(view.FindRestoration(group))
 	}
 	return history, errors.Join(err, snapshot.Close())
 }
@@ -86,7 +86,7 @@ func (c *Coordinator) readEvents(view *ledger.View, query api.EventQuery) (api.E
 	}
 	list, limit := api.EventList{Events: []api.Event{}}, min(cmp.Or(query.Limit, api.MaxEventsPerReply), api.MaxEventsPerReply)
 	err = view.ScanEvents(snapshot, query.After, func(record *ledgerpb.Event) bool {
-		if query.Group != 0 && !slices.Contains(listEventGroups(record), query.Group) {
+		if query.Group != 0 && !slices.Contains(listEventGroups(record), query.Group) && ledger.FindRestoredGroup(record) != query.Group {
 			return true
 		}
 		if list.HasMore = uint64(len(list.Events)) == limit; !list.HasMore {

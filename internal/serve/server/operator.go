@@ -45,6 +45,10 @@ func (s *Server) getStatus(e *exchange) error { return e.writeResult(s.coordinat
 
 func (s *Server) listGroups(e *exchange) error { return e.writeResult(s.coordinator.ListGroups(e.ctx)) }
 
+func (s *Server) searchGroups(e *exchange) error {
+	return e.writeResult(s.coordinator.SearchGroups(e.ctx, e.request.URL.Query().Get("text")))
+}
+
 func (s *Server) getGroupHistory(e *exchange) error {
 	group, err := e.parsePathInteger("id")
 	if err != nil {

@@ -52,6 +52,7 @@ func (s *Server) listAPIRoutes() []route {
 
 		{"get_status", "GET /v1/status", operatorRoles, s.getStatus},
 		{"list_groups", "GET /v1/groups", operatorRoles, s.listGroups},
+		{"search_groups", "GET /v1/groups/search", operatorRoles, s.searchGroups},
 		{"get_group_history", "GET /v1/groups/{id}/history", operatorRoles, s.getGroupHistory},
 		{"list_events", "GET /v1/events", operatorRoles, s.listEvents},
 		{"get_settings", "GET /v1/settings", operatorRoles, s.getSettings},

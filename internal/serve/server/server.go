@@ -59,6 +59,7 @@ type Coordinator interface {
 	GetNamedModel(ctx context.Context, name, baseName string) (api.Model, error)
 
 	ListGroups(ctx context.Context) (api.GroupList, error)
+	SearchGroups(ctx context.Context, text string) (api.GroupMatchList, error)
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ListEvents(ctx context.Context, query api.EventQuery) (api.EventList, error)
 	GetStatus() api.Status
