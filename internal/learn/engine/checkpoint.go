@@ -44,6 +44,9 @@ func SaveSeed(seed *grouping.Seed) SavedSeed {
 	return SavedSeed{ID: seed.ID, State: seed.MarshalState(), Centroid: Values(seed.Centroid)}
 }
 
+// saveFoldedSeed returns the form of seed that a Fold stores.
+func saveFoldedSeed(seed *grouping.Seed) SavedSeed { return SaveSeed(seed.StripClients()) }
+
 // LoadSeed is the inverse of SaveSeed.
 func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {
 	centroid, err := s.Centroid.ReadValues(ctx)

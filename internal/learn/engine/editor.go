@@ -166,12 +166,14 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	isUsed := change.Type == api.EventMerge || state.Support+state.Optimizer.ReleasedMass > 0
 	if isUsed {
 		// The checkpoint holds the served model, and so none of the unreleased updates.
-		seed := previous.RestartOptimizer(change.Group).GetSeed(change.Group)
 		successor.addCheckpoint(e.state.Version, e.state.TaskTime, &Fold{
-			Seed: SaveSeed(seed), ServedModel: folded.Vectors[ServedModel], Successor: new(SaveSeed(previous.GetSeed(change.Successor))),
+			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
 		})
 	}
 	if successor.Vectors, err = foldVectors(ctx, successor, folded, change.FoldWeight); err != nil {
+		return err
+	}
+	if err := e.foldBuffers(ctx, successor, state.Aggregator, change); err != nil {
 		return err
 	}
 	if isUsed {

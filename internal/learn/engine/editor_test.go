@@ -52,15 +52,6 @@ func TestFoldMixesTheModelsAndKeepsBufferedUpdatesUnreleased(t *testing.T) {
 	}
 }
 
-func TestFirstReleaseAfterAnUpgradeServesTheUpdatesOfTheWorkingModel(t *testing.T) {
-	c := newTestTask(t, Values{0, 0}, []float32{0})
-	c.Groups[1].Vectors[ReleasedSum], c.Pool.GetSeed(1).GetState().LegacyAbsorbedMass = Values{0, 7}, 1
-	c.runEpoch(c.newUpdates(5, 1, c.GetBase(1), Values{1, 0}))
-	if model := c.readVector(1, ServedModel); !(model[0] > 0) || model[1] != 7 {
-		t.Errorf("the served model is %v, expected a positive value and 7", model)
-	}
-}
-
 func TestRejectedOperationLeavesTheStateUnchanged(t *testing.T) {
 	c := newTestTask(t, Values{0}, []float32{0})
 	editor := NewEditor(c.State)

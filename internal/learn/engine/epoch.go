@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -16,61 +17,40 @@ type Epoch struct {
 	plan       *grouping.Plan
 	statistics statisticsPlan
 	updates    []grouping.Update
+	// batches and isReleasePlanned are keyed by group.
+	batches          map[uint64]aggregator.Batch
+	isReleasePlanned map[uint64]bool
 
-	// getHierarchy and trunk are computed on first use.
-	getHierarchy func() *grouping.Hierarchy
-	trunk        atomic.Pointer[[]float32]
+	// These are computed on first use.
+	getHierarchy    func() *grouping.Hierarchy
+	getTaskStepSize func() float64
+	trunk           atomic.Pointer[[]float32]
 }
 
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
 func (s *State) PlanEpoch(updates []grouping.Update, taskTime float64) *Epoch {
-	plan := s.Pool.PlanEpoch(updates, taskTime)
-	s.limitReleases(plan, taskTime)
-	return &Epoch{
-		previous: s, version: s.Version + 1, taskTime: taskTime, plan: plan, statistics: s.planStatistics(updates), updates: updates,
-		getHierarchy: sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
+	epoch := &Epoch{
+		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates,
+		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
+		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
 	}
+	epoch.planBatches()
+	epoch.planReleases()
+	epoch.statistics = s.planStatistics(updates)
+	return epoch
 }
 
-// Sums holds the vectors that one epoch accumulates for one seed, by name. A vector that no update touched is absent.
-// The Sums of disjoint sets of updates are combined by adding the vectors of equal name.
-type Sums map[string][]float32
+// Sums holds the vectors that one epoch accumulates for one seed.
+type Sums = aggregator.Sums
 
-// centroidSum is the one name in Sums that is not also a vector of a Group.
+// centroidSum names the sum of the signatures in Sums.
 const centroidSum = "centroid"
 
-// AllocateVector returns the vector with that name, after setting it to zeros if it was absent.
-func (s Sums) AllocateVector(name string, length int) []float32 {
-	if s[name] == nil {
-		s[name] = make([]float32, length)
-	}
-	return s[name]
-}
-
-// Delta is a client's trained model minus its base model, in any encoding.
-type Delta interface {
-	// VisitValues calls visit for disjoint runs of the delta, outside which it is zero. visit must neither keep nor modify values.
-	VisitValues(visit func(offset int, values []float32))
-}
+// Delta is a client's trained model minus its base model.
+type Delta = aggregator.Delta
 
 // VisitValues makes Values a Delta.
 func (v Values) VisitValues(visit func(offset int, values []float32)) { visit(0, v) }
-
-// AddDelta adds the delta of the update at updateIndex to sums, which belong to that update's Group.
-func (e *Epoch) AddDelta(sums Sums, updateIndex int, delta Delta) {
-	e.addStatistics(sums, updateIndex, delta)
-	layout, coefficients := e.previous.Layout, e.plan.Steps[updateIndex].Model
-	deltaSum, squares := sums.AllocateVector(BufferedSum, layout.ParameterCount), sums.AllocateVector(squareSums, layout.Geometry.CountRows())
-	delta.VisitValues(func(offset int, values []float32) {
-		tensor.Axpy(coefficients.Delta, values, deltaSum[offset:][:len(values)])
-		layout.Geometry.AddSquares(squares, offset, values, coefficients.Square)
-	})
-}
-
-// CountDeltaSumBytes returns the most memory that AddDelta allocates in the Sums of one group.
-func (e *Epoch) CountDeltaSumBytes() int {
-	return 4 * (e.previous.Layout.ParameterCount + e.previous.Layout.Geometry.CountRows() + e.previous.Layout.countStatistics())
-}
 
 // AddSignature adds the signature of the update at updateIndex to the sums of the seeds that it moves.
 func (e *Epoch) AddSignature(getSums func(seed uint64) Sums, updateIndex int, signature []float32) {

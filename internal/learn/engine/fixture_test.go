@@ -7,7 +7,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/optimizer"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -21,7 +21,7 @@ type testTask struct {
 func newTestTask(t *testing.T, initialModel Values, centroids ...[]float32) *testTask {
 	config := grouping.DefaultConfig()
 	config.InitialSeeds, config.SpareSeeds = len(centroids), 0
-	layout := Layout{ParameterCount: len(initialModel), SignatureSize: len(centroids[0]), Geometry: &optimizer.Geometry{}}
+	layout := Layout{ParameterCount: len(initialModel), SignatureSize: len(centroids[0]), Geometry: &tensor.Geometry{Length: len(initialModel)}}
 	layout.Geometry.AddTensor(0, []int{len(initialModel)}, initialModel)
 	state := NewState(config, layout, initialModel, 1)
 	for index, seed := range state.Pool.ListSeeds() {
@@ -34,6 +34,7 @@ func newTestTask(t *testing.T, initialModel Values, centroids ...[]float32) *tes
 
 type testUpdate struct {
 	grouping.Update
+	// delta is nil if an operator has discarded the payload.
 	delta Delta
 }
 
@@ -62,7 +63,7 @@ func (c *testTask) runEpoch(updates []testUpdate) {
 	for id := range c.Groups {
 		sums := Sums{}
 		for index, update := range updates {
-			if update.Group == id {
+			if update.Group == id && update.delta != nil {
 				epoch.AddDelta(sums, index, update.delta)
 			}
 		}

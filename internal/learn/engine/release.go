@@ -1,42 +1,34 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// releaseModel takes the optimizer's step, serves the result, and moves the buffer into the plain sum.
-func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Group) error {
+// releaseModel takes the optimizer's step, and serves the result.
+func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Group, aggregate *aggregator.Aggregate) error {
 	state, geometry, reader := seed.GetState().Optimizer, e.previous.Layout.Geometry, &vectorReader{ctx: ctx}
-	fit := e.getHierarchy().FitPrior(seed)
+	fit := e.getHierarchy().FitPrior(seed, aggregate.Mass)
 	prior, ownShare := e.computePrior(reader, seed.ID, fit.Relatives)
-	base := e.computeMeanBase(reader, seed)
+	base := group.computeMeanBase(reader, state, aggregate)
 	release := optimizer.Release{
-		Geometry: geometry,
-		DeltaSum: reader.readVector(group.Vectors[BufferedSum]), SquareSums: reader.readVector(group.Vectors[squareSums]),
-		Base:   base,
+		Aggregate: aggregate, Geometry: geometry, Base: base,
 		Served: reader.readVector(group.Vectors[ServedModel]), Trailing: reader.readVector(group.Vectors[trailingModel], Values(base)),
-		Moments: reader.readVector(group.Vectors[secondMoments], make(Values, geometry.CountRows())),
-		Prior:   prior, PriorMovement: e.computePriorMovement(reader, seed, group), OwnShare: ownShare,
-		PriorPrecision: fit.Precision,
-		Support:        seed.GetState().Support,
-		TaskStepSize:   e.previous.computeTaskStepSize(),
+		Moments:      reader.readVector(group.Vectors[secondMoments], make(Values, geometry.CountRows())),
+		Prior:        &optimizer.Prior{Model: prior, Movement: e.computePriorMovement(reader, seed, group), OwnShare: ownShare, Precision: fit.Precision},
+		Support:      seed.GetState().Support,
+		TaskStepSize: e.getTaskStepSize(),
 	}
 	if reader.err != nil {
 		return reader.err
 	}
 	previousModel := slices.Clone(release.Served)
 	state.Release(e.previous.Pool.GetConfig().GetOptimizerSettings(), &release)
-	if seed.GetState().LegacyAbsorbedMass > 0 {
-		seed.GetState().LegacyAbsorbedMass = 0
-		tensor.Axpy(-1, previousModel, release.Served)
-		reader.addVector(1, group.Vectors[ReleasedSum], release.Served)
-	}
 	state.Relatives = fit.Relatives
 	// The group must not follow its own step, which the next prior will include.
 	tensor.Axpy(ownShare, release.Served, prior)
@@ -45,9 +37,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 	group.addPeriodicCheckpoint(e.previous.Version, e.previous.TaskTime)
 	group.serveModel(state, Values(release.Served), e.version, e.taskTime)
 	group.Vectors[trailingModel], group.Vectors[secondMoments], group.Vectors[priorModel] = Values(release.Trailing), Values(release.Moments), Values(prior)
-	delete(group.Vectors, BufferedSum)
-	delete(group.Vectors, squareSums)
-	return cmp.Or(reader.err, group.addToVector(ctx, ReleasedSum, 1, release.DeltaSum))
+	return nil
 }
 
 func (s *State) computeTaskStepSize() float64 {

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-
-	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 // Every node receives and encodes each released model, however few updates it holds. So an epoch releases
@@ -16,11 +14,18 @@ const (
 	releaseBytesPerSecond = 4 << 20
 )
 
-// limitReleases keeps the releases of the groups that have waited longest. The others stay due.
-func (s *State) limitReleases(plan *grouping.Plan, taskTime float64) {
-	budgetBytes := max(minReleaseBytes, releaseBytesPerSecond*(taskTime-s.TaskTime))
+// planReleases selects the releasable groups that have waited longest. The others stay due.
+func (e *Epoch) planReleases() {
+	s := e.previous
+	budgetBytes := max(minReleaseBytes, releaseBytesPerSecond*(e.taskTime-s.TaskTime))
 	ids := slices.SortedFunc(maps.Keys(s.Groups), func(left, right uint64) int {
 		return cmp.Or(cmp.Compare(s.Groups[left].ReleasedVersion, s.Groups[right].ReleasedVersion), cmp.Compare(left, right))
 	})
-	plan.LimitReleases(ids, int(math.Ceil(budgetBytes/float64(4*s.Layout.ParameterCount))))
+	maxCount := int(math.Ceil(budgetBytes / float64(4*s.Layout.ParameterCount)))
+	e.isReleasePlanned = map[uint64]bool{}
+	for _, id := range ids {
+		if e.batches[id].IsReleasable() && len(e.isReleasePlanned) < maxCount {
+			e.isReleasePlanned[id] = true
+		}
+	}
 }

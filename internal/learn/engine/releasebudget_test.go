@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -20,11 +21,7 @@ func TestReleaseBudgetPrefersTheLongestWaitAndGrowsWithTime(t *testing.T) {
 		}
 	}
 	for elapsedSeconds, expected := range map[float64][]uint64{2: {3, 4}, 60: {2, 3, 4}} {
-		epoch := c.PlanEpoch(updates, elapsedSeconds)
-		released := slices.DeleteFunc([]uint64{1, 2, 3, 4}, func(id uint64) bool {
-			_, step := epoch.plan.AdvanceSeed(id, nil)
-			return !step.IsReleased
-		})
+		released := slices.Sorted(maps.Keys(c.PlanEpoch(updates, elapsedSeconds).isReleasePlanned))
 		if !slices.Equal(released, expected) {
 			t.Errorf("an epoch of %v s releases groups %v, expected %v", elapsedSeconds, released, expected)
 		}

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/optimizer"
 )
 
@@ -30,46 +30,30 @@ func (g *Group) serveModel(state *optimizer.State, model Vector, version uint64,
 	g.Vectors[ServedModel], g.ReleasedVersion = model, version
 }
 
-// addBase adds base to the buffer of group id, as one or two models that are still kept.
-// If the base's group is gone, the models of group id stand in for its own.
-func (s *State) addBase(buffer *optimizer.Buffer, id uint64, base *optimizer.Base) {
-	if s.Groups[base.Group] != nil {
-		id = base.Group
+// interpolateBases expresses bases by the models that the group keeps, each named by its first version.
+//
+// An update that was trained from another group's model counts as trained from this group's of the same version. That is exact
+// for the child of a split, which has its parent's snapshots. Otherwise it keeps a faulty group's model out of this one.
+func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Base) (kept []*aggregator.Base) {
+	weights := map[uint64]float64{}
+	for _, base := range bases {
+		state.InterpolateModel(base.Version, g.ReleasedVersion, func(firstVersion uint64, share float64) { weights[firstVersion] += share * base.Weight })
 	}
-	s.Pool.GetSeed(id).GetState().Optimizer.InterpolateModel(base.Version, s.Groups[id].ReleasedVersion, func(firstVersion uint64, share float64) {
-		buffer.AddBase(id, firstVersion, share*base.Weight)
-	})
+	for _, version := range slices.Sorted(maps.Keys(weights)) {
+		kept = append(kept, &aggregator.Base{Version: version, Weight: weights[version]})
+	}
+	return kept
 }
 
-// recordBases adds the bases of the epoch's updates for seed to its buffer.
-func (e *Epoch) recordBases(seed *grouping.Seed) {
-	buffer := seed.GetState().Optimizer.Buffer
-	for index := range e.updates {
-		if update := &e.updates[index]; update.Group == seed.ID {
-			e.previous.addBase(buffer, seed.ID, &optimizer.Base{Group: update.BaseGroup, Version: update.BaseVersion, Weight: float64(e.plan.Steps[index].Model.Base)})
-		}
-	}
-	buffer.TrimBases()
-}
-
-// computeMeanBase returns the mean of the models that the updates in the seed's buffer were trained from.
-func (e *Epoch) computeMeanBase(reader *vectorReader, seed *grouping.Seed) []float32 {
-	buffer := seed.GetState().Optimizer.Buffer
-	// Other groups may have dropped snapshots since the updates arrived.
-	var kept optimizer.Buffer
-	trimmedWeight := buffer.CoefficientSum
-	for _, base := range buffer.Bases {
-		e.previous.addBase(&kept, seed.ID, base)
-		trimmedWeight -= base.Weight
-	}
-	kept.AddBase(seed.ID, e.previous.Groups[seed.ID].ReleasedVersion, trimmedWeight)
-	mean := make([]float32, e.previous.Layout.ParameterCount)
-	for _, base := range kept.Bases {
-		group, name := e.previous.Groups[base.Group], formatSnapshotName(base.Version)
-		if base.Version == group.ReleasedVersion {
+// computeMeanBase returns the mean of the models that the aggregated updates were trained from.
+func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, aggregate *aggregator.Aggregate) []float32 {
+	mean := make([]float32, len(aggregate.DeltaSum))
+	for _, base := range g.interpolateBases(state, aggregate.Bases) {
+		name := formatSnapshotName(base.Version)
+		if base.Version == g.ReleasedVersion {
 			name = ServedModel
 		}
-		reader.addVector(base.Weight/(buffer.CoefficientSum-min(trimmedWeight, 0)), group.Vectors[name], mean)
+		reader.addVector(base.Weight/aggregate.CoefficientSum, g.Vectors[name], mean)
 	}
 	return mean
 }

@@ -16,20 +16,20 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // Layout describes the vectors of a task.
 type Layout struct {
 	ParameterCount, SignatureSize int
 	Statistics                    []task.StatisticRange
-	Geometry                      *optimizer.Geometry
+	Geometry                      *tensor.Geometry
 }
 
 // GetLayout returns the layout of definition.
 func GetLayout(definition *task.Task) Layout {
-	geometry := &optimizer.Geometry{}
+	geometry := &tensor.Geometry{Length: definition.ParameterCount}
 	definition.VisitOptimizedTensors(geometry.AddTensor)
 	return Layout{ParameterCount: definition.ParameterCount, SignatureSize: definition.SignatureSize, Statistics: definition.Statistics, Geometry: geometry}
 }

@@ -88,7 +88,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	}
 	hasEnoughClients := len(round.Contributors) >= e.previous.Pool.GetConfig().MinReleaseClients
 	// If clients change only the statistics, the optimizer has nothing to release.
-	isReleased := group.ReleasedVersion == e.version || hasEnoughClients && seed.GetState().Optimizer.Buffer.Mass == 0
+	isReleased := group.ReleasedVersion == e.version || hasEnoughClients && seed.GetState().Aggregator.Buffer.Mass == 0
 	if err := group.addToVector(ctx, statisticsSum, 1, sums[statisticsSum]); err != nil || !isReleased && !isNewRound {
 		return err
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -10,20 +9,13 @@ import (
 // StepSeed returns a seed and its group after the epoch, from the sums of all the epoch's updates, which it may keep.
 // The group of a spare is nil. A step sees the other seeds only at the previous version, so steps are independent.
 func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.Seed, *Group, error) {
-	seed, step := e.plan.AdvanceSeed(id, sums[centroidSum])
+	seed := e.plan.AdvanceSeed(id, sums[centroidSum])
 	if seed.Spare {
 		return seed, nil, nil
 	}
 	group := e.previous.Groups[id].clone()
-	err := cmp.Or(group.addToVector(ctx, BufferedSum, step.BufferRetention, sums[BufferedSum]),
-		group.addToVector(ctx, squareSums, step.BufferRetention*step.BufferRetention, sums[squareSums]))
-	if err != nil {
+	if err := e.stepModel(ctx, seed, group, sums); err != nil {
 		return nil, nil, err
-	}
-	if e.recordBases(seed); step.IsReleased {
-		if err := e.releaseModel(ctx, seed, group); err != nil {
-			return nil, nil, err
-		}
 	}
 	return seed, group, e.stepStatistics(ctx, seed, group, sums)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -26,15 +27,16 @@ func (v Values) ReadValues(context.Context) ([]float32, error) { return slices.C
 const (
 	// ReleasedSum is the initial model plus every released delta times its coefficient, and BufferedSum, if present,
 	// is the same sum of the other applied deltas. Together they are the working model, which no optimizer state enters.
-	ReleasedSum, BufferedSum = "working", "buffer"
+	ReleasedSum, BufferedSum = "working", aggregator.DeltaSum
 	// ServedModel is the model that clients receive.
 	ServedModel = "served"
 	// These are the fields of optimizer.Release.
-	squareSums, secondMoments, trailingModel, priorModel = "squares", "moments", "trailing", "prior"
+	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
 // child of a split, the successor of a fold and a group that was rolled back all lack the vector.
+// The buffer's vectors have no policy: Editor.foldBuffers mixes them.
 type vectorPolicy struct {
 	// startsAsModel sets the vector to the initial model in a new task, and to the checkpoint's model in a rollback.
 	startsAsModel bool
@@ -46,8 +48,6 @@ type vectorPolicy struct {
 
 var vectorPolicies = map[string]vectorPolicy{
 	ReleasedSum:    {startsAsModel: true, foldVectors: mixVectors},
-	BufferedSum:    {foldVectors: mixSums},
-	squareSums:     {foldVectors: mixSums},
 	ServedModel:    {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
 	secondMoments:  {isInherited: true, foldVectors: mixVectors},
@@ -115,16 +115,9 @@ func mixVectors(ctx context.Context, successor, folded Vector, foldWeight float3
 	if successor == nil || folded == nil {
 		return successor, nil
 	}
-	return mixSums(ctx, successor, folded, foldWeight)
-}
-
-// mixSums is mixVectors for vectors of which an absent one is zero.
-func mixSums(ctx context.Context, successor, folded Vector, foldWeight float32) (Vector, error) {
 	reader := vectorReader{ctx: ctx}
-	values := reader.readVector(successor, folded)
-	if tensor.Scale(1-foldWeight, values); successor == nil {
-		clear(values)
-	}
+	values := reader.readVector(successor)
+	tensor.Scale(1-foldWeight, values)
 	reader.addVector(float64(foldWeight), folded, values)
 	return Values(values), reader.err
 }

@@ -14,8 +14,6 @@ const (
 	// The check is conclusive while at least minStrongShare of a task's updates are strongly aligned, and at most
 	// maxWeakShare lie between the two thresholds. Those below minAlignment are then not a tail of the others.
 	minStrongShare, maxWeakShare = 0.75, 0.01
-	// misalignedWeight multiplies the weight of an update that fails the check.
-	misalignedWeight = 0.01
 )
 
 // MeasureAlignment returns how well a delta descends the gradient that its client's signature describes.
@@ -57,8 +55,8 @@ func classifyAlignment(alignment int32) (strong, weak float64) {
 func (s *SeedState) recordAlignment(update *Update) {
 	if update.Alignment != nil {
 		strong, weak := classifyAlignment(*update.Alignment)
-		s.StrongAlignmentShare = s.StrongAlignmentShare.addValue(strong, update.getWeight())
-		s.WeakAlignmentShare = s.WeakAlignmentShare.addValue(weak, update.getWeight())
+		s.StrongAlignmentShare = s.StrongAlignmentShare.addValue(strong, update.GetWeight())
+		s.WeakAlignmentShare = s.WeakAlignmentShare.addValue(weak, update.GetWeight())
 	}
 }
 
@@ -75,4 +73,9 @@ func (p *Pool) isAlignmentConclusive() bool {
 		}
 	}
 	return mass >= runningMemory && strongSupport > minStrongShare*support && weakSupport <= maxWeakShare*support
+}
+
+// IsMisaligned reports whether update fails the alignment check, and the check is conclusive.
+func (p *Plan) IsMisaligned(update *Update) bool {
+	return p.isAlignmentConclusive && update.Alignment != nil && *update.Alignment < minAlignment
 }

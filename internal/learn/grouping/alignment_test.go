@@ -37,17 +37,17 @@ func TestAlignmentSeparatesDescentFromFaults(t *testing.T) {
 	}
 }
 
-func TestMisalignedUpdateLosesWeightOnlyIfCheckIsConclusive(t *testing.T) {
+func TestUpdateIsMisalignedOnlyIfCheckIsConclusive(t *testing.T) {
 	for name, test := range map[string]struct {
 		// history maps an alignment to the number of earlier updates that had it.
-		history       map[int32]int
-		expectedRatio float64
+		history      map[int32]int
+		isConclusive bool
 	}{
-		"two separate modes":            {map[int32]int{30: 190, 0: 5, -30: 5}, misalignedWeight},
-		"one wide mode":                 {map[int32]int{20: 170, 6: 20, 0: 10}, 1},
-		"deltas unrelated to signature": {map[int32]int{0: 200}, 1},
-		"two kinds of client":           {map[int32]int{30: 120, 0: 80}, 1},
-		"few updates":                   {map[int32]int{30: 20}, 1},
+		"two separate modes":            {map[int32]int{30: 190, 0: 5, -30: 5}, true},
+		"one wide mode":                 {map[int32]int{20: 170, 6: 20, 0: 10}, false},
+		"deltas unrelated to signature": {map[int32]int{0: 200}, false},
+		"two kinds of client":           {map[int32]int{30: 120, 0: 80}, false},
+		"few updates":                   {map[int32]int{30: 20}, false},
 	} {
 		pool := newTestPool([]float32{0}, []float32{9})
 		var history []Update
@@ -60,15 +60,13 @@ func TestMisalignedUpdateLosesWeightOnlyIfCheckIsConclusive(t *testing.T) {
 		}
 		rand.New(rand.NewPCG(1, 1)).Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 		pool, _ = advancePool(pool, history, nil, 0)
-		updates := newFreshUpdates(pool, 3)
-		for index := range updates {
-			// Negligible weights leave the three rates equal.
-			updates[index].Balance = 1
+		plan := pool.PlanEpoch(nil, 0)
+		if actual := plan.IsMisaligned(&Update{Alignment: new(int32(0))}); actual != test.isConclusive {
+			t.Errorf("%s: IsMisaligned is %t for the alignment 0", name, actual)
 		}
-		updates[0].Alignment, updates[1].Alignment = new(int32(30)), new(int32(0))
-		steps := pool.PlanEpoch(updates, 0).Steps
-		checkClose(t, name+": the relative coefficient of a misaligned update", steps[1].Model.Delta/steps[0].Model.Delta, test.expectedRatio)
-		checkClose(t, name+": the relative coefficient of an unmeasured update", steps[2].Model.Delta/steps[0].Model.Delta, 1)
+		if plan.IsMisaligned(&Update{Alignment: new(int32(30))}) || plan.IsMisaligned(&Update{}) {
+			t.Errorf("%s: an aligned or unmeasured update is misaligned", name)
+		}
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package grouping holds the learning rules: the competition between seeds, the balance weight,
-// the model step, and the effect of merges, splits and retirements. It does no I/O and reads no
+// and the effect of merges, splits and retirements. It does no I/O and reads no
 // clock. Times are task time in seconds. docs/algorithm.md explains the method.
 package grouping
 
@@ -65,7 +65,7 @@ func DefaultConfig() Config {
 
 // GetOptimizerSettings returns the settings of the model step.
 func (c Config) GetOptimizerSettings() optimizer.Settings {
-	return optimizer.Settings{InitialStepSize: c.StepSize, MinDamping: c.StepDamping, ClipMultiple: c.ClipMultiple, MinReleaseClients: c.MinReleaseClients}
+	return optimizer.Settings{InitialStepSize: c.StepSize, MinDamping: c.StepDamping}
 }
 
 // Validate returns an error that names the first key whose value is out of range.

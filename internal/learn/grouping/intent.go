@@ -114,14 +114,6 @@ func (p *Pool) getGroup(id uint64) (*Seed, error) {
 	return seed, nil
 }
 
-// RestartOptimizer returns the pool in which the optimizer of the live group id has no buffer and no history.
-// It must accompany any step that drops the group's vectors.
-func (p *Pool) RestartOptimizer(id uint64) *Pool {
-	next := p.GetSeed(id).clone()
-	next.state.Optimizer, next.state.LegacyAbsorbedMass = next.state.Optimizer.Restart(), 0
-	return p.replaceSeeds(0, next)
-}
-
 // replaceSeeds returns the pool without removedID, and with seeds added or replaced by ID.
 func (p *Pool) replaceSeeds(removedID uint64, seeds ...*Seed) *Pool {
 	kept := slices.DeleteFunc(slices.Clone(p.seeds), func(old *Seed) bool {
@@ -169,8 +161,6 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	change.Successor = successorID
 	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
 	to.Support += from.Support
-	to.Optimizer.Buffer.FoldBuffer(p.config.GetOptimizerSettings(), from.Optimizer.Buffer, float64(change.FoldWeight))
-	to.LegacyAbsorbedMass = min(to.LegacyAbsorbedMass, from.LegacyAbsorbedMass)
 	to.Revision++
 	to.addDiscardedRanges(from.DiscardedRanges...)
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
@@ -217,7 +207,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	parent := group.clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
 		CreatedAt: now, FadedAt: now, ActiveAt: now,
-		Optimizer:  group.state.Optimizer.NewChild(),
+		Optimizer: group.state.Optimizer.NewChild(), Aggregator: group.state.Aggregator.NewChild(),
 		LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
 	}}
 	parent.state.Support -= child.state.Support

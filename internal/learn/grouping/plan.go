@@ -4,20 +4,17 @@ import (
 	"math"
 	"slices"
 
-	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // Step holds the coefficients of one update. The caller computes
 //
-//	buffer[Group]       += Model.Delta * delta
 //	centroidSum[Winner] += Pull * signature
 //	centroidSum[Rival]  += Push * signature
 //
 // Winner and Rival are live or 0.
 type Step struct {
 	Group, Winner, Rival uint64
-	Model                optimizer.Coefficients
 	Pull, Push           float32
 }
 
@@ -40,14 +37,6 @@ type seedPlan struct {
 	served, won, rivalled []int
 	// retention multiplies the old centroid, before centroidSum is added.
 	retention float64
-	model     ModelStep
-}
-
-// ModelStep is what an epoch does to a group's vectors, apart from adding the deltas.
-type ModelStep struct {
-	// BufferRetention multiplies the buffered deltas of earlier epochs, if this epoch adds any.
-	BufferRetention float64
-	IsReleased      bool
 }
 
 // PlanEpoch computes the step of every update against the frozen pool. Each update's Group must be
@@ -78,22 +67,21 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	for _, seed := range plan.seeds {
 		plan.planPull(seed)
 		plan.planPush(seed)
-		plan.planModelStep(seed)
 		plan.recordActivity(seed)
 		plan.recordReports(seed)
 	}
 	return plan
 }
 
-// AdvanceSeed returns the seed after the epoch, and the step of its model.
+// AdvanceSeed returns the seed after the epoch.
 // centroidSum is nil if no step named the seed as Winner or Rival; Centroid is then unchanged.
 // The caller may modify the state of the result, which is nil for a seed that was not in the pool.
-func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) (next *Seed, _ ModelStep) {
+func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) *Seed {
 	seed := p.seeds[id]
 	if seed == nil {
-		return nil, ModelStep{}
+		return nil
 	}
-	next = seed.next.clone()
+	next := seed.next.clone()
 	if centroidSum != nil {
 		centroid := slices.Clone(centroidSum)
 		tensor.Axpy(float32(seed.retention), next.GetCentroid(), centroid)
@@ -101,24 +89,17 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) (next *Seed, _ Mode
 			next.setCentroid(centroid)
 		}
 	}
-	return next, seed.model
+	return next
 }
 
-// LimitReleases postpones the releases after the first maxCount, in the order of ids. It must precede AdvanceSeed.
-func (p *Plan) LimitReleases(ids []uint64, maxCount int) {
-	for _, id := range ids {
-		if step := &p.seeds[id].model; step.IsReleased {
-			step.IsReleased = maxCount > 0
-			maxCount--
-		}
-	}
-}
+// ListServedUpdates returns the indexes of the updates whose Group is id, in increasing order.
+func (p *Plan) ListServedUpdates(id uint64) []int { return p.seeds[id].served }
 
 // computePullWeight is the balance weight times the signature's precision relative to the seed's
 // median, so that noisy and outlying signatures count for less.
 func computePullWeight(update *Update, medianSquaredRadius float64) float64 {
 	squaredDistance := clampStatistic(update.SquaredDistance, minDivisor)
-	return update.getWeight() * min(max(medianSquaredRadius, minDivisor)/squaredDistance, 2)
+	return update.GetWeight() * min(max(medianSquaredRadius, minDivisor)/squaredDistance, 2)
 }
 
 // planPull makes the centroid a running weighted mean of the signatures that it wins.
@@ -134,7 +115,7 @@ func (p *Plan) planPull(seed *seedPlan) {
 	state.SquaredRadius = state.SquaredRadius.addValues(distances)
 	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }
 	if state.Composite {
-		computeWeight = (*Update).getWeight
+		computeWeight = (*Update).GetWeight
 	}
 	mass := state.CentroidMass
 	for _, index := range seed.won {
@@ -178,7 +159,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 		indexes = seed.won
 	}
 	for _, index := range indexes {
-		state.Support += p.updates[index].getWeight()
+		state.Support += p.updates[index].GetWeight()
 	}
 	if len(indexes) > 0 {
 		gap := clampStatistic(p.now-state.ActiveAt, 0)
@@ -188,12 +169,13 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	}
 }
 
-// recordReports updates the operator's statistics.
+// recordReports updates the operator's statistics and those of the alignment check.
 func (p *Plan) recordReports(seed *seedPlan) {
 	state := seed.next.state
 	for _, index := range seed.served {
 		update := &p.updates[index]
-		weight := update.getWeight()
+		weight := update.GetWeight()
+		state.recordAlignment(update)
 		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), weight)
 		if update.BaseGroup != seed.next.ID || update.IsBaseDiscarded {
 			continue // ServedLoss describes another model.

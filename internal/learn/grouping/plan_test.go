@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -14,7 +15,7 @@ func newTestPool(centroids ...[]float32) *Pool {
 	var seeds []*Seed
 	for index, centroid := range centroids {
 		seeds = append(seeds, &Seed{ID: uint64(index + 1), Centroid: centroid, state: &SeedState{
-			CentroidMass: 10, Support: 10, SquaredRadius: &RunningMedian{Value: 1, Count: 10}, Optimizer: optimizer.NewState(),
+			CentroidMass: 10, Support: 10, SquaredRadius: &RunningMedian{Value: 1, Count: 10}, Optimizer: optimizer.NewState(), Aggregator: aggregator.NewState(),
 		}})
 	}
 	return NewPool(DefaultConfig(), seeds)
@@ -47,8 +48,7 @@ func advancePool(pool *Pool, updates []Update, signatures [][]float32, now float
 				}
 			}
 		}
-		next, _ := plan.AdvanceSeed(seed.ID, sum)
-		seeds = append(seeds, next)
+		seeds = append(seeds, plan.AdvanceSeed(seed.ID, sum))
 	}
 	return NewPool(pool.config, seeds), plan
 }
@@ -68,21 +68,8 @@ func TestWinnerIsPulledAndRivalIsPushed(t *testing.T) {
 	checkClose(t, "the winner's centroid", next.GetSeed(1).Centroid[0], 1.0/11)
 	checkClose(t, "the rival's centroid", next.GetSeed(2).Centroid[0], 3+2*pool.config.RivalPush/11)
 	checkClose(t, "the third centroid", next.GetSeed(3).Centroid[0], 9)
-	if pool.GetSeed(1).Centroid[0] != 0 || pool.GetSeed(1).GetReleasedMass() != 0 {
+	if pool.GetSeed(1).Centroid[0] != 0 || pool.GetSeed(1).state.Support != 10 {
 		t.Error("the epoch modified the old pool")
-	}
-}
-
-func TestReleaseNeedsDistinctClients(t *testing.T) {
-	pool := newTestPool([]float32{0})
-	for epoch, client := range []byte{1, 2, 2, 1, 3, 4, 5} {
-		updates := newFreshUpdates(pool, 1)
-		updates[0].Client = ClientKey{client}
-		var plan *Plan
-		pool, plan = advancePool(pool, updates, nil, 0)
-		if _, step := plan.AdvanceSeed(1, nil); step.IsReleased != (client == 5) {
-			t.Errorf("release is %t in epoch %d; expected it at the fifth distinct client only", step.IsReleased, epoch)
-		}
 	}
 }
 

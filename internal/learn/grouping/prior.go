@@ -79,7 +79,8 @@ type Prior struct {
 }
 
 // FitPrior selects, by matching pursuit, the other groups whose offsets from the trunk predict that of a live group.
-func (h *Hierarchy) FitPrior(seed *Seed) Prior {
+// releasedMass is the mass of the release that the prior is for.
+func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 	var relatives []*optimizer.Term
 	residual, remainingCoefficient := slices.Clone(h.offsets[seed.ID]), 1.0
 	squaredNorm := clampStatistic(tensor.Dot(residual, residual), minDivisor)
@@ -104,6 +105,6 @@ func (h *Hierarchy) FitPrior(seed *Seed) Prior {
 	}
 	closeness := math.Sqrt(seed.state.SquaredRadius.GetValue() / clampStatistic(tensor.Dot(residual, residual), minDivisor))
 	// A new group's support understates its clients.
-	clientCount := max(h.estimateClientCount(seed), seed.state.Optimizer.Buffer.Mass) + 1
+	clientCount := max(h.estimateClientCount(seed), releasedMass) + 1
 	return Prior{Relatives: relatives, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
 }

@@ -61,7 +61,7 @@ func (m *poolMachine) runEpoch(t *rapid.T) {
 	next, plan := advancePool(m.pool, updates, signatures, m.now)
 	for _, step := range plan.Steps {
 		isLive := func(id uint64) bool { return id == 0 || m.pool.GetSeed(id) != nil }
-		if !(step.Model.Delta > 0 && step.Model.Delta <= 1 && step.Pull >= 0 && step.Pull <= 1 && step.Push <= 0 && step.Push >= -1) ||
+		if !(step.Pull >= 0 && step.Pull <= 1 && step.Push <= 0 && step.Push >= -1) ||
 			!isLive(step.Winner) || !isLive(step.Rival) {
 			t.Fatalf("the step is %+v", step)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -13,7 +14,8 @@ const maxDiscardedRanges = 64
 // DiscardModels returns the pool after a rollback of the live group id. The models that the group served
 // in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates.
 func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64) *Pool {
-	next := p.RestartOptimizer(id).GetSeed(id).clone()
+	next := p.GetSeed(id).clone()
+	next.state.Optimizer, next.state.Aggregator = next.state.Optimizer.Restart(), next.state.Aggregator.Restart()
 	next.state.Revision++
 	next.state.addDiscardedRanges(&DiscardedRange{Group: id, FirstVersion: firstVersion, EndVersion: endVersion})
 	return p.replaceSeeds(0, next)
@@ -42,10 +44,11 @@ func (p *Pool) markDiscardedBases(updates []Update) {
 	}
 }
 
-// AddGroup returns the pool with seed, whose ID must be unused.
+// AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.
 func (p *Pool) AddGroup(seed *Seed) *Pool {
 	// The successor of the seed's fold holds these.
-	seed.state.DiscardedRanges = nil
+	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
+	seed.state.Optimizer = seed.state.Optimizer.Restart()
 	return p.replaceSeeds(0, seed)
 }
 

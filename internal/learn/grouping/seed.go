@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -50,7 +51,9 @@ func NewInitialSeeds(c Config, signatureSize int, randomSeed uint64) []*Seed {
 func newRandomSeed(id uint64, signatureSize int, randomSeed uint64, now float64) *Seed {
 	random := rand.New(rand.NewPCG(randomSeed, id))
 	centroid := tensor.DrawNormal(random, signatureSize, initialCentroidNorm/math.Sqrt(float64(signatureSize)))
-	return &Seed{ID: id, Centroid: centroid, state: &SeedState{CreatedAt: now, FadedAt: now, ActiveAt: now, Optimizer: optimizer.NewState()}}
+	return &Seed{ID: id, Centroid: centroid, state: &SeedState{
+		CreatedAt: now, FadedAt: now, ActiveAt: now, Optimizer: optimizer.NewState(), Aggregator: aggregator.NewState(),
+	}}
 }
 
 // MarshalState encodes all but ID and Centroid.
@@ -65,6 +68,7 @@ func (s *Seed) MarshalState() []byte {
 }
 
 // UnmarshalSeed is the inverse of MarshalState. The seed keeps centroid.
+// A seed that an earlier release stored has no Aggregator until engine.State.MigrateSeed.
 func UnmarshalSeed(id uint64, data []byte, centroid []float32) (*Seed, error) {
 	state := &SeedState{}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, state); err != nil {
@@ -72,10 +76,6 @@ func UnmarshalSeed(id uint64, data []byte, centroid []float32) (*Seed, error) {
 	}
 	if state.Version != seedStateVersion {
 		return nil, fmt.Errorf("the state of seed %d has version %d; expected %d", id, state.Version, seedStateVersion)
-	}
-	if state.Optimizer == nil {
-		state.Optimizer = optimizer.NewState()
-		state.Optimizer.ReleasedMass = state.LegacyAbsorbedMass - state.LegacyUnreleasedMass
 	}
 	return &Seed{ID: id, Spare: state.Spare, Pinned: state.Pinned, Centroid: centroid, state: state}, nil
 }
@@ -85,6 +85,13 @@ func (s *Seed) clone() *Seed {
 	next := *s
 	next.state = proto.CloneOf(s.state)
 	return &next
+}
+
+// StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
+func (s *Seed) StripClients() *Seed {
+	stripped := s.clone()
+	stripped.state.Aggregator, stripped.state.StatisticsRound = nil, nil
+	return stripped
 }
 
 // GetCentroid returns the centroid alone, which has the length of a signature.
@@ -118,9 +125,9 @@ func (s *Seed) Summarize(now float64) api.GroupStatistics {
 		ServedLoss:            s.state.ServedLoss.getEstimate(),
 		LocalLoss:             s.state.LocalLoss.getEstimate(),
 		StepSize:              s.state.Optimizer.StepSize,
-		ClippedShare:          s.state.Optimizer.ClippedShare,
-		ExcludedShare:         s.state.Optimizer.ExcludedShare,
-		UnreleasedUpdateCount: s.state.Optimizer.Buffer.UpdateCount,
+		ClippedShare:          s.state.Aggregator.ClippedShare,
+		ExcludedShare:         s.state.Aggregator.ExcludedShare,
+		UnreleasedUpdateCount: s.state.Aggregator.Buffer.UpdateCount,
 		WorseThanLocalShare:   s.state.WorseThanLocal.getEstimate(),
 	}
 }

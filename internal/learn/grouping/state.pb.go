@@ -7,6 +7,7 @@
 package grouping
 
 import (
+	aggregator "github.com/acfl/acfl/internal/learn/aggregator"
 	optimizer "github.com/acfl/acfl/internal/learn/optimizer"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -34,12 +35,9 @@ type SeedState struct {
 	// The expected squared error of the centroid.
 	CentroidNoise float64 `protobuf:"fixed64,6,opt,name=centroid_noise,json=centroidNoise,proto3" json:"centroid_noise,omitempty"`
 	// The running median of the squared distance from the centroid to the signatures that it wins.
-	SquaredRadius *RunningMedian   `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
-	Optimizer     *optimizer.State `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
-	// The mass of all updates, and of those that the served model lacks, as release 0.1.x stored them. While the first
-	// is positive, the group's next release starts from its working model, which alone holds the latter.
-	LegacyAbsorbedMass   float64 `protobuf:"fixed64,8,opt,name=legacy_absorbed_mass,json=legacyAbsorbedMass,proto3" json:"legacy_absorbed_mass,omitempty"`
-	LegacyUnreleasedMass float64 `protobuf:"fixed64,33,opt,name=legacy_unreleased_mass,json=legacyUnreleasedMass,proto3" json:"legacy_unreleased_mass,omitempty"`
+	SquaredRadius *RunningMedian    `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
+	Optimizer     *optimizer.State  `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
+	Aggregator    *aggregator.State `protobuf:"bytes,36,opt,name=aggregator,proto3" json:"aggregator,omitempty"`
 	// The shares of recent updates whose deltas were strongly and weakly aligned with their signatures.
 	StrongAlignmentShare *RunningMean `protobuf:"bytes,31,opt,name=strong_alignment_share,json=strongAlignmentShare,proto3" json:"strong_alignment_share,omitempty"`
 	WeakAlignmentShare   *RunningMean `protobuf:"bytes,32,opt,name=weak_alignment_share,json=weakAlignmentShare,proto3" json:"weak_alignment_share,omitempty"`
@@ -158,18 +156,11 @@ func (x *SeedState) GetOptimizer() *optimizer.State {
 	return nil
 }
 
-func (x *SeedState) GetLegacyAbsorbedMass() float64 {
+func (x *SeedState) GetAggregator() *aggregator.State {
 	if x != nil {
-		return x.LegacyAbsorbedMass
+		return x.Aggregator
 	}
-	return 0
-}
-
-func (x *SeedState) GetLegacyUnreleasedMass() float64 {
-	if x != nil {
-		return x.LegacyUnreleasedMass
-	}
-	return 0
+	return nil
 }
 
 func (x *SeedState) GetStrongAlignmentShare() *RunningMean {
@@ -587,7 +578,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a$internal/learn/optimizer/state.proto\"\xb1\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x8d\n" +
 	"\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -598,9 +589,10 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\rcentroid_mass\x18\x05 \x01(\x01R\fcentroidMass\x12%\n" +
 	"\x0ecentroid_noise\x18\x06 \x01(\x01R\rcentroidNoise\x12C\n" +
 	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x123\n" +
-	"\toptimizer\x18# \x01(\v2\x15.acfl.optimizer.StateR\toptimizer\x120\n" +
-	"\x14legacy_absorbed_mass\x18\b \x01(\x01R\x12legacyAbsorbedMass\x124\n" +
-	"\x16legacy_unreleased_mass\x18! \x01(\x01R\x14legacyUnreleasedMass\x12P\n" +
+	"\toptimizer\x18# \x01(\v2\x15.acfl.optimizer.StateR\toptimizer\x126\n" +
+	"\n" +
+	"aggregator\x18$ \x01(\v2\x16.acfl.aggregator.StateR\n" +
+	"aggregator\x12P\n" +
 	"\x16strong_alignment_share\x18\x1f \x01(\v2\x1a.acfl.grouping.RunningMeanR\x14strongAlignmentShare\x12L\n" +
 	"\x14weak_alignment_share\x18  \x01(\v2\x1a.acfl.grouping.RunningMeanR\x12weakAlignmentShare\x12\x18\n" +
 	"\asupport\x18\v \x01(\x01R\asupport\x12\x19\n" +
@@ -622,9 +614,9 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"boundaries\x12\x1c\n" +
 	"\tcomposite\x18\x17 \x01(\bR\tcomposite\x12H\n" +
 	"\x10discarded_ranges\x18< \x03(\v2\x1d.acfl.grouping.DiscardedRangeR\x0fdiscardedRanges\x12I\n" +
-	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRoundJ\x04\b\t\x10\n" +
+	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRoundJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b\"\x10#\"l\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"l\n" +
 	"\x0eDiscardedRange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12\x1f\n" +
@@ -659,32 +651,34 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 
 var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
-	(*SeedState)(nil),       // 0: acfl.grouping.SeedState
-	(*DiscardedRange)(nil),  // 1: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil), // 2: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),        // 3: acfl.grouping.Boundary
-	(*RunningMean)(nil),     // 4: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),   // 5: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil), // 6: acfl.optimizer.State
+	(*SeedState)(nil),        // 0: acfl.grouping.SeedState
+	(*DiscardedRange)(nil),   // 1: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),  // 2: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),         // 3: acfl.grouping.Boundary
+	(*RunningMean)(nil),      // 4: acfl.grouping.RunningMean
+	(*RunningMedian)(nil),    // 5: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),  // 6: acfl.optimizer.State
+	(*aggregator.State)(nil), // 7: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
 	5,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
 	6,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	4,  // 2: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	4,  // 3: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	4,  // 4: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	4,  // 5: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	4,  // 6: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	4,  // 7: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	4,  // 8: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	3,  // 9: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	1,  // 10: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	2,  // 11: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	4,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	4,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	4,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	4,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	4,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	4,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	4,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	3,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	1,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	2,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }

@@ -67,8 +67,8 @@ type Update struct {
 	ServedLoss, LocalLoss *float32
 }
 
-// getWeight returns Balance as a number in (0, 1].
-func (u *Update) getWeight() float64 {
+// GetWeight returns Balance as a number in (0, 1].
+func (u *Update) GetWeight() float64 {
 	return float64(min(max(u.Balance, 1), BalanceOne)) / BalanceOne
 }
 

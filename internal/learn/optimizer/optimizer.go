@@ -10,8 +10,7 @@
 // its deltas, which is proportional to the curvature of a log loss. The step size and the gain adapt to whether
 // new deltas continue or reverse the model's recent movement.
 //
-// State.AddUpdates and State.IsReleasable need no vector, so every node derives the same coefficients from the ledger.
-// State.Release runs once, on the node that has the sum. docs/algorithm.md has the formulas.
+// State.Release runs once, on the node that has the aggregator.Aggregate. docs/training.md has the formulas.
 package optimizer
 
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/optimizer/state.proto
@@ -22,15 +21,14 @@ import (
 
 // Settings are described in grouping.Config.
 type Settings struct {
-	InitialStepSize, MinDamping, ClipMultiple float64
-	MinReleaseClients                         int
+	InitialStepSize, MinDamping float64
 }
 
 // initialDamping lets the first release of a group, from about as many clients, go half of the way.
 const initialDamping = 5
 
 // NewState returns the state of a group that has had no update.
-func NewState() *State { return &State{Buffer: &Buffer{}, Damping: initialDamping} }
+func NewState() *State { return &State{Damping: initialDamping} }
 
 // NewChild returns the state of a group that is split off, and shares the served model, its snapshots and the moments.
 func (s *State) NewChild() *State {
@@ -42,6 +40,12 @@ func (s *State) NewChild() *State {
 // Restart returns the state of the group after a rollback. Only the mass remains, since tickets refer to it.
 func (s *State) Restart() *State {
 	restarted := NewState()
-	restarted.ReleasedMass = s.ReleasedMass
+	restarted.ReleasedMass = s.GetReleasedMass()
 	return restarted
+}
+
+// GetFreshDivisor returns the divisor of the weight of an update that was trained from the served model.
+// The last release's mass stands in for the buffer's, which is known only at its release.
+func (s *State) GetFreshDivisor(settings Settings) float64 {
+	return max(s.Damping, settings.MinDamping) + s.LastReleaseMass
 }

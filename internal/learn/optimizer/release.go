@@ -2,8 +2,8 @@ package optimizer
 
 import (
 	"math"
-	"slices"
 
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -13,10 +13,6 @@ const (
 	momentMemory = 30
 	// momentFloor is added to every second moment, whose mean is 1. It bounds the step of rarely used rows.
 	momentFloor = 0.1
-	// followedShare is the share of the prior model's movement that the group copies. Below 1, mutual copying converges.
-	followedShare = 0.8
-	// plausibleDistance is the distance of the prior, in standard deviations of the clients' targets, beyond which it loses weight.
-	plausibleDistance = 2.5
 	// trailLength is the number of full steps that the trailing model averages.
 	trailLength = 4
 	// momentum is the share of the recent velocity that is added to each target.
@@ -47,66 +43,44 @@ const (
 
 // Release holds the inputs of a step. State.Release modifies Served, Trailing and Moments in place.
 type Release struct {
-	Geometry *Geometry
-	// DeltaSum and SquareSums are the buffer's sums; the latter has one element for each row.
-	DeltaSum, SquareSums []float32
+	*aggregator.Aggregate
+	Geometry *tensor.Geometry
 	// Base is the mean of the buffer's base models.
 	Base []float32
 	// Trailing is a running mean of Base.
 	Served, Trailing []float32
 	// Moments is the running mean of each row's squared deltas, relative to their mean over the rows.
 	Moments []float32
-	// Prior is the model that the other groups predict for this one, and PriorMovement is how their models have changed it since the last release.
-	Prior, PriorMovement []float32
-	// OwnShare is the coefficient of the group's own model in Prior.
-	OwnShare float32
-	// PriorPrecision is the weight of Prior relative to that of the group's data, for a row of mean curvature.
-	PriorPrecision float64
+	Prior   *Prior
 	// Support is the mass of about the group's last day.
 	Support float64
 	// TaskStepSize is the result of PoolStepSizes.
 	TaskStepSize float64
 }
 
-// PoolStepSizes returns the geometric mean of the groups' step sizes, or 0 if there is none. The right step size mostly
-// depends on the model and the clients' learning rate, so a group with few releases can use what the others have found.
-func PoolStepSizes(states []*State) float64 {
-	var logarithmSum, evidence float64
-	for _, state := range states {
-		if state.StepSize > 0 {
-			logarithmSum += state.StepSizeEvidence * math.Log(state.StepSize)
-			evidence += state.StepSizeEvidence
-		}
-	}
-	if evidence == 0 {
-		return 0
-	}
-	return math.Exp(logarithmSum / evidence)
-}
-
-// Release takes the step of the buffered updates, and empties the buffer.
+// Release takes the step of the aggregated updates.
 func (s *State) Release(settings Settings, r *Release) {
-	buffer := s.Buffer
+	s.Damping = max(s.Damping, settings.MinDamping)
 	// The harmonic mean, over the updates, of the mass that a base model lacks, the buffer's included.
-	staleness := max(buffer.Mass/buffer.CoefficientSum-s.getFreshDivisor(), 0) + buffer.Mass
-	gain := buffer.Mass / (s.Damping + staleness)
+	staleness := max(r.Mass/r.CoefficientSum-s.GetFreshDivisor(settings), 0) + r.Mass
+	gain := r.Mass / (s.Damping + staleness)
 	// The deltas can be too small for their squares to be represented.
 	if deltaScale := s.updateMoments(r); deltaScale > 0 {
 		stepSize := s.selectStepSize(settings, r, deltaScale)
-		cosine := r.moveModel(stepSize, gain, buffer.CoefficientSum)
-		r.restartMomentum(cosine, buffer.Mass/staleness)
+		cosine := r.moveModel(stepSize, gain)
+		r.restartMomentum(cosine, r.Mass/staleness)
 		// All releases of a night of stale updates answer the same movement, and together count as one round.
-		s.RoundMass = max(s.RoundMass-buffer.Mass/2, s.Damping+staleness)
-		roundShare := buffer.Mass / s.RoundMass
+		s.RoundMass = max(s.RoundMass-r.Mass/2, s.Damping+staleness)
+		roundShare := r.Mass / s.RoundMass
 		// A reversal shows an excessive step size as far as stale updates outweigh the damping, and noise otherwise.
 		evidence := roundShare * staleness / (s.Damping + staleness)
-		margin := staleCosineMargin * (staleness - buffer.Mass) / (s.Damping + staleness)
+		margin := staleCosineMargin * (staleness - r.Mass) / (s.Damping + staleness)
 		excess := cosine + toleratedCosine
 		s.StepSize = max(s.StepSize*math.Exp(stepSizeRate*evidence*(excess-min(max(excess, 0), margin))), minStepSize)
 		s.StepSizeEvidence += evidence
 		s.Damping = max(min(s.Damping*math.Exp(-dampingRate*roundShare*cosine), initialDamping+r.Support), settings.MinDamping)
 	}
-	s.ReleasedMass, s.LastReleaseMass, s.Buffer = s.ReleasedMass+buffer.Mass, buffer.Mass, &Buffer{}
+	s.ReleasedMass, s.LastReleaseMass = s.ReleasedMass+r.Mass, r.Mass
 }
 
 // updateMoments returns the root mean square of the buffer's deltas. The moments do not depend on it,
@@ -114,23 +88,23 @@ func (s *State) Release(settings Settings, r *Release) {
 func (s *State) updateMoments(r *Release) (deltaScale float64) {
 	var mean float64
 	for _, sum := range r.SquareSums {
-		mean += float64(sum) / float64(r.Geometry.parameterCount)
+		mean += float64(sum) / float64(r.Geometry.CountParameters())
 	}
 	if mean == 0 {
 		return 0
 	}
-	share := s.Buffer.Mass / (s.MomentMass + s.Buffer.Mass)
-	for index, row := range r.Geometry.listRows() {
-		moment := float64(r.SquareSums[index]) / float64(row.end-row.begin) / mean
+	share := r.Mass / (s.MomentMass + r.Mass)
+	for index, row := range r.Geometry.ListRows() {
+		moment := float64(r.SquareSums[index]) / float64(row.End-row.Begin) / mean
 		r.Moments[index] = float32((1-share)*float64(r.Moments[index]) + share*moment)
 	}
-	s.MomentMass = min(s.MomentMass+s.Buffer.Mass, momentMemory)
-	return math.Sqrt(mean / s.Buffer.CoefficientSum)
+	s.MomentMass = min(s.MomentMass+r.Mass, momentMemory)
+	return math.Sqrt(mean / r.CoefficientSum)
 }
 
 // measureMeanScaling returns the factor by which the division by the moments scales a typical delta along itself.
 func (r *Release) measureMeanScaling() float64 {
-	return r.Geometry.computeMean(func(index int) float64 { return float64(r.Moments[index] / (r.Moments[index] + momentFloor)) })
+	return r.Geometry.ComputeMean(func(index int) float64 { return float64(r.Moments[index] / (r.Moments[index] + momentFloor)) })
 }
 
 // estimateExtrapolation returns how far beyond the mean delta a step can go: at first, and at most. The clients' learning rate
@@ -138,16 +112,16 @@ func (r *Release) measureMeanScaling() float64 {
 // common optimum. And where they agree on equal changes to all rows, an optimizer such as Adam has normalized a negligible gradient.
 // parallelScale is the scale that DeltaSum would have if all deltas were equal.
 func (r *Release) estimateExtrapolation(parallelScale float64) (initial, limit float64) {
-	concentration := r.measureMeanScaling() * r.Geometry.computeMean(func(index int) float64 { return float64(r.Moments[index] * r.Moments[index]) })
-	disagreement := max(1-math.Pow(r.Geometry.measureScale(r.DeltaSum)/parallelScale, 2), 0)
+	concentration := r.measureMeanScaling() * r.Geometry.ComputeMean(func(index int) float64 { return float64(r.Moments[index] * r.Moments[index]) })
+	disagreement := max(1-math.Pow(r.Geometry.MeasureScale(r.DeltaSum)/parallelScale, 2), 0)
 	room := extrapolationFactor * disagreement * disagreement * max(concentration-minConcentration, 0)
 	return max(room, 1), 1 + maxAdaptation*(room+math.Pow(disagreement, 4))
 }
 
 // selectStepSize brings the group's step size within its limits, and returns its combination with the task's.
 func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64) float64 {
-	trustedStepSize := max(trustRatio*r.Geometry.getInitialScale()/deltaScale, settings.InitialStepSize)
-	extrapolation, maxExtrapolation := r.estimateExtrapolation(s.Buffer.CoefficientSum * deltaScale)
+	trustedStepSize := max(trustRatio*r.Geometry.GetInitialScale()/deltaScale, settings.InitialStepSize)
+	extrapolation, maxExtrapolation := r.estimateExtrapolation(r.CoefficientSum * deltaScale)
 	taskStepSize := r.TaskStepSize
 	if taskStepSize == 0 {
 		taskStepSize = min(settings.InitialStepSize*extrapolation, trustedStepSize)
@@ -163,34 +137,38 @@ func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64
 
 // moveModel moves Served toward the target by gain. It returns the cosine, in the
 // metric of the moments, between the step from Base and the movement from Trailing to Base.
-func (r *Release) moveModel(stepSize, gain, coefficientSum float64) (cosine float64) {
-	plausibility := r.measurePlausibility(stepSize, coefficientSum)
-	priorPrecision, followedFactor := plausibility*r.PriorPrecision, float32(plausibility*followedShare)
-	sumFactor := stepSize / r.measureMeanScaling() / coefficientSum
-	parameterScale := max(r.Geometry.getInitialScale(), r.Geometry.measureScale(r.Base))
+func (r *Release) moveModel(stepSize, gain float64) (cosine float64) {
+	priorPrecision, priorMovement := r.advancePrior(stepSize)
+	sumFactor := stepSize / r.measureMeanScaling() / r.CoefficientSum
+	parameterScale := max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
 	// force is the step before the division by the curvature.
 	force, movement := make([]float32, len(r.Base)), make([]float32, len(r.Base))
 	for index, base := range r.Base {
-		force[index] = float32(sumFactor*float64(r.DeltaSum[index]) + priorPrecision*float64(r.Prior[index]-base))
+		force[index] = float32(sumFactor*float64(r.DeltaSum[index]) + priorPrecision*float64(r.Prior.Model[index]-base))
 		movement[index] = base - r.Trailing[index]
-		followed, trailStep := followedFactor*r.PriorMovement[index], float32(gain/trailLength)*movement[index]
+		followed, trailStep := priorMovement[index], float32(gain/trailLength)*movement[index]
 		r.Served[index] += float32(gain)*(base-r.Served[index]) + momentum*trailStep + followed
 		r.Trailing[index] += trailStep + followed
 	}
 	var product, squaredStep, squaredMovement float64
-	for index, row := range r.Geometry.listRows() {
-		curvature := float64(r.Moments[index]) + momentFloor + (1-float64(r.OwnShare))*priorPrecision
-		force, movement := force[row.begin:row.end], movement[row.begin:row.end]
-		squaredForce, deltaSum := float64(tensor.Dot(force, force)), r.DeltaSum[row.begin:row.end]
-		maxNorm := max(maxRowChange*parameterScale*math.Sqrt(float64(len(force))), minRowStepSize*gain*math.Sqrt(float64(tensor.Dot(deltaSum, deltaSum)))/coefficientSum)
+	factors := make([]float64, r.Geometry.CountRows())
+	for index, row := range r.Geometry.ListRows() {
+		curvature := float64(r.Moments[index]) + momentFloor + (1-float64(r.Prior.OwnShare))*priorPrecision
+		force, movement := force[row.Begin:row.End], movement[row.Begin:row.End]
+		squaredForce, deltaSum := float64(tensor.Dot(force, force)), r.DeltaSum[row.Begin:row.End]
+		maxNorm := max(maxRowChange*parameterScale*math.Sqrt(float64(len(force))), minRowStepSize*gain*math.Sqrt(float64(tensor.Dot(deltaSum, deltaSum)))/r.CoefficientSum)
 		factor := gain / curvature
 		if norm := factor * math.Sqrt(squaredForce); norm > maxNorm {
 			factor *= maxNorm / norm
 		}
-		tensor.Axpy(float32(factor), force, r.Served[row.begin:row.end])
+		factors[index] = factor
 		product += float64(tensor.Dot(force, movement))
 		squaredStep += squaredForce / curvature
 		squaredMovement += float64(tensor.Dot(movement, movement)) * curvature
+	}
+	r.LimitDominance(factors)
+	for index, row := range r.Geometry.ListRows() {
+		tensor.Axpy(float32(factors[index]), force[row.Begin:row.End], r.Served[row.Begin:row.End])
 	}
 	// A movement far smaller than the step can be a rounding error, whose direction means nothing.
 	squaredMovement += minSquaredMovement * gain * gain * squaredStep
@@ -206,20 +184,4 @@ func (r *Release) restartMomentum(cosine, freshShare float64) {
 	share := float32(freshShare * math.Pow(min(cosine, 0), 4))
 	tensor.Scale(1-share, r.Trailing)
 	tensor.Axpy(share, r.Base, r.Trailing)
-}
-
-// measurePlausibility is 1, unless Prior was beyond plausibleDistance from Base before its latest movement.
-func (r *Release) measurePlausibility(stepSize, coefficientSum float64) float64 {
-	var variance, squaredDistance float64
-	prior := slices.Clone(r.Prior)
-	tensor.Axpy(-1, r.PriorMovement, prior)
-	for index, row := range r.Geometry.listRows() {
-		deltaSum := r.DeltaSum[row.begin:row.end]
-		variance += (float64(r.SquareSums[index]) - float64(tensor.Dot(deltaSum, deltaSum))/coefficientSum) / coefficientSum
-		squaredDistance += float64(r.Moments[index]) * float64(tensor.SquaredDistance(prior[row.begin:row.end], r.Base[row.begin:row.end]))
-	}
-	if variance = plausibleDistance * plausibleDistance * stepSize * stepSize * max(variance, 0); variance < squaredDistance {
-		return (variance / squaredDistance) * (variance / squaredDistance)
-	}
-	return 1
 }

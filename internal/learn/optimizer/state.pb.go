@@ -27,12 +27,6 @@ type State struct {
 	// The mass that the served model holds. Staleness is counted from it.
 	ReleasedMass    float64 `protobuf:"fixed64,1,opt,name=released_mass,json=releasedMass,proto3" json:"released_mass,omitempty"`
 	LastReleaseMass float64 `protobuf:"fixed64,2,opt,name=last_release_mass,json=lastReleaseMass,proto3" json:"last_release_mass,omitempty"`
-	Buffer          *Buffer `protobuf:"bytes,3,opt,name=buffer,proto3" json:"buffer,omitempty"`
-	// The last update of each of the latest clients, oldest first.
-	RecentUpdates []*RecentUpdate `protobuf:"bytes,4,rep,name=recent_updates,json=recentUpdates,proto3" json:"recent_updates,omitempty"`
-	// The decaying shares of updates that were clipped and excluded.
-	ClippedShare  float64 `protobuf:"fixed64,5,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
-	ExcludedShare float64 `protobuf:"fixed64,12,opt,name=excluded_share,json=excludedShare,proto3" json:"excluded_share,omitempty"`
 	// The multiple of the preconditioned mean delta that this group's own releases indicate, and the sum of their gains.
 	StepSize         float64 `protobuf:"fixed64,6,opt,name=step_size,json=stepSize,proto3" json:"step_size,omitempty"`
 	StepSizeEvidence float64 `protobuf:"fixed64,7,opt,name=step_size_evidence,json=stepSizeEvidence,proto3" json:"step_size_evidence,omitempty"`
@@ -92,34 +86,6 @@ func (x *State) GetReleasedMass() float64 {
 func (x *State) GetLastReleaseMass() float64 {
 	if x != nil {
 		return x.LastReleaseMass
-	}
-	return 0
-}
-
-func (x *State) GetBuffer() *Buffer {
-	if x != nil {
-		return x.Buffer
-	}
-	return nil
-}
-
-func (x *State) GetRecentUpdates() []*RecentUpdate {
-	if x != nil {
-		return x.RecentUpdates
-	}
-	return nil
-}
-
-func (x *State) GetClippedShare() float64 {
-	if x != nil {
-		return x.ClippedShare
-	}
-	return 0
-}
-
-func (x *State) GetExcludedShare() float64 {
-	if x != nil {
-		return x.ExcludedShare
 	}
 	return 0
 }
@@ -233,286 +199,6 @@ func (x *Term) GetCoefficient() float64 {
 	return 0
 }
 
-// Buffer describes the sum of the deltas since the last release.
-type Buffer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Mass  float64                `protobuf:"fixed64,1,opt,name=mass,proto3" json:"mass,omitempty"`
-	// The sum of the deltas' coefficients before clipping.
-	CoefficientSum float64 `protobuf:"fixed64,2,opt,name=coefficient_sum,json=coefficientSum,proto3" json:"coefficient_sum,omitempty"`
-	// The largest norm of a delta after clipping.
-	MaxNorm float64 `protobuf:"fixed64,3,opt,name=max_norm,json=maxNorm,proto3" json:"max_norm,omitempty"`
-	// The largest contributions, and the sum of the squared norms of the others.
-	Contributions     []*Contribution `protobuf:"bytes,4,rep,name=contributions,proto3" json:"contributions,omitempty"`
-	OtherSquaredNorms float64         `protobuf:"fixed64,5,opt,name=other_squared_norms,json=otherSquaredNorms,proto3" json:"other_squared_norms,omitempty"`
-	// The models that most of the sum was trained from.
-	Bases []*Base `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
-	// Includes excluded updates.
-	UpdateCount   uint64 `protobuf:"varint,7,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Buffer) Reset() {
-	*x = Buffer{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Buffer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Buffer) ProtoMessage() {}
-
-func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
-func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Buffer) GetMass() float64 {
-	if x != nil {
-		return x.Mass
-	}
-	return 0
-}
-
-func (x *Buffer) GetCoefficientSum() float64 {
-	if x != nil {
-		return x.CoefficientSum
-	}
-	return 0
-}
-
-func (x *Buffer) GetMaxNorm() float64 {
-	if x != nil {
-		return x.MaxNorm
-	}
-	return 0
-}
-
-func (x *Buffer) GetContributions() []*Contribution {
-	if x != nil {
-		return x.Contributions
-	}
-	return nil
-}
-
-func (x *Buffer) GetOtherSquaredNorms() float64 {
-	if x != nil {
-		return x.OtherSquaredNorms
-	}
-	return 0
-}
-
-func (x *Buffer) GetBases() []*Base {
-	if x != nil {
-		return x.Bases
-	}
-	return nil
-}
-
-func (x *Buffer) GetUpdateCount() uint64 {
-	if x != nil {
-		return x.UpdateCount
-	}
-	return 0
-}
-
-// Contribution bounds the norm of one client's part of a buffer.
-type Contribution struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	Norm          float64                `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Contribution) Reset() {
-	*x = Contribution{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Contribution) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Contribution) ProtoMessage() {}
-
-func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
-func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Contribution) GetClient() uint64 {
-	if x != nil {
-		return x.Client
-	}
-	return 0
-}
-
-func (x *Contribution) GetNorm() float64 {
-	if x != nil {
-		return x.Norm
-	}
-	return 0
-}
-
-// Base is a weight of the model that a group served at a version.
-type Base struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Weight        float64                `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Base) Reset() {
-	*x = Base{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Base) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Base) ProtoMessage() {}
-
-func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Base.ProtoReflect.Descriptor instead.
-func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Base) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Base) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Base) GetWeight() float64 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
-type RecentUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	Norm          float32                `protobuf:"fixed32,2,opt,name=norm,proto3" json:"norm,omitempty"`
-	ExampleCount  float32                `protobuf:"fixed32,3,opt,name=example_count,json=exampleCount,proto3" json:"example_count,omitempty"`
-	Staleness     float32                `protobuf:"fixed32,4,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecentUpdate) Reset() {
-	*x = RecentUpdate{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecentUpdate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecentUpdate) ProtoMessage() {}
-
-func (x *RecentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecentUpdate.ProtoReflect.Descriptor instead.
-func (*RecentUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RecentUpdate) GetClient() uint64 {
-	if x != nil {
-		return x.Client
-	}
-	return 0
-}
-
-func (x *RecentUpdate) GetNorm() float32 {
-	if x != nil {
-		return x.Norm
-	}
-	return 0
-}
-
-func (x *RecentUpdate) GetExampleCount() float32 {
-	if x != nil {
-		return x.ExampleCount
-	}
-	return 0
-}
-
-func (x *RecentUpdate) GetStaleness() float32 {
-	if x != nil {
-		return x.Staleness
-	}
-	return 0
-}
-
 // Snapshot describes a model that was served from first_version to last_version.
 type Snapshot struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +212,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[6]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +224,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[6]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +237,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Snapshot) GetFirstVersion() uint64 {
@@ -579,14 +265,10 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xcb\x04\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xa2\x03\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
-	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12.\n" +
-	"\x06buffer\x18\x03 \x01(\v2\x16.acfl.optimizer.BufferR\x06buffer\x12C\n" +
-	"\x0erecent_updates\x18\x04 \x03(\v2\x1c.acfl.optimizer.RecentUpdateR\rrecentUpdates\x12#\n" +
-	"\rclipped_share\x18\x05 \x01(\x01R\fclippedShare\x12%\n" +
-	"\x0eexcluded_share\x18\f \x01(\x01R\rexcludedShare\x12\x1b\n" +
+	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
 	"\tstep_size\x18\x06 \x01(\x01R\bstepSize\x12,\n" +
 	"\x12step_size_evidence\x18\a \x01(\x01R\x10stepSizeEvidence\x12\x1f\n" +
 	"\vdelta_scale\x18\b \x01(\x01R\n" +
@@ -598,30 +280,10 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"momentMass\x126\n" +
 	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshots\x122\n" +
-	"\trelatives\x18\x0e \x03(\v2\x14.acfl.optimizer.TermR\trelatives\">\n" +
+	"\trelatives\x18\x0e \x03(\v2\x14.acfl.optimizer.TermR\trelativesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\r\">\n" +
 	"\x04Term\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
-	"\vcoefficient\x18\x02 \x01(\x01R\vcoefficient\"\xa3\x02\n" +
-	"\x06Buffer\x12\x12\n" +
-	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
-	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
-	"\bmax_norm\x18\x03 \x01(\x01R\amaxNorm\x12B\n" +
-	"\rcontributions\x18\x04 \x03(\v2\x1c.acfl.optimizer.ContributionR\rcontributions\x12.\n" +
-	"\x13other_squared_norms\x18\x05 \x01(\x01R\x11otherSquaredNorms\x12*\n" +
-	"\x05bases\x18\x06 \x03(\v2\x14.acfl.optimizer.BaseR\x05bases\x12!\n" +
-	"\fupdate_count\x18\a \x01(\x04R\vupdateCount\":\n" +
-	"\fContribution\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04norm\"N\n" +
-	"\x04Base\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"}\n" +
-	"\fRecentUpdate\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x02R\x04norm\x12#\n" +
-	"\rexample_count\x18\x03 \x01(\x02R\fexampleCount\x12\x1c\n" +
-	"\tstaleness\x18\x04 \x01(\x02R\tstaleness\"s\n" +
+	"\vcoefficient\x18\x02 \x01(\x01R\vcoefficient\"s\n" +
 	"\bSnapshot\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
@@ -640,28 +302,20 @@ func file_internal_learn_optimizer_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_optimizer_state_proto_rawDescData
 }
 
-var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_learn_optimizer_state_proto_goTypes = []any{
-	(*State)(nil),        // 0: acfl.optimizer.State
-	(*Term)(nil),         // 1: acfl.optimizer.Term
-	(*Buffer)(nil),       // 2: acfl.optimizer.Buffer
-	(*Contribution)(nil), // 3: acfl.optimizer.Contribution
-	(*Base)(nil),         // 4: acfl.optimizer.Base
-	(*RecentUpdate)(nil), // 5: acfl.optimizer.RecentUpdate
-	(*Snapshot)(nil),     // 6: acfl.optimizer.Snapshot
+	(*State)(nil),    // 0: acfl.optimizer.State
+	(*Term)(nil),     // 1: acfl.optimizer.Term
+	(*Snapshot)(nil), // 2: acfl.optimizer.Snapshot
 }
 var file_internal_learn_optimizer_state_proto_depIdxs = []int32{
-	2, // 0: acfl.optimizer.State.buffer:type_name -> acfl.optimizer.Buffer
-	5, // 1: acfl.optimizer.State.recent_updates:type_name -> acfl.optimizer.RecentUpdate
-	6, // 2: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
-	1, // 3: acfl.optimizer.State.relatives:type_name -> acfl.optimizer.Term
-	3, // 4: acfl.optimizer.Buffer.contributions:type_name -> acfl.optimizer.Contribution
-	4, // 5: acfl.optimizer.Buffer.bases:type_name -> acfl.optimizer.Base
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
+	1, // 1: acfl.optimizer.State.relatives:type_name -> acfl.optimizer.Term
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_optimizer_state_proto_init() }
@@ -675,7 +329,7 @@ func file_internal_learn_optimizer_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_optimizer_state_proto_rawDesc), len(file_internal_learn_optimizer_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

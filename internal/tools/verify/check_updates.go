@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/optimizer"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 )
 
 func checkReceipts(history *History, result *CheckResult) {
@@ -143,14 +142,11 @@ const minRateRatio, maxRateRatio = 0.99, 1.01
 // checkMarkWeights detects an update that was summed twice within its epoch.
 //
 // The load's updates have equal norms and example counts, so those with the same epoch, group and base model
-// differ only in their balance weights. A mark divided by the resulting model weight is the update's step rate,
-// which is the same for all of them, apart from one fixed factor for a client that dominates its group's buffer.
+// differ only in their balance weights. Their marks are proportional to the resulting weight up to a common limit,
+// apart from one fixed factor for a client that dominates its group's buffer.
 func checkMarkWeights(history *History, result *CheckResult) {
 	type cohort struct{ epoch, group, baseGroup, baseVersion uint64 }
 	changes := history.groupMarkChanges()
-	computeRate := func(update *Update) float64 {
-		return float64(changes[update.Mark][0].Value) / grouping.ComputeModelWeight(update.Receipts[0].Balance)
-	}
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
 		if len(changes[update.Mark]) > 0 {
@@ -160,13 +156,26 @@ func checkMarkWeights(history *History, result *CheckResult) {
 	}
 	for _, updates := range cohorts {
 		slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Balance, b.Receipts[0].Balance) })
+		isLimitReached := false
 		for index := 1; index < len(updates); index++ {
 			result.ObservationCount++
 			lighter, heavier := updates[index-1], updates[index]
-			ratio := computeRate(heavier) / computeRate(lighter)
-			isRatioClose := func(expected float64) bool { return ratio >= minRateRatio*expected && ratio <= maxRateRatio*expected }
-			if !isRatioClose(1) && !isRatioClose(optimizer.DominantClientWeight) && !isRatioClose(1/optimizer.DominantClientWeight) {
-				result.addViolation("%v has %.3f times the step rate of %v", heavier, ratio, lighter)
+			ratio := float64(changes[heavier.Mark][0].Value / changes[lighter.Mark][0].Value)
+			weightRatio := aggregator.ComputeWeight(heavier.Receipts[0].Balance) / aggregator.ComputeWeight(lighter.Receipts[0].Balance)
+			if isLimitReached {
+				weightRatio = 1
+			}
+			isRatioWithin := func(low, high float64) bool {
+				return slices.ContainsFunc([]float64{1, aggregator.DominantClientWeight, 1 / aggregator.DominantClientWeight}, func(factor float64) bool {
+					return ratio >= minRateRatio*factor*low && ratio <= maxRateRatio*factor*high
+				})
+			}
+			switch {
+			case isRatioWithin(weightRatio, weightRatio):
+			case isRatioWithin(1, weightRatio):
+				isLimitReached = true
+			default:
+				result.addViolation("%v has %.3f times the step rate of %v", heavier, ratio/weightRatio, lighter)
 			}
 		}
 	}

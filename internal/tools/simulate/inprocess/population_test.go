@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/tools/simulate"
@@ -45,7 +44,7 @@ type syntheticClient struct {
 func newPopulation(t *testing.T, config grouping.Config, signatureSize int) *population {
 	p := &population{t: t, random: rand.New(rand.NewPCG(1, 2))}
 	p.noise = tensor.DrawNormal(p.random, noiseTableSize, 1)
-	layout := engine.Layout{ParameterCount: 1, SignatureSize: signatureSize, Geometry: &optimizer.Geometry{}}
+	layout := engine.Layout{ParameterCount: 1, SignatureSize: signatureSize, Geometry: &tensor.Geometry{Length: 1}}
 	p.backend = New(Options{Config: config, InitialParameters: []float32{0}, Layout: layout, Seed: 1})
 	return p
 }

@@ -1,4 +1,4 @@
-package optimizer
+package tensor
 
 import (
 	"slices"
@@ -11,11 +11,11 @@ func TestSquaresDoNotDependOnTheRunLength(t *testing.T) {
 	var g Geometry
 	g.AddTensor(0, []int{2, 20}, delta[:40])
 	g.AddTensor(45, []int{20}, delta[45:])
-	expected := []float32{360, 360, 288, 72}
+	expected := []float32{180, 180, 144, 36}
 	for runLength := 1; runLength <= len(delta); runLength++ {
 		sums := make([]float32, g.CountRows())
 		for offset := 0; offset < len(delta); offset += runLength {
-			g.AddSquares(sums, offset, delta[offset:min(offset+runLength, len(delta))], 2)
+			g.AddSquares(sums, offset, delta[offset:min(offset+runLength, len(delta))])
 		}
 		if !slices.Equal(sums, expected) {
 			t.Errorf("runs of %d give %v, expected %v", runLength, sums, expected)

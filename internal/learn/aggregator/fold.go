@@ -1,0 +1,66 @@
+package aggregator
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// FoldBuffer implements Aggregator. It modifies foldedVectors, but not folded.
+func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *State, foldedVectors Sums, foldWeight float64) []float32 {
+	folded = proto.CloneOf(folded)
+	successor.ReleasedUpdateCount += folded.ReleasedUpdateCount
+	successor.RemovedUpdateCount += folded.RemovedUpdateCount
+	successor.setRecentUpdates(slices.Concat(folded.RecentUpdates, successor.RecentUpdates))
+	successor.TypicalNorm, successor.NormCeiling = cmp.Or(successor.TypicalNorm, folded.TypicalNorm), cmp.Or(successor.NormCeiling, folded.NormCeiling)
+
+	mix := bufferMix{Robust: r, typicalNorm: successor.TypicalNorm, buffer: &Buffer{}, vectors: Sums{}, remainder: Sums{}}
+	mix.buffer.setScale(mix.typicalNorm)
+	mix.addBuffer(successor.Buffer, successorVectors, 1-foldWeight)
+	mix.addBuffer(folded.Buffer, foldedVectors, foldWeight)
+	successor.Buffer = mix.buffer
+	for name, values := range mix.vectors {
+		successorVectors[name] = values
+	}
+	return mix.remainder[DeltaSum]
+}
+
+// bufferMix is a weighted sum of buffers. Its scale is 1, unless typicalNorm is 0.
+type bufferMix struct {
+	Robust
+	typicalNorm        float64
+	buffer             *Buffer
+	vectors, remainder Sums
+}
+
+func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
+	vectors.scaleRowSums(added.setScale(m.typicalNorm))
+	scale := cmp.Or(added.Scale, 1)
+	m.vectors.addValues(DeltaSum, 0, weight*scale, vectors[DeltaSum])
+	if scale != 1 {
+		m.remainder.addValues(DeltaSum, 0, weight*(1-scale), vectors[DeltaSum])
+	}
+	m.vectors.addValues(squareSums, 0, weight, vectors[squareSums])
+	m.buffer.Mass += weight * added.Mass
+	m.buffer.CoefficientSum += weight * added.CoefficientSum
+	m.buffer.UpdateCount += added.UpdateCount
+	m.buffer.MaxNorm = max(m.buffer.MaxNorm, added.MaxNorm)
+	for _, base := range added.Bases {
+		m.buffer.Bases = append(m.buffer.Bases, &Base{Version: base.Version, Weight: weight * base.Weight})
+	}
+	var segmentTotals [maxSegmentCount]float64
+	for index, slot := range added.Slots {
+		segmentTotals[index%maxSegmentCount] += slot.getSquaredNorm()
+	}
+	rowCount := m.Geometry.CountRows()
+	for index, slot := range added.Slots {
+		if slot.getSquaredNorm() == 0 {
+			continue
+		}
+		segment, target, others := index%maxSegmentCount, m.selectSlot(m.buffer, slot.Client), weight*weight*slot.OtherSquaredNorms
+		growth := m.buffer.addContribution(target, slot.Client, weight*slot.Norm) + others
+		m.buffer.Slots[target].OtherSquaredNorms += others
+		m.vectors.addValues(slotSums, target%maxSegmentCount*rowCount, growth/segmentTotals[segment], vectors[slotSums][segment*rowCount:][:rowCount])
+	}
+}

@@ -1,0 +1,94 @@
+package aggregator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// recentClientCount is the number of clients over which medians are taken, unless an epoch has more.
+	// No client, and no phase of training, affects a median after that many others have reported.
+	recentClientCount = 15
+	// normClientCount is the number of clients from which the median norm is known, unless MinReleaseClients is smaller.
+	// As many move State.NormCeiling by a factor of 2, which is also its largest move in one epoch.
+	normClientCount = 5
+	// activeAge is the number of a group's updates after which a silent client no longer counts in the mean weight.
+	activeAge = 20 * recentClientCount
+)
+
+// summary describes the last update of each recent client.
+type summary struct {
+	medianExampleCount, lowerQuartileStaleness, meanWeight float64
+}
+
+// recordUpdates adds updates to the recent ones, and advances TypicalNorm.
+func (r Robust) recordUpdates(state *State, updates []Update) summary {
+	recent := state.RecentUpdates
+	for _, update := range recent {
+		update.Age += uint64(len(updates))
+	}
+	for _, update := range updates {
+		if update.isContributor() {
+			recent = append(recent, &RecentUpdate{
+				Client: update.Client, Norm: float32(update.Norm), ExampleCount: float32(update.ExampleCount),
+				Staleness: float32(update.Staleness), Weight: float32(ComputeWeight(update.Balance)),
+			})
+		}
+	}
+	if recent = state.setRecentUpdates(recent); len(recent) == 0 {
+		return summary{medianExampleCount: 1, meanWeight: 1}
+	}
+	var newCount float64
+	for _, update := range recent {
+		if update.Age < uint64(len(updates)) {
+			newCount++
+		}
+	}
+	if state.TypicalNorm > 0 || len(recent) >= min(normClientCount, r.MinReleaseClients) {
+		median, maxFactor := computeQuantile(recent, (*RecentUpdate).GetNorm, 2), math.Exp2(min(newCount/normClientCount, 1))
+		ceiling := cmp.Or(state.NormCeiling, median)
+		state.NormCeiling = min(max(median, ceiling/maxFactor), ceiling*maxFactor)
+		state.TypicalNorm = min(median, state.NormCeiling)
+	}
+	return summary{
+		medianExampleCount:     computeQuantile(recent, (*RecentUpdate).GetExampleCount, 2),
+		lowerQuartileStaleness: computeQuantile(recent, (*RecentUpdate).GetStaleness, 4),
+		meanWeight:             computeMeanWeight(recent),
+	}
+}
+
+// setRecentUpdates returns the last of updates for each client, and keeps those of the last recentClientCount clients.
+func (s *State) setRecentUpdates(updates []*RecentUpdate) []*RecentUpdate {
+	lastUpdates := map[uint64]*RecentUpdate{}
+	for _, update := range updates {
+		lastUpdates[update.Client] = update
+	}
+	updates = slices.DeleteFunc(updates, func(update *RecentUpdate) bool { return lastUpdates[update.Client] != update })
+	s.RecentUpdates = updates[max(0, len(updates)-recentClientCount):]
+	return updates
+}
+
+// computeMeanWeight returns the mean weight of the active clients, without the largest: one first update could make up most of it.
+func computeMeanWeight(updates []*RecentUpdate) float64 {
+	var sum, largest, count float64
+	for _, update := range updates {
+		if weight := float64(update.Weight); update.Age < activeAge {
+			sum, largest, count = sum+weight, max(largest, weight), count+1
+		}
+	}
+	if count < 2 {
+		return 1
+	}
+	return (sum - largest) / (count - 1)
+}
+
+// computeQuantile returns the quantile 1/divisor, rounded down.
+func computeQuantile(updates []*RecentUpdate, getValue func(*RecentUpdate) float32, divisor int) float64 {
+	values := make([]float32, len(updates))
+	for index, update := range updates {
+		values[index] = getValue(update)
+	}
+	slices.Sort(values)
+	return float64(values[(len(values)-1)/divisor])
+}

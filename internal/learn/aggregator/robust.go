@@ -1,0 +1,189 @@
+package aggregator
+
+import (
+	"cmp"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+const (
+	// minMeanWeight is the mean to which the weights of the recent clients are raised, each up to 1. The balance divides by all clients
+	// that were ever seen, so departed ones would otherwise shrink every weight but that of a first update. Without any, the mean is about 1/4.
+	minMeanWeight = 1.0 / 6
+	// maxExampleWeight bounds the weight that an update gains from its example count.
+	maxExampleWeight = 2.5
+	// maxExampleContribution bounds that gain times the relative norm. With one step for each batch, more examples
+	// already make a larger delta. Counting them twice would let such a client dominate the buffer and delay its release.
+	maxExampleContribution = 1.5
+	// maxFreshnessMultiple bounds a coefficient relative to that of the freshest quarter of the updates.
+	// One fresh update among stale ones would otherwise dominate the buffer and block its release.
+	maxFreshnessMultiple = 4
+	// misalignedWeight multiplies the weight of a misaligned update.
+	misalignedWeight = 0.01
+	// DominantClientWeight multiplies the weight of a client's further update if it would dominate the buffer, so that the others catch up.
+	DominantClientWeight = 1e-4
+	// excludedWeight multiplies the coefficient of an excluded update, which stays observable in the sum.
+	excludedWeight = 1e-6
+	// minNorm is the norm below which a delta counts as zero: float32 cannot represent the squares of its values.
+	minNorm = 1e-15
+	// These keep every coefficient positive and finite in float32.
+	minCoefficient, maxCoefficient = 1e-30, 1e30
+	// shareMemory is the number of updates that State.ClippedShare and State.ExcludedShare remember.
+	shareMemory = 100
+)
+
+// Robust is the Aggregator that weighs updates by balance, example count and staleness, clips them at a multiple
+// of the group's typical norm, and releases them once enough clients have contributed and none dominates.
+//
+// Coefficients are final, so a delta that is too large must be recognized when it arrives. Three rules cover the cases:
+//
+//   - Until the typical norm is known, every delta is buffered at norm 1. Buffer.Scale then fixes their norm.
+//   - The typical norm rises only slowly, so even a majority of oversized deltas is clipped unless it persists.
+//   - It falls at once. The later deltas of that buffer are then scaled up, so that the earlier ones cannot block its release.
+type Robust struct {
+	Geometry *tensor.Geometry
+	// These are described in grouping.Config.
+	ClipMultiple      float64
+	MinReleaseClients int
+}
+
+// ListVectorNames implements Aggregator.
+func (Robust) ListVectorNames() []string { return []string{DeltaSum, squareSums, slotSums} }
+
+// CountSumValues implements Aggregator.
+func (r Robust) CountSumValues() int {
+	return r.Geometry.Length + (1+min(r.countSlots(), maxSegmentCount))*r.Geometry.CountRows()
+}
+
+// ComputeWeight returns the weight of an update whose balance is in (0, 1], before it is raised toward minMeanWeight.
+// It is proportional to the gap since the client's last update, so every client's data gains weight at the same rate.
+func ComputeWeight(balance float64) float64 { return math.Sqrt(balance) }
+
+func (u Update) isContributor() bool { return !u.IsExcluded && u.Norm >= minNorm }
+
+// plannedUpdate contributes coefficient * normFactor * delta to a release.
+type plannedUpdate struct {
+	Update
+	weight, coefficient, normFactor float64
+	// slotGrowth is what the update adds to the squared norm of the slot at slotIndex.
+	slotIndex  int
+	slotGrowth float64
+}
+
+type robustBatch struct {
+	geometry *tensor.Geometry
+	// state is the next state, but for the updates, which its buffer lacks.
+	state        *State
+	updates      []plannedUpdate
+	rowSumFactor float64
+	isReleasable bool
+}
+
+// PlanBatch implements Aggregator.
+func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Update) Batch {
+	state := proto.CloneOf(previous)
+	recent := r.recordUpdates(state, updates)
+	batch := &robustBatch{geometry: r.Geometry, state: state, updates: make([]plannedUpdate, len(updates)), rowSumFactor: state.Buffer.setScale(state.TypicalNorm)}
+	committed := &State{Buffer: proto.CloneOf(state.Buffer)}
+	normLimit, minDivisor := r.ClipMultiple*state.TypicalNorm, (freshDivisor+recent.lowerQuartileStaleness)/maxFreshnessMultiple
+	for index, update := range updates {
+		planned := plannedUpdate{Update: update, weight: update.computeWeight(recent, state.TypicalNorm), normFactor: state.Buffer.computeNormFactor(update.Norm, normLimit)}
+		divisor := max(freshDivisor+update.Staleness, minDivisor)
+		if !update.isContributor() {
+			planned.weight *= excludedWeight
+		} else if r.isExcessive(committed, update.Client, planned.weight/divisor*planned.normFactor*update.Norm) {
+			planned.weight *= DominantClientWeight
+		}
+		planned.coefficient, planned.slotIndex = planned.weight/divisor, r.selectSlot(committed.Buffer, update.Client)
+		planned.slotGrowth = committed.Buffer.addUpdate(planned)
+		batch.updates[index] = planned
+		state.ClippedShare = updateShare(state.ClippedShare, normLimit > 0 && update.Norm > normLimit)
+		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
+	}
+	batch.isReleasable = r.IsReleasable(committed)
+	return batch
+}
+
+func (u Update) computeWeight(recent summary, typicalNorm float64) float64 {
+	weight := min(ComputeWeight(u.Balance)*max(minMeanWeight/recent.meanWeight, 1), 1)
+	if u.IsMisaligned {
+		weight *= misalignedWeight
+	}
+	limit := max(maxExampleContribution*typicalNorm/max(u.Norm, minNorm), 1)
+	return weight * min(u.ExampleCount/recent.medianExampleCount, limit, maxExampleWeight)
+}
+
+// computeNormFactor returns the factor for a delta of that norm. normLimit is 0 while the typical norm is unknown.
+func (b *Buffer) computeNormFactor(norm, normLimit float64) float64 {
+	if normLimit == 0 {
+		return 1 / max(norm, minNorm)
+	}
+	// Squaring the ratio makes a delta count for less the further it exceeds the limit.
+	ratio := normLimit / max(norm, normLimit)
+	return ratio * ratio * max(b.MaxNorm/normLimit, 1)
+}
+
+func updateShare(share float64, isIncluded bool) float64 {
+	if isIncluded {
+		return share + (1-share)/shareMemory
+	}
+	return share - share/shareMemory
+}
+
+func (b *Buffer) addUpdate(update plannedUpdate) (slotGrowth float64) {
+	if b.UpdateCount++; !update.isContributor() {
+		return 0
+	}
+	norm := update.normFactor * update.Norm
+	b.Mass += update.weight
+	b.CoefficientSum += update.coefficient
+	b.MaxNorm = max(b.MaxNorm, norm)
+	b.Bases = append(b.Bases, &Base{Version: update.BaseVersion, Weight: update.coefficient})
+	return b.addContribution(update.slotIndex, update.Client, update.coefficient*norm)
+}
+
+func (b *robustBatch) IsContributor(index int) bool { return b.updates[index].isContributor() }
+
+func (b *robustBatch) IsReleasable() bool { return b.isReleasable }
+
+func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
+	update, rowCount := &b.updates[index], b.geometry.CountRows()
+	coefficient := float32(min(max(update.coefficient*update.normFactor/cmp.Or(b.state.Buffer.Scale, 1), minCoefficient), maxCoefficient))
+	deltaSum, squares := sums.AllocateVector(DeltaSum, b.geometry.Length), bufferpool.GetFloats(rowCount)
+	defer bufferpool.PutFloats(squares)
+	clear(squares)
+	delta.VisitValues(func(offset int, values []float32) {
+		tensor.Axpy(coefficient, values, deltaSum[offset:][:len(values)])
+		b.geometry.AddSquares(squares, offset, values)
+	})
+	if sums.AllocateVector(summedFlags, len(b.updates))[index]++; !update.isContributor() {
+		return
+	}
+	// The factors can exceed the range of float32, although their products with squares cannot.
+	squareFactor, slotFactor := update.coefficient*update.normFactor*update.normFactor, update.slotGrowth/(update.Norm*update.Norm)
+	squareSum, segment := sums.AllocateVector(squareSums, rowCount), sums.AllocateVector(formatSegmentName(update.slotIndex%maxSegmentCount), rowCount)
+	for row, square := range squares {
+		squareSum[row] += float32(squareFactor * float64(square))
+		segment[row] += float32(slotFactor * float64(square))
+	}
+}
+
+func (b *robustBatch) Commit(vectors, sums Sums) *State {
+	state := proto.CloneOf(b.state)
+	for index, update := range b.updates {
+		if sums.HasUpdate(index) {
+			state.Buffer.addUpdate(update)
+		}
+	}
+	vectors.scaleRowSums(b.rowSumFactor)
+	vectors.addValues(DeltaSum, 0, 1, sums[DeltaSum])
+	vectors.addValues(squareSums, 0, 1, sums[squareSums])
+	for segment := range min(len(state.Buffer.Slots), maxSegmentCount) {
+		vectors.addValues(slotSums, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(segment)])
+	}
+	return state
+}

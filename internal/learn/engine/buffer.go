@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// newAggregator returns the task's rule for aggregation.
+func (s *State) newAggregator() aggregator.Aggregator {
+	config := s.Pool.GetConfig()
+	return aggregator.Robust{Geometry: s.Layout.Geometry, ClipMultiple: config.ClipMultiple, MinReleaseClients: config.MinReleaseClients}
+}
+
+func (e *Epoch) planBatches() {
+	rule, settings := e.previous.newAggregator(), e.previous.Pool.GetConfig().GetOptimizerSettings()
+	e.batches = map[uint64]aggregator.Batch{}
+	for _, seed := range e.previous.Pool.ListGroups() {
+		indexes := e.plan.ListServedUpdates(seed.ID)
+		updates := make([]aggregator.Update, len(indexes))
+		for position, index := range indexes {
+			updates[position] = e.describeUpdate(seed, &e.updates[index])
+		}
+		e.batches[seed.ID] = rule.PlanBatch(seed.GetState().Aggregator, seed.GetState().Optimizer.GetFreshDivisor(settings), updates)
+	}
+}
+
+func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) aggregator.Update {
+	// An update that was trained from another group's model is maximally stale.
+	staleness := seed.GetReleasedMass()
+	if update.BaseGroup == seed.ID && update.BaseMass > 0 {
+		staleness = max(staleness-update.BaseMass, 0)
+	}
+	return aggregator.Update{
+		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
+		Staleness: staleness, BaseVersion: update.BaseVersion, IsMisaligned: e.plan.IsMisaligned(update),
+		// Such a delta corrects errors that the restored model does not have.
+		IsExcluded: update.IsBaseDiscarded,
+	}
+}
+
+// findUpdate returns the batch of the update at updateIndex, and its index in that batch.
+func (e *Epoch) findUpdate(updateIndex int) (aggregator.Batch, int) {
+	group := e.updates[updateIndex].Group
+	position, _ := slices.BinarySearch(e.plan.ListServedUpdates(group), updateIndex)
+	return e.batches[group], position
+}
+
+// AddDelta adds the delta of the update at updateIndex to sums, which belong to that update's Group.
+func (e *Epoch) AddDelta(sums Sums, updateIndex int, delta Delta) {
+	e.addStatistics(sums, updateIndex, delta)
+	batch, position := e.findUpdate(updateIndex)
+	batch.AddDelta(sums, position, delta)
+}
+
+// CountDeltaSumBytes returns about the most memory that AddDelta allocates in the Sums of one group.
+func (e *Epoch) CountDeltaSumBytes() int {
+	return 4 * (e.previous.newAggregator().CountSumValues() + e.previous.Layout.countStatistics())
+}
+
+// stepModel adds the epoch's sums to the group's buffer, and releases it if that was planned.
+func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group, sums Sums) error {
+	if len(e.plan.ListServedUpdates(seed.ID)) == 0 && !e.isReleasePlanned[seed.ID] {
+		return nil
+	}
+	rule, state := e.previous.newAggregator(), seed.GetState()
+	buffer, err := group.readBuffer(ctx, rule)
+	if err != nil {
+		return err
+	}
+	state.Aggregator = e.batches[seed.ID].Commit(buffer, sums)
+	// The plan also counted the updates whose payloads an operator has discarded.
+	if !e.isReleasePlanned[seed.ID] || !rule.IsReleasable(state.Aggregator) {
+		state.Aggregator.Buffer.Bases = group.interpolateBases(state.Optimizer, state.Aggregator.Buffer.Bases)
+		group.writeBuffer(buffer)
+		return nil
+	}
+	for name := range buffer {
+		delete(group.Vectors, name)
+	}
+	if err := e.releaseModel(ctx, seed, group, rule.Release(state.Aggregator, buffer)); err != nil {
+		return err
+	}
+	return group.addToVector(ctx, ReleasedSum, 1, buffer[BufferedSum])
+}
+
+// foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.
+func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change) error {
+	rule := e.state.newAggregator()
+	buffer, successorErr := e.state.Groups[change.Successor].readBuffer(ctx, rule)
+	foldedBuffer, foldedErr := e.state.Groups[change.Group].readBuffer(ctx, rule)
+	if err := cmp.Or(successorErr, foldedErr); err != nil {
+		return err
+	}
+	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
+	successor.writeBuffer(buffer)
+	return successor.addToVector(ctx, ReleasedSum, 1, remainder)
+}
+
+func (g *Group) readBuffer(ctx context.Context, rule aggregator.Aggregator) (Sums, error) {
+	reader, buffer := vectorReader{ctx: ctx}, Sums{}
+	for _, name := range rule.ListVectorNames() {
+		buffer[name] = reader.readVector(g.Vectors[name])
+	}
+	return buffer, reader.err
+}
+
+func (g *Group) writeBuffer(buffer Sums) {
+	for name, values := range buffer {
+		if values != nil {
+			g.Vectors[name] = Values(values)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package tensor
+
+import (
+	"iter"
+	"math"
+	"sort"
+)
+
+// minRowLength joins shorter rows. The moment of a few parameters would show their error more than their curvature.
+const minRowLength = 16
+
+// Geometry divides the optimized parameters into rows, each of which has one second moment.
+// A row is a slice along a tensor's first dimension: a token's embedding, a unit's weights, or a run of biases.
+type Geometry struct {
+	// Length is that of the parameter vector, which also holds the running statistics.
+	Length int
+
+	tensors                  []tensorRows
+	rowCount, parameterCount int
+	initialSquaredNorm       float64
+}
+
+// Span is a range of indexes in the parameter vector.
+type Span struct{ Begin, End int }
+
+// ComputeDot returns the dot product of two parameter vectors within s.
+func (s Span) ComputeDot(left, right []float32) float64 {
+	return float64(Dot(left[s.Begin:s.End], right[s.Begin:s.End]))
+}
+
+type tensorRows struct {
+	Span
+	rowLength, firstRow int
+}
+
+// AddTensor adds the tensor whose initial values start at offset in the parameter vector, after all earlier tensors.
+func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
+	length := len(initialValues)
+	if length == 0 {
+		return
+	}
+	rowLength := 1
+	if len(shape) > 1 {
+		rowLength = length / shape[0]
+	}
+	rowLength *= (minRowLength + rowLength - 1) / rowLength
+	g.tensors = append(g.tensors, tensorRows{Span{offset, offset + length}, rowLength, g.rowCount})
+	g.rowCount += (length + rowLength - 1) / rowLength
+	g.parameterCount += length
+	g.initialSquaredNorm += float64(Dot(initialValues, initialValues))
+}
+
+// CountParameters returns the number of optimized parameters.
+func (g *Geometry) CountParameters() int { return g.parameterCount }
+
+// CountRows returns the length of a vector of moments.
+func (g *Geometry) CountRows() int { return g.rowCount }
+
+// ListRows yields each row with its index.
+func (g *Geometry) ListRows() iter.Seq2[int, Span] {
+	return func(yield func(int, Span) bool) {
+		index := 0
+		for _, rows := range g.tensors {
+			for begin := rows.Begin; begin < rows.End; begin, index = begin+rows.rowLength, index+1 {
+				if !yield(index, Span{begin, min(begin+rows.rowLength, rows.End)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// AddSquares adds the square of each of values to its row's element of sums.
+// values is the part of a delta that starts at offset.
+func (g *Geometry) AddSquares(sums []float32, offset int, values []float32) {
+	end := offset + len(values)
+	first := sort.Search(len(g.tensors), func(index int) bool { return g.tensors[index].End > offset })
+	for _, rows := range g.tensors[first:] {
+		if rows.Begin >= end {
+			return
+		}
+		begin, limit := max(offset, rows.Begin), min(end, rows.End)
+		for row := (begin - rows.Begin) / rows.rowLength; begin < limit; row++ {
+			part := values[begin-offset : min(limit, rows.Begin+(row+1)*rows.rowLength)-offset]
+			sums[rows.firstRow+row] += Dot(part, part)
+			begin += len(part)
+		}
+	}
+}
+
+// ComputeMean returns the mean, over the parameters, of a function of their row.
+func (g *Geometry) ComputeMean(getValue func(index int) float64) (mean float64) {
+	for index, row := range g.ListRows() {
+		mean += getValue(index) * float64(row.End-row.Begin) / float64(g.parameterCount)
+	}
+	return mean
+}
+
+// MeasureScale returns the root mean square of the optimized parameters of model.
+func (g *Geometry) MeasureScale(model []float32) float64 {
+	var squaredNorm float64
+	for _, rows := range g.tensors {
+		squaredNorm += rows.ComputeDot(model, model)
+	}
+	return math.Sqrt(squaredNorm / float64(g.parameterCount))
+}
+
+// GetInitialScale returns the root mean square of the initial parameters.
+func (g *Geometry) GetInitialScale() float64 {
+	return math.Sqrt(g.initialSquaredNorm / float64(g.parameterCount))
+}
