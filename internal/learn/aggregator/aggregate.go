@@ -39,9 +39,9 @@ func (r Robust) Release(state *State, vectors Sums) *Aggregate {
 		tensor.Scale(float32(buffer.Scale), deltaSum)
 	}
 	return &Aggregate{
-		DeltaSum: deltaSum, SquareSums: vectors[squareSums], Mass: buffer.Mass, CoefficientSum: buffer.CoefficientSum, Bases: buffer.Bases,
+		DeltaSum: deltaSum, SquareSums: vectors[SquareSums], Mass: buffer.Mass, CoefficientSum: buffer.CoefficientSum, Bases: buffer.Bases,
 		// A segment that several slots share has about 1/maxSegmentCount of the squared norm.
-		geometry: r.Geometry, slotSums: vectors[slotSums], maxShare: max(r.getMaxShare(), 4.0/maxSegmentCount),
+		geometry: r.Geometry, slotSums: vectors[SlotSums], maxShare: max(r.getMaxShare(), 4.0/maxSegmentCount),
 	}
 }
 

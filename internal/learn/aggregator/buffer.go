@@ -7,7 +7,7 @@ import (
 
 const (
 	// A buffer has up to twice MinReleaseClients slots, and at least minSlotCount.
-	// Beyond maxSegmentCount, slots share the segments of slotSums.
+	// Beyond maxSegmentCount, slots share the segments of SlotSums.
 	minSlotCount, maxSegmentCount = 16, 64
 	// minContribution is the norm, relative to the largest, from which a contribution makes its client a contributor.
 	minContribution = 1e-3

@@ -41,7 +41,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	if scale != 1 {
 		m.remainder.addValues(DeltaSum, 0, weight*(1-scale), vectors[DeltaSum])
 	}
-	m.vectors.addValues(squareSums, 0, weight, vectors[squareSums])
+	m.vectors.addValues(SquareSums, 0, weight, vectors[SquareSums])
 	m.buffer.Mass += weight * added.Mass
 	m.buffer.CoefficientSum += weight * added.CoefficientSum
 	m.buffer.UpdateCount += added.UpdateCount
@@ -61,6 +61,6 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 		segment, target, others := index%maxSegmentCount, m.selectSlot(m.buffer, slot.Client), weight*weight*slot.OtherSquaredNorms
 		growth := m.buffer.addContribution(target, slot.Client, weight*slot.Norm) + others
 		m.buffer.Slots[target].OtherSquaredNorms += others
-		m.vectors.addValues(slotSums, target%maxSegmentCount*rowCount, growth/segmentTotals[segment], vectors[slotSums][segment*rowCount:][:rowCount])
+		m.vectors.addValues(SlotSums, target%maxSegmentCount*rowCount, growth/segmentTotals[segment], vectors[SlotSums][segment*rowCount:][:rowCount])
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// Migrate returns the state that l describes, and completes vectors, which hold the buffer of release 0.2.0.
-// unserved, if not nil, is the sum of the updates that release 0.1.x had applied and not served.
+// Migrate returns the state that l describes.
+// unserved, if not nil, is the sum of the updates that release 0.1.x had applied and not served; it is added to vectors.
 func (l *LegacySeedState) Migrate(geometry *tensor.Geometry, vectors Sums, unserved []float32, servedVersion, appliedCount uint64) *State {
 	state := cmp.Or(l.Optimizer, NewState())
 	buffer := state.Buffer
@@ -37,14 +37,6 @@ func (l *LegacySeedState) Migrate(geometry *tensor.Geometry, vectors Sums, unser
 	if missingWeight > 0 {
 		buffer.Bases = append(buffer.Bases, &Base{Version: servedVersion, Weight: missingWeight})
 	}
-	// No earlier release recorded which client uses which rows, so every slot gets the distribution of the whole buffer.
-	squares, total := vectors[squareSums], math.SmallestNonzeroFloat32
-	for _, square := range squares {
-		total += float64(square)
-	}
-	for index, slot := range buffer.Slots {
-		vectors.addValues(slotSums, index%maxSegmentCount*len(squares), slot.getSquaredNorm()/total, squares)
-	}
 	// Release 0.2.0 also counted the updates whose payloads were discarded.
 	buffer.UpdateCount = min(buffer.UpdateCount, appliedCount)
 	state.ReleasedUpdateCount = appliedCount - buffer.UpdateCount
@@ -62,10 +54,23 @@ func (l *LegacySeedState) addUnservedSum(geometry *tensor.Geometry, buffer *Buff
 		slot.Client = l.Contributors[0]
 	}
 	vectors.addValues(DeltaSum, 0, 1, unserved)
-	vectors.addValues(squareSums, 0, 1/mass, squares)
+	vectors.addValues(SquareSums, 0, 1/mass, squares)
 	buffer.Slots = append(buffer.Slots, slot)
 	buffer.Mass += mass
 	buffer.CoefficientSum += mass
 	buffer.MaxNorm = max(buffer.MaxNorm, slot.Norm/mass)
 	buffer.UpdateCount += uint64(count)
+}
+
+// EstimateSlotSums returns SlotSums for a migrated buffer. No earlier release recorded which client
+// uses which rows, so every slot gets the distribution of the buffer's squareSums.
+func (b *Buffer) EstimateSlotSums(squareSums []float32) []float32 {
+	vectors, total := Sums{}, math.SmallestNonzeroFloat32
+	for _, square := range squareSums {
+		total += float64(square)
+	}
+	for index, slot := range b.Slots {
+		vectors.addValues(SlotSums, index%maxSegmentCount*len(squareSums), slot.getSquaredNorm()/total, squareSums)
+	}
+	return vectors[SlotSums]
 }

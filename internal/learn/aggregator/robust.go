@@ -52,7 +52,7 @@ type Robust struct {
 }
 
 // ListVectorNames implements Aggregator.
-func (Robust) ListVectorNames() []string { return []string{DeltaSum, squareSums, slotSums} }
+func (Robust) ListVectorNames() []string { return []string{DeltaSum, SquareSums, SlotSums} }
 
 // CountSumValues implements Aggregator.
 func (r Robust) CountSumValues() int {
@@ -165,7 +165,7 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	}
 	// The factors can exceed the range of float32, although their products with squares cannot.
 	squareFactor, slotFactor := update.coefficient*update.normFactor*update.normFactor, update.slotGrowth/(update.Norm*update.Norm)
-	squareSum, segment := sums.AllocateVector(squareSums, rowCount), sums.AllocateVector(formatSegmentName(update.slotIndex%maxSegmentCount), rowCount)
+	squareSum, segment := sums.AllocateVector(SquareSums, rowCount), sums.AllocateVector(formatSegmentName(update.slotIndex%maxSegmentCount), rowCount)
 	for row, square := range squares {
 		squareSum[row] += float32(squareFactor * float64(square))
 		segment[row] += float32(slotFactor * float64(square))
@@ -181,9 +181,9 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 	}
 	vectors.scaleRowSums(b.rowSumFactor)
 	vectors.addValues(DeltaSum, 0, 1, sums[DeltaSum])
-	vectors.addValues(squareSums, 0, 1, sums[squareSums])
+	vectors.addValues(SquareSums, 0, 1, sums[SquareSums])
 	for segment := range min(len(state.Buffer.Slots), maxSegmentCount) {
-		vectors.addValues(slotSums, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(segment)])
+		vectors.addValues(SlotSums, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(segment)])
 	}
 	return state
 }

@@ -14,17 +14,17 @@ type Sums map[string][]float32
 const (
 	// DeltaSum is the sum of the deltas times their coefficients.
 	DeltaSum = "buffer"
-	// squareSums has, for each row, the sum of the clipped deltas' squared norms times their coefficients before clipping.
-	squareSums = "squares"
-	// slotSums has one segment for each slot, with the squared norms of the slot's contributions to each row.
-	slotSums = "slots"
+	// SquareSums has, for each row, the sum of the clipped deltas' squared norms times their coefficients before clipping.
+	SquareSums = "squares"
+	// SlotSums has one segment for each slot, with the squared norms of the slot's contributions to each row.
+	SlotSums = "slots"
 )
 
 // summedFlags names the vector, in the Sums of an epoch, that has 1 for each update that was added.
 const summedFlags = "summed"
 
-// formatSegmentName names one segment of slotSums in the Sums of an epoch, so that a node sends only those that it touched.
-func formatSegmentName(segment int) string { return slotSums + strconv.Itoa(segment) }
+// formatSegmentName names one segment of SlotSums in the Sums of an epoch, so that a node sends only those that it touched.
+func formatSegmentName(segment int) string { return SlotSums + strconv.Itoa(segment) }
 
 // AllocateVector returns the vector with that name, after extending it with zeros to at least length values.
 func (s Sums) AllocateVector(name string, length int) []float32 {
@@ -46,7 +46,7 @@ func (s Sums) addValues(name string, offset int, factor float64, values []float3
 
 func (s Sums) scaleRowSums(factor float64) {
 	if factor != 1 {
-		tensor.Scale(float32(factor), s[squareSums])
-		tensor.Scale(float32(factor), s[slotSums])
+		tensor.Scale(float32(factor), s[SquareSums])
+		tensor.Scale(float32(factor), s[SlotSums])
 	}
 }

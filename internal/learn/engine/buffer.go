@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -66,10 +65,10 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 	if len(e.plan.ListServedUpdates(seed.ID)) == 0 && !e.isReleasePlanned[seed.ID] {
 		return nil
 	}
-	rule, state := e.previous.newAggregator(), seed.GetState()
-	buffer, err := group.readBuffer(ctx, rule)
-	if err != nil {
-		return err
+	rule, state, reader := e.previous.newAggregator(), seed.GetState(), &vectorReader{ctx: ctx}
+	buffer := group.readBuffer(reader, rule)
+	if reader.err != nil {
+		return reader.err
 	}
 	state.Aggregator = e.batches[seed.ID].Commit(buffer, sums)
 	// The plan also counted the updates whose payloads an operator has discarded.
@@ -89,23 +88,22 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.
 func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change) error {
-	rule := e.state.newAggregator()
-	buffer, successorErr := e.state.Groups[change.Successor].readBuffer(ctx, rule)
-	foldedBuffer, foldedErr := e.state.Groups[change.Group].readBuffer(ctx, rule)
-	if err := cmp.Or(successorErr, foldedErr); err != nil {
-		return err
+	rule, reader := e.state.newAggregator(), &vectorReader{ctx: ctx}
+	buffer, foldedBuffer := e.state.Groups[change.Successor].readBuffer(reader, rule), e.state.Groups[change.Group].readBuffer(reader, rule)
+	if reader.err != nil {
+		return reader.err
 	}
 	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)
 	return successor.addToVector(ctx, ReleasedSum, 1, remainder)
 }
 
-func (g *Group) readBuffer(ctx context.Context, rule aggregator.Aggregator) (Sums, error) {
-	reader, buffer := vectorReader{ctx: ctx}, Sums{}
+func (g *Group) readBuffer(reader *vectorReader, rule aggregator.Aggregator) Sums {
+	buffer := Sums{}
 	for _, name := range rule.ListVectorNames() {
 		buffer[name] = reader.readVector(g.Vectors[name])
 	}
-	return buffer, reader.err
+	return buffer
 }
 
 func (g *Group) writeBuffer(buffer Sums) {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -29,35 +30,55 @@ func (s *State) MigrateSeed(ctx context.Context, id uint64, storedState []byte, 
 		state.Optimizer = optimizer.NewState()
 		state.Optimizer.ReleasedMass = legacy.AbsorbedMass - legacy.UnreleasedMass
 	}
-	buffer, err := group.readBuffer(ctx, s.newAggregator())
-	if err != nil {
-		return err
-	}
 	var unserved []float32
+	reader, buffer := &vectorReader{ctx: ctx}, Sums{}
 	// Release 0.2.0 kept this mass until the group's first release.
 	if legacy.AbsorbedMass > 0 {
-		if unserved, err = group.extractUnservedSum(ctx); err != nil {
-			return err
-		}
+		unserved, buffer = group.extractUnservedSum(reader), group.readBuffer(reader, s.newAggregator())
+	}
+	if reader.err != nil {
+		return reader.err
 	}
 	state.Aggregator = legacy.Migrate(s.Layout.Geometry, buffer, unserved, group.ReleasedVersion, appliedCount)
-	group.writeBuffer(buffer)
-	return group.stripCheckpoints(ctx)
+	if group.writeBuffer(buffer); len(state.Aggregator.Buffer.Slots) > 0 {
+		group.Vectors[aggregator.SlotSums] = estimatedSlotSums{state.Aggregator.Buffer, group.Vectors[aggregator.SquareSums]}
+	}
+	return group.stripCheckpoints()
+}
+
+// estimatedSlotSums is a Vector that is computed on demand. During a rolling upgrade a node migrates
+// every version that release 0.2.0 publishes, and must not read the buffers only to serve models.
+type estimatedSlotSums struct {
+	buffer     *aggregator.Buffer
+	squareSums Vector
+}
+
+func (e estimatedSlotSums) ReadValues(ctx context.Context) ([]float32, error) {
+	squareSums, err := e.squareSums.ReadValues(ctx)
+	return e.buffer.EstimateSlotSums(squareSums), err
+}
+
+// finishMigration replaces an estimatedSlotSums with Values, which a driver can store.
+func (g *Group) finishMigration(ctx context.Context) error {
+	reader := vectorReader{ctx: ctx}
+	if vector, isEstimated := g.Vectors[aggregator.SlotSums].(estimatedSlotSums); isEstimated {
+		g.Vectors[aggregator.SlotSums] = Values(reader.readVector(vector))
+	}
+	return reader.err
 }
 
 // extractUnservedSum removes from ReleasedSum, and returns, the updates that release 0.1.x had applied but not served.
-func (g *Group) extractUnservedSum(ctx context.Context) ([]float32, error) {
-	reader := vectorReader{ctx: ctx}
+func (g *Group) extractUnservedSum(reader *vectorReader) []float32 {
 	unserved := reader.readVector(g.Vectors[ReleasedSum])
-	if reader.addVector(-1, g.Vectors[ServedModel], unserved); reader.err != nil || tensor.Measure(unserved).MaxMagnitude == 0 {
-		return nil, reader.err
+	if reader.addVector(-1, g.Vectors[ServedModel], unserved); tensor.Measure(unserved).MaxMagnitude == 0 {
+		return nil
 	}
 	g.Vectors[ReleasedSum] = g.Vectors[ServedModel]
-	return unserved, nil
+	return unserved
 }
 
 // stripCheckpoints removes the client keys that earlier releases stored in the seeds of a fold.
-func (g *Group) stripCheckpoints(ctx context.Context) error {
+func (g *Group) stripCheckpoints() error {
 	for _, checkpoint := range g.Checkpoints {
 		if checkpoint.Fold == nil {
 			continue
@@ -66,7 +87,7 @@ func (g *Group) stripCheckpoints(ctx context.Context) error {
 			if saved == nil {
 				continue
 			}
-			seed, err := saved.LoadSeed(ctx)
+			seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
 			if err != nil {
 				return err
 			}

@@ -14,6 +14,9 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 		return seed, nil, nil
 	}
 	group := e.previous.Groups[id].clone()
+	if err := group.finishMigration(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := e.stepModel(ctx, seed, group, sums); err != nil {
 		return nil, nil, err
 	}
