@@ -73,8 +73,6 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	}
 	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
 	d.waitForUpgrade(ctx)
-	r.reviewer.Store(d.reviewer)
-	defer r.reviewer.Store(nil)
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
 	for ctx.Err() == nil {
@@ -146,6 +144,8 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	if err != nil {
 		return err
 	}
+	// startReview is skipped if the outcome of Publish stays unknown.
+	d.reviewer.queueErasures(sealed.erasedClients)
 	control := d.Ledger.GetView().Control
 	available := d.listAvailableVoters()
 	if len(available) == 0 {

@@ -32,8 +32,10 @@ type backgroundReviewer struct {
 	running  sync.WaitGroup
 
 	queueMutex sync.Mutex
-	// queuedSamples is guarded by queueMutex, which is taken after mutex.
-	queuedSamples []review.Sample
+	// queuedSamples and queuedErasures are guarded by queueMutex, which is taken after mutex.
+	// The samples are all later than their client's erasure.
+	queuedSamples  []review.Sample
+	queuedErasures []grouping.ClientKey
 
 	// The remaining fields belong to the driver's goroutine.
 
@@ -62,9 +64,12 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.queueMutex.Lock()
-		queued := b.queuedSamples
-		b.queuedSamples = nil
+		queued, erasures := b.queuedSamples, b.queuedErasures
+		b.queuedSamples, b.queuedErasures = nil, nil
 		b.queueMutex.Unlock()
+		for _, client := range erasures {
+			b.reviewer.Forget(client)
+		}
 		b.reviewer.Observe(queued, state.GetTaskTime())
 		if !state.Settings.ReviewerPaused {
 			result <- b.reviewer.Review(state.Pool, state.GetTaskTime())
@@ -93,6 +98,13 @@ func (b *backgroundReviewer) queueSamples(published *sealedEpoch, samples []*epo
 	return nil
 }
 
+func (b *backgroundReviewer) queueErasures(clients []grouping.ClientKey) {
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queuedErasures = append(b.queuedErasures, clients...)
+	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample review.Sample) bool { return slices.Contains(clients, sample.Client) })
+}
+
 // collectIntents returns the intents of the last review, or none if it is still running.
 func (b *backgroundReviewer) collectIntents(ctx context.Context) []grouping.Intent {
 	if b.result == nil {
@@ -113,29 +125,4 @@ func (b *backgroundReviewer) forceSplit(pool *grouping.Pool, group uint64) (grou
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.reviewer.ForceSplit(pool, group)
-}
-
-func (b *backgroundReviewer) forgetClient(client grouping.ClientKey) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.reviewer.Forget(client)
-	b.queueMutex.Lock()
-	defer b.queueMutex.Unlock()
-	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample review.Sample) bool { return sample.Client == client })
-}
-
-// ForgetClient removes the client's signature from the sample of the leader's reviewer. MaintainSamples removes the stored copies.
-func (r *Runner) ForgetClient(ctx context.Context, client grouping.ClientKey) error {
-	_, err := r.Transport.Call(ctx, r.Ledger.Replica.GetStatus().LeaderID, methodForgetClient, client[:])
-	return err
-}
-
-func (r *Runner) handleForgetClient(_ context.Context, _ uint64, request []byte) ([]byte, error) {
-	if len(request) != len(grouping.ClientKey{}) {
-		return nil, fmt.Errorf("client key has %d bytes", len(request))
-	}
-	if background := r.reviewer.Load(); background != nil {
-		background.forgetClient(grouping.ClientKey(request))
-	}
-	return nil, nil
 }

@@ -12,7 +12,6 @@ package epoch
 
 import (
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +34,6 @@ var (
 	methodGetSamples        = transport.Method{Name: "epoch.v3.GetSamples", Background: true}
 	methodAdvanceSeeds      = transport.Method{Name: "epoch.v3.AdvanceSeeds", Background: true}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
-	methodForgetClient      = transport.Method{Name: "epoch.v1.ForgetClient"}
 )
 
 // Options are the dependencies of a Runner.
@@ -63,8 +61,6 @@ type Runner struct {
 
 	// arithmetic keeps an owner's work on one core at a time, so that requests have the others. It also guards the owner's sums.
 	arithmetic *semaphore.Weighted
-
-	reviewer atomic.Pointer[backgroundReviewer]
 }
 
 // NewRunner registers the peer handlers. The caller runs Run.
@@ -89,7 +85,6 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.handleAdvanceSeeds)
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
-	options.Transport.Handle(methodForgetClient, runner.handleForgetClient)
 	options.Transport.Handle(methodProbe, handleProbe)
 	return runner
 }

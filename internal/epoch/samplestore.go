@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// The voters share review.MaxSampleBytes, and none stores more than maxStoredSampleBytes.
-	maxStoredSampleBytes = 48 << 20
 	// sampleSaveInterval bounds the samples that a power loss discards, and the time for which a running
 	// node stores the signature of an erased client.
 	sampleSaveInterval = time.Minute
@@ -34,13 +32,13 @@ func (r *Runner) storeSamples(sealed *sealedEpoch, samples []*epochpb.Sample) {
 	for index, sample := range samples {
 		update := sealed.updates[sample.UpdateIndex]
 		records[index] = &samplepb.Record{
-			Client: slices.Clone(update.Client[:]), Signature: sample.Signature, Group: update.Group, SeenAt: now,
+			Client: slices.Clone(update.Client[:]), Signature: sample.Signature, Group: update.Group, SeenAt: now, Epoch: sealed.number,
 		}
 		if update.Balance == grouping.BalanceOne {
 			records[index].ArrivedAt = now
 		}
 	}
-	r.Samples.AddRecords(records, min(review.MaxSampleBytes/max(len(sealed.view.Control.Voters), 1), maxStoredSampleBytes))
+	r.Samples.AddRecords(records, review.MaxSampleBytes/max(len(sealed.view.Control.Voters), 1))
 }
 
 // MaintainSamples removes the erased and the absent clients from the stored samples and saves them, periodically and when ctx ends.
@@ -63,10 +61,12 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 	}
 }
 
-// isCurrentSample is false if the client was erased, or has been absent for so long that its group may have retired.
+// isCurrentSample is false if the client was erased after the record's update, or has been absent for so long that its group may have retired.
 func (r *Runner) isCurrentSample(state *catalog.State, record *samplepb.Record) bool {
-	observation, err := r.Ledger.ObserveClient(record.Client)
-	return err == nil && observation.Client.Index != 0 && state.GetTaskTime()-record.SeenAt <= state.Settings.Grouping.RetireAfterSeconds
+	client, err := state.View.ReadClient(r.Ledger.Replica, record.Client)
+	// An erasure before ledger.Format3 cleared Index, and set no ErasedEpoch.
+	isErased := client.Index == 0 || client.ErasedEpoch != 0 && record.Epoch <= client.ErasedEpoch
+	return err == nil && !isErased && state.GetTaskTime()-record.SeenAt <= state.Settings.Grouping.RetireAfterSeconds
 }
 
 func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty) (*samplepb.RecordList, error) {

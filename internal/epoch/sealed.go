@@ -24,6 +24,8 @@ type sealedEpoch struct {
 	// updates and view.SealedUpdates have the same order.
 	updates []grouping.Update
 	plan    *engine.Epoch
+	// erasedClients must be absent from the next catalog and from the samples.
+	erasedClients []grouping.ClientKey
 	// slices holds the update indexes of each ingress.
 	slices map[uint64][]int
 	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
@@ -82,6 +84,9 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		update.Group = view.ResolveGroup(record.Group).Id
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
+	}
+	for _, erasure := range view.ListSealedErasures() {
+		sealed.erasedClients = append(sealed.erasedClients, grouping.ClientKey(erasure.Client))
 	}
 	sealed.plan = state.PlanEpoch(sealed.updates, catalog.ConvertToSeconds(view.GetSealedTaskTime()))
 	sealed.changedBytes = sealed.plan.EstimateChangedBytes()

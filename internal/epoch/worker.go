@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,7 +106,8 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
 	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
 	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, body []byte) error {
-		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex])
+		isErased := slices.Contains(sealed.erasedClients, sealed.updates[updateIndex].Client)
+		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex] && !isErased)
 	})
 	if err == nil && !isDiscardAllowed {
 		err = checkPayloads(missing, corrupt)

@@ -121,6 +121,8 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Epoch:      l.view.GetOpenEpoch(),
 		Index:      l.view.Counters.Accepted,
 		Balance:    update.Balance,
+
+		ErasedEpoch: previous.ErasedEpoch,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)
 	l.clientWrites.recordWrite(update.Client, client.Index)

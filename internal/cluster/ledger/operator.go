@@ -45,11 +45,9 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) err
 		return err
 	}
 	if change.Action == ledgerpb.ChangeClient_ACTION_ERASE {
-		if client.Index != 0 {
-			l.view.Counters.Clients--
-			writeRecord(store, countersKey, l.view.Counters.Encode())
+		if client, err = l.eraseClient(store, change.Client, client); err != nil {
+			return err
 		}
-		client = &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked}
 	} else {
 		client.Blocked = change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
 	}

@@ -61,6 +61,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Sealed = nil
 		control.PendingOperations = control.PendingOperations[len(publish.Outcomes):]
+		control.PendingErasures = control.PendingErasures[len(previous.ListSealedErasures()):]
 	})
 	return nil
 }

@@ -33,6 +33,8 @@ type Reviewer struct {
 	reviewCount                      int
 	// spareTestSizes holds the number of clients with which each spare was last tested.
 	spareTestSizes map[uint64]int
+	// erasedSpares are the spares of the clients that were erased since the last review.
+	erasedSpares []uint64
 }
 
 // New returns a reviewer with an empty sample.
@@ -75,9 +77,12 @@ func (r *Reviewer) Restore(pool *grouping.Pool, client grouping.ClientKey, signa
 	}
 }
 
-// Forget erases a client's signature.
+// Forget erases a client's signature. The next review replaces a spare that had no other client, since its centroid is that signature.
 func (r *Reviewer) Forget(client grouping.ClientKey) {
 	if m := r.members[client]; m != nil {
+		if m.spare != 0 && !slices.Contains(r.erasedSpares, m.spare) {
+			r.erasedSpares = append(r.erasedSpares, m.spare)
+		}
 		r.removeMember(m)
 	}
 }

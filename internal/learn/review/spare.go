@@ -41,11 +41,12 @@ func (r *round) reviewSpares(now float64) {
 		hasPromoted = hasPromoted || isPromoted
 		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && now-state.CreatedAt > r.config.SupportHalfLifeSeconds
 		isRedundant := testSizes[spare.ID] >= spareClientMultiple*r.config.MinGroupClients || state.CentroidMass >= r.config.CentroidMemory
-		if isPromoted || hasFaded || isRedundant {
+		isErased := len(members) == 0 && slices.Contains(r.erasedSpares, spare.ID)
+		if isPromoted || hasFaded || isRedundant || isErased {
 			r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares, Group: spare.ID})
 		}
 	}
-	if r.spareTestSizes = testSizes; len(testSizes) != r.config.SpareSeeds {
+	if r.spareTestSizes, r.erasedSpares = testSizes, nil; len(testSizes) != r.config.SpareSeeds {
 		r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -121,20 +120,22 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	if err := c.changeClient(ctx, clientID, ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
 		return err
 	}
-	// The leader samples an epoch just after publishing it, and before it publishes the next.
-	// So after two epochs the client's payloads are garbage, and its last signature has reached the reviewer.
+	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
 	for range 1 + ledger.StampWindow {
 		if _, err := c.Flush(ctx, api.FlushRequest{}); err != nil {
 			return markOutcomeUnknown(err)
 		}
 	}
-	return c.Epochs.ForgetClient(ctx, grouping.ComputeClientKey(clientID))
+	return nil
 }
 
 func (c *Coordinator) changeClient(ctx context.Context, clientID string, action ledgerpb.ChangeClient_Action) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if _, err := c.readTaskView(ctx); err != nil {
+		return err
+	}
+	if err := c.requireFormat(ledger.Format3, "an erasure"); err != nil && action == ledgerpb.ChangeClient_ACTION_ERASE {
 		return err
 	}
 	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: computeClientKey(clientID), Action: action}

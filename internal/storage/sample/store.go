@@ -30,6 +30,13 @@ const (
 	temporaryFileName = "signatures.tmp"
 )
 
+const (
+	// maxSignatureBytes bounds the signatures of one store.
+	maxSignatureBytes = 48 << 20
+	// maxFileBytes is never reached by Save: the header of a signature alone is larger than the record's other fields.
+	maxFileBytes = 2 * maxSignatureBytes
+)
+
 // Store holds one record for each client in memory, and writes them to a file in Save.
 // It is safe for concurrent use. Records are immutable once they are added.
 type Store struct {
@@ -78,8 +85,15 @@ func (s *Store) readFile() ([]*samplepb.Record, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
+	info, err := file.Stat()
 	if err != nil {
+		return nil, err
+	}
+	if info.Size() > maxFileBytes {
+		return nil, fmt.Errorf("%s has %d bytes; the limit is %d", path, info.Size(), maxFileBytes)
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, data); err != nil {
 		return nil, err
 	}
 	body := data[min(len(data), len(encodeHeader(nil))):]
@@ -93,8 +107,8 @@ func (s *Store) readFile() ([]*samplepb.Record, error) {
 	return list.Records, nil
 }
 
-// AddRecords replaces the records of the same clients, and copies ArrivedAt from those. Beyond maxBytes
-// it evicts the oldest records of the largest groups, so every small group is held whole.
+// AddRecords replaces the records of the same clients, and copies ArrivedAt from those. Beyond maxBytes, or
+// maxSignatureBytes, it evicts the oldest records of the largest groups, so every small group is held whole.
 func (s *Store) AddRecords(records []*samplepb.Record, maxBytes int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -104,7 +118,7 @@ func (s *Store) AddRecords(records []*samplepb.Record, maxBytes int) {
 		}
 		s.setRecord(record)
 	}
-	if s.byteCount <= maxBytes {
+	if maxBytes = min(maxBytes, maxSignatureBytes); s.byteCount <= maxBytes {
 		return
 	}
 	// byRank[k] holds the k-th latest record of each group.
@@ -161,6 +175,7 @@ func (s *Store) sortRecords() []*samplepb.Record {
 }
 
 // Save replaces the file atomically and durably, unless it already holds the current records.
+// If that fails it deletes the file, which may hold the record of an erased client.
 func (s *Store) Save() error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
@@ -175,10 +190,14 @@ func (s *Store) Save() error {
 		err = s.writeFile(body)
 	}
 	if err != nil {
-		return fmt.Errorf("write the samples in %s: %w", s.directory, err)
+		return fmt.Errorf("write the samples in %s: %w", s.directory, errors.Join(err, s.removeFiles()))
 	}
 	s.savedRevision = revision
 	return nil
+}
+
+func (s *Store) removeFiles() error {
+	return errors.Join(s.fs.RemoveAll(s.fs.PathJoin(s.directory, fileName)), s.fs.RemoveAll(s.fs.PathJoin(s.directory, temporaryFileName)))
 }
 
 func (s *Store) writeFile(body []byte) error {

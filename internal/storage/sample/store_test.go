@@ -1,10 +1,16 @@
 package sample
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/storage/sample/samplepb"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -58,5 +64,36 @@ func TestCorruptFileIsReportedAndReplaced(t *testing.T) {
 		}
 		require.NoError(t, store.Save())
 		require.NoError(t, store.Load())
+	}
+}
+
+func TestOversizedFileIsNotRead(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, fileName)
+	require.NoError(t, errors.Join(os.WriteFile(path, []byte(fileHeader), 0o600), os.Truncate(path, 1<<30)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.ErrorContains(t, NewStore(vfs.Default, directory).Load(), "has 1073741824 bytes")
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 1<<20 {
+		t.Errorf("Load allocated %d bytes, expected under 1 MiB", after.TotalAlloc-before.TotalAlloc)
+	}
+}
+
+func TestRemovedRecordLeavesAFullDisk(t *testing.T) {
+	isFull := false
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull && operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store := NewStore(disk, "/")
+	addRecord(store, 1, 7, 10)
+	addRecord(store, 2, 7, 20)
+	require.NoError(t, store.Save())
+	store.RemoveClient([]byte("2"))
+	isFull = true
+	if err, names := store.Save(), require.Value(disk.List("/")); !errors.Is(err, syscall.ENOSPC) || len(names) > 0 {
+		t.Errorf("Save returned %v and left the files %v, expected ENOSPC and no file", err, names)
 	}
 }

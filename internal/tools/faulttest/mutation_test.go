@@ -39,6 +39,7 @@ func listMutations() []mutation {
 	// A deposed leader's Publish is rarely late enough to matter, so these edits make it race with
 	// every epoch that has updates, until the ledger applies one. The checks must then find that single lost epoch.
 	latePublish := []edit{
+		{"epoch/runner.go", "import (", `import ("sync/atomic"`},
 		{"epoch/runner.go", "type Runner struct {", "var isLatePublishApplied atomic.Bool; type Runner struct {"},
 		{"epoch/driver.go", "type driver struct {", "type driver struct { previous *ledgerpb.Publish"},
 		{"epoch/driver.go", proposePublish, `if d.previous != nil && d.previous.Epoch < number && len(sealed.updates) > 0 && !isLatePublishApplied.Load() {

@@ -1338,16 +1338,18 @@ func (x *ClientEntry) GetClient() *Client {
 	return nil
 }
 
-// Client holds the last accepted update of one client. Erasure keeps only the first three fields.
+// Client holds the last accepted update of one client. Erasure keeps only the first three fields, and sets erased_epoch.
 type Client struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	BodyDigest    []byte                 `protobuf:"bytes,2,opt,name=body_digest,json=bodyDigest,proto3" json:"body_digest,omitempty"`
-	Blocked       bool                   `protobuf:"varint,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	Group         uint64                 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	Balance       uint32                 `protobuf:"varint,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	BodyDigest []byte                 `protobuf:"bytes,2,opt,name=body_digest,json=bodyDigest,proto3" json:"body_digest,omitempty"`
+	Blocked    bool                   `protobuf:"varint,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Group      uint64                 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index      uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Balance    uint32                 `protobuf:"varint,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The open epoch at the client's last erasure, or 0. It outlasts later updates.
+	ErasedEpoch   uint64 `protobuf:"varint,30,opt,name=erased_epoch,json=erasedEpoch,proto3" json:"erased_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,66 @@ func (x *Client) GetBalance() uint32 {
 	return 0
 }
 
+func (x *Client) GetErasedEpoch() uint64 {
+	if x != nil {
+		return x.ErasedEpoch
+	}
+	return 0
+}
+
+// Erasure asks the Publish of epoch to remove a client from the state of the groups.
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Erasure) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *Erasure) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Control holds the state that changes at most a few times an epoch.
 type Control struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1441,13 +1503,15 @@ type Control struct {
 	// The epoch after the catalog's version, while it is sealed and unpublished.
 	Sealed            *Seal        `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	PendingOperations []*Operation `protobuf:"bytes,6,rep,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The erasures of the unpublished epochs, oldest first.
+	PendingErasures []*Erasure `protobuf:"bytes,30,rep,name=pending_erasures,json=pendingErasures,proto3" json:"pending_erasures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1523,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1536,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -1517,6 +1581,13 @@ func (x *Control) GetPendingOperations() []*Operation {
 	return nil
 }
 
+func (x *Control) GetPendingErasures() []*Erasure {
+	if x != nil {
+		return x.PendingErasures
+	}
+	return nil
+}
+
 type Counters struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	AcceptedUpdateCount  uint64                 `protobuf:"varint,1,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3" json:"accepted_update_count,omitempty"`
@@ -1529,7 +1600,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1612,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1625,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -1603,7 +1674,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1686,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1699,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1706,7 +1777,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1789,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1802,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -1829,7 +1900,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1912,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1925,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamedVector) GetName() string {
@@ -1886,7 +1957,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1969,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1982,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -1973,7 +2044,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2056,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2069,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2100,7 +2171,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2183,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2196,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -2316,7 +2387,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xbb\x01\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xde\x01\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -2325,7 +2396,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
-	"\abalance\x18\a \x01(\rR\abalance\"\x81\x02\n" +
+	"\abalance\x18\a \x01(\rR\abalance\x12!\n" +
+	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\"7\n" +
+	"\aErasure\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x02\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -2334,7 +2409,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x06sealed\x18\x05 \x01(\v2\x11.acfl.ledger.SealR\x06sealed\x12E\n" +
-	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\"\xc9\x01\n" +
+	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\x12?\n" +
+	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\"\xc9\x01\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -2419,7 +2495,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -2440,14 +2516,15 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*AbortImport)(nil),      // 16: acfl.ledger.AbortImport
 	(*ClientEntry)(nil),      // 17: acfl.ledger.ClientEntry
 	(*Client)(nil),           // 18: acfl.ledger.Client
-	(*Control)(nil),          // 19: acfl.ledger.Control
-	(*Counters)(nil),         // 20: acfl.ledger.Counters
-	(*Catalog)(nil),          // 21: acfl.ledger.Catalog
-	(*Seed)(nil),             // 22: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 23: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 24: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 25: acfl.ledger.Event
-	(*GroupSample)(nil),      // 26: acfl.ledger.GroupSample
+	(*Erasure)(nil),          // 19: acfl.ledger.Erasure
+	(*Control)(nil),          // 20: acfl.ledger.Control
+	(*Counters)(nil),         // 21: acfl.ledger.Counters
+	(*Catalog)(nil),          // 22: acfl.ledger.Catalog
+	(*Seed)(nil),             // 23: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 24: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 25: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 26: acfl.ledger.Event
+	(*GroupSample)(nil),      // 27: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -2459,37 +2536,38 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
 	16, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
 	3,  // 8: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	21, // 9: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	20, // 10: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	25, // 11: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	22, // 9: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	21, // 10: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	26, // 11: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
 	5,  // 12: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
 	7,  // 13: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
 	6,  // 14: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
 	18, // 15: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
 	7,  // 16: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	22, // 17: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	23, // 17: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
 	11, // 18: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	25, // 19: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	26, // 19: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
 	13, // 20: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	26, // 21: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	27, // 21: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
 	0,  // 22: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
 	17, // 23: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	25, // 24: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	26, // 25: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	26, // 24: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	27, // 25: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
 	18, // 26: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
 	3,  // 27: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
 	9,  // 28: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
 	12, // 29: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	22, // 30: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	24, // 31: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	23, // 32: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	22, // 33: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	22, // 34: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 30: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	23, // 31: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	25, // 32: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	24, // 33: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	23, // 34: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	23, // 35: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -2508,14 +2586,14 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_AbortImport)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,9 @@ type Record struct {
 	// The task time of the update, in seconds.
 	SeenAt float64 `protobuf:"fixed64,4,opt,name=seen_at,json=seenAt,proto3" json:"seen_at,omitempty"`
 	// The task time at which the client first reported, or 0 if that was before it was sampled.
-	ArrivedAt     float64 `protobuf:"fixed64,5,opt,name=arrived_at,json=arrivedAt,proto3" json:"arrived_at,omitempty"`
+	ArrivedAt float64 `protobuf:"fixed64,5,opt,name=arrived_at,json=arrivedAt,proto3" json:"arrived_at,omitempty"`
+	// The epoch of the update. It is 0 in a record of release 0.2.0.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Record) GetArrivedAt() float64 {
 	return 0
 }
 
+func (x *Record) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type RecordList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -150,14 +159,15 @@ var File_internal_storage_sample_samplepb_sample_proto protoreflect.FileDescript
 
 const file_internal_storage_sample_samplepb_sample_proto_rawDesc = "" +
 	"\n" +
-	"-internal/storage/sample/samplepb/sample.proto\x12\vacfl.sample\"\x8c\x01\n" +
+	"-internal/storage/sample/samplepb/sample.proto\x12\vacfl.sample\"\xa2\x01\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x17\n" +
 	"\aseen_at\x18\x04 \x01(\x01R\x06seenAt\x12\x1d\n" +
 	"\n" +
-	"arrived_at\x18\x05 \x01(\x01R\tarrivedAt\";\n" +
+	"arrived_at\x18\x05 \x01(\x01R\tarrivedAt\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\";\n" +
 	"\n" +
 	"RecordList\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.acfl.sample.RecordR\arecordsB7Z5github.com/acfl/acfl/internal/storage/sample/samplepbb\x06proto3"

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
+
+// maxPendingErasures bounds the erasures of the unpublished epochs, which are part of the Control record.
+const maxPendingErasures = 1024
+
+// eraseClient returns the record that replaces client, and schedules the removal of its data from the groups.
+//
+// The client's last update can be in the open epoch. So the Publish of that epoch is the one that must omit the client,
+// and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
+func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
+	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked}
+	if l.view.IsFormatActive(Format3) {
+		if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
+			return nil, newRejection("%d erasures are already pending", pendingCount)
+		}
+		erased.ErasedEpoch = l.view.GetOpenEpoch()
+		l.updateControl(store, func(control *ledgerpb.Control) {
+			control.PendingErasures = append(control.PendingErasures, &ledgerpb.Erasure{Client: key, Epoch: erased.ErasedEpoch})
+		})
+	}
+	if client.Index != 0 {
+		l.view.Counters.Clients--
+		writeRecord(store, countersKey, l.view.Counters.Encode())
+	}
+	return erased, nil
+}
+
+// ListSealedErasures returns the erasures that the next Publish carries out. They are a prefix of the pending ones.
+func (v *View) ListSealedErasures() []*ledgerpb.Erasure {
+	return slices.DeleteFunc(slices.Clone(v.Control.PendingErasures), func(erasure *ledgerpb.Erasure) bool { return erasure.Epoch >= v.GetOpenEpoch() })
+}
