@@ -1,10 +1,11 @@
 """The client protocol: check-ins, the outbox and the version floor."""
 
 import logging
+import math
 import os
 from collections.abc import Callable
 from dataclasses import dataclass, field, fields, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import TypeVar, get_args
 from urllib.parse import quote
 
@@ -15,7 +16,8 @@ from acfl._cache import CACHE_NAMES, Cache
 from acfl._cluster import Cluster
 from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError
-from acfl._models import ModelReader
+from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
+from acfl._models import ModelReader, parse_model_paths
 from acfl._parameters import copy_parameters
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Reference, Signature
@@ -48,13 +50,29 @@ class Model:
 
 @dataclass(frozen=True)
 class Assignment(Model):
-    """The reply to a check-in. ticket is None if the check-in had no signature."""
+    """The reply to a check-in. parameters is the served model, which is the one to deploy.
+
+    Attributes:
+        ticket: None if the check-in had no signature.
+        served_loss: The served model's held-out loss, or None if the check-in did not measure it.
+    """
 
     ticket: str | None = field(repr=False)
     signature: Signature | None = field(repr=False)
     last_sequence: int
     task: Task = field(repr=False)
-    _served_parameters: Parameters = field(repr=False)
+    _base_parameters: Parameters = field(repr=False)
+    _training_path: str | None = field(repr=False)
+    _evaluation_request: EvaluationRequest | None = field(repr=False)
+    served_loss: float | None = None
+
+    @cached_property
+    def training_parameters(self) -> Parameters:
+        """The model to train from, which the caller owns. upload subtracts its initial values.
+
+        After a check-in with evaluate it can be an unchecked candidate, so never deploy it.
+        """
+        return copy_parameters(self._base_parameters)
 
 
 @dataclass(frozen=True)
@@ -131,8 +149,17 @@ class Client:
         """Return the reference model and the sketch, which are downloaded once for each task."""
         return self.cluster.shared_bodies.get_reference(self._download_cache).create_copy()
 
-    def check_in(self, signature: Signature | None) -> Assignment:
-        """Return the nearest group's model, or a default model if signature is None."""
+    def check_in(
+        self, signature: Signature | None, evaluate: EvaluateFunction | None = None
+    ) -> Assignment:
+        """Return the nearest group's model, or a default model if signature is None.
+
+        Args:
+            signature: The signature of the device's data.
+            evaluate: Returns a model's held-out loss, on the same examples in every call. If the
+                cluster asks, this call reports the losses of the models in its release check.
+                Train from the result's training_parameters.
+        """
         task = self.cluster.get_task()
         headers = {"Acfl-Task": task.task_id, **self._model_reader.get_request_headers()}
         if self._use_model_urls:
@@ -141,23 +168,33 @@ class Client:
             headers["Acfl-Have"] = self._last_model.etag
         body = b""
         if signature is not None:
+            if evaluate is not None:
+                headers["Acfl-Evaluate"] = "1"
             signature = np.array(signature, dtype=np.float32)
             body = encode_tensors(encode_signature(signature, self._upload_encoding))
 
         def parse_assignment(reply: httpx.Response) -> Assignment:
             model = self._parse_model(reply)
+            base, training_path = model.parameters, None
+            if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
+                base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
             return Assignment(
                 **vars(model),
                 ticket=reply.headers.get("Acfl-Ticket") or None,
                 signature=signature,
                 last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
                 task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
-                _served_parameters=model.parameters,
+                _base_parameters=base,
+                _training_path=training_path,
+                _evaluation_request=EvaluationRequest.from_reply(reply),
             )
 
-        return self._request_model(
+        assignment = self._request_model(
             "POST", self._path + "/checkins", parse_assignment, headers, body
         )
+        if evaluate is None:
+            return assignment
+        return replace(assignment, served_loss=self._report_losses(assignment, evaluate))
 
     def get_group_model(self, group: int) -> Model:
         """Return the model of group, or of its successor if it was merged away or retired."""
@@ -173,7 +210,7 @@ class Client:
         served_loss: float | None = None,
         local_loss: float | None = None,
     ) -> Receipt:
-        """Store trained minus the served model in the outbox, then send it.
+        """Store trained minus the assignment's training model in the outbox, then send it.
 
         After an UnavailableError or a crash, call resume_upload, not upload again.
 
@@ -188,10 +225,12 @@ class Client:
             raise AcflError("the outbox holds an unacknowledged update; call resume_upload first")
         if assignment.ticket is None or assignment.signature is None:
             raise ValueError("assignment has no ticket, because its check-in had no signature")
+        if assignment._training_path and "training_parameters" not in vars(assignment):
+            raise ValueError("after a check-in with evaluate, train assignment.training_parameters")
         if example_count < 1:
             raise ValueError(f"example_count is {example_count}, expected at least 1")
         body = assignment.task.encode_update(
-            assignment._served_parameters,
+            assignment._base_parameters,
             trained,
             assignment.signature,
             {"served_loss": served_loss, "local_loss": local_loss},
@@ -247,6 +286,21 @@ class Client:
             deleted_namespaces=CACHE_NAMES,
         )
 
+    def _report_losses(self, assignment: Assignment, evaluate: EvaluateFunction) -> float | None:
+        """Answer the assignment's evaluation request, and return the served model's loss."""
+        if (request := assignment._evaluation_request) is None:
+            return None
+
+        def get_model(path: str) -> Parameters:
+            if path == assignment._training_path:
+                return assignment._base_parameters
+            return self._model_reader.download_parameters(path)
+
+        loss = compute_loss(evaluate, assignment.parameters)
+        if loss is not None and math.isfinite(loss):
+            request.send_report(self.cluster.connection, self._path, loss, get_model, evaluate)
+        return loss
+
     def _request_model(
         self,
         method: str,
@@ -255,8 +309,17 @@ class Client:
         headers: dict[str, str],
         body: bytes | None = None,
     ) -> _ModelType:
+        def read_reply(reply: httpx.Response) -> _ModelType:
+            try:
+                return parse_reply(reply)
+            except RefusedError as refusal:
+                if refusal.code == "model_not_found":
+                    # This repeats the request, whose next reply names a newer model.
+                    raise ValueError(str(refusal)) from refusal
+                raise
+
         model = self.cluster.connection.send_request(
-            method, path, parse_reply, headers, body, is_streamed=True
+            method, path, read_reply, headers, body, is_streamed=True
         )
         if model.version > self._state.get_value("min_version", 0):
             self._state.set_values({"min_version": model.version})

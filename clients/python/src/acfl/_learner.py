@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from typing import Any
 
 from acfl._encoding import Parameters
+from acfl._evaluation import compute_loss
 from acfl._parameters import copy_parameters
 from acfl._signature import Reference, Signature
 
@@ -30,7 +31,10 @@ class Learner(ABC):
         return None
 
     def evaluate(self, parameters: Parameters, config: Any) -> float | None:
-        """Return the mean loss on held-out data, or None if the device has none."""
+        """Return the mean loss on held-out data, or None if the device has none.
+
+        The cluster compares models by these losses, so every call must use the same examples.
+        """
         return None
 
     def load_model(self, parameters: Parameters) -> None:  # noqa: B027
@@ -46,5 +50,4 @@ def train_copy(learner: Learner, parameters: Parameters, config: Any) -> tuple[P
 
 def evaluate_copy(learner: Learner, parameters: Parameters, config: Any) -> float | None:
     """Call learner.evaluate on a copy of parameters."""
-    loss = learner.evaluate(copy_parameters(parameters), config)
-    return None if loss is None else float(loss)
+    return compute_loss(lambda model: learner.evaluate(model, config), parameters)

@@ -2,9 +2,7 @@
 
 import gzip
 import zlib
-from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -13,12 +11,9 @@ from acfl._cache import Cache
 from acfl._cluster import Cluster
 from acfl._download import Download
 from acfl._encoding import Encoding, Parameters
-from acfl._errors import RefusedError
 from acfl._packing import is_packed, unpack_values
 from acfl._safetensors import Array, BFloat16, decode_tensors, encode_tensors
 from acfl._signature import Reference
-
-_Result = TypeVar("_Result")
 
 _MODELS_PATH = "/v1/models/"
 
@@ -55,18 +50,11 @@ class ModelReader:
         else:
             if body or not has_url:
                 return self._decode_model(body)
-        return self._fetch_model(download, path, self._decode_model)
+        return download.fetch_remainder(self._cluster.connection, path, self._decode_model)
 
-    def _fetch_model(
-        self, download: Download, path: str, decode_body: Callable[[bytes], _Result]
-    ) -> _Result:
-        try:
-            return download.fetch_remainder(self._cluster.connection, path, decode_body)
-        except RefusedError as refusal:
-            if refusal.code == "model_not_found":
-                # This repeats the request that named the model, which then names a newer one.
-                raise ValueError(str(refusal)) from refusal
-            raise
+    def download_parameters(self, path: str) -> Parameters:
+        """Return the model at path, which is an element of the result of parse_model_paths."""
+        return Download().fetch_remainder(self._cluster.connection, path, self._decode_model)
 
     def _get_reference(self) -> Reference:
         return self._cluster.shared_bodies.get_reference(self._cache)
@@ -104,7 +92,7 @@ class ModelReader:
 
         query = f"?base={quote(held.name, safe='')}" if held else ""
         path = _MODELS_PATH + quote(name, safe="") + query
-        base = self._base = self._fetch_model(Download(), path, decode_base)
+        base = self._base = Download().fetch_remainder(self._cluster.connection, path, decode_base)
         if self._cache is not None:
             # An offset is a 7-bit integer times a power of two, so BF16 is exact.
             offsets = {key: BFloat16.from_float32(values) for key, values in base.offsets.items()}
@@ -115,6 +103,14 @@ class ModelReader:
         if self._cache is None or (name := self._cache.get_fingerprint("base")) is None:
             return None
         return _Base(name, decode_tensors(self._cache.load_body("base", name) or b"")[0])
+
+
+def parse_model_paths(reply: httpx.Response, header: str, max_count: int) -> list[str]:
+    """Return the space-separated URLs in header. None of them can lead to another host."""
+    paths: list[str] = reply.headers.get(header, "").split()
+    if len(paths) > max_count or not all(path.startswith(_MODELS_PATH) for path in paths):
+        raise ValueError(f"{header} is {paths}, expected up to {max_count} paths in {_MODELS_PATH}")
+    return paths
 
 
 def _decompress_model(body: bytes) -> tuple[dict[str, Array], str]:

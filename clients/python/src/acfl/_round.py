@@ -43,7 +43,7 @@ class RoundResult:
 
 
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
-    """Check in, train, upload one update, and give learner the best model.
+    """Check in, report held-out losses, train, upload one update, and give learner the best model.
 
     If the outbox holds the update of an interrupted round, that update is this round's upload.
 
@@ -56,19 +56,24 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
     task = client.cluster.get_task()
     local_names = _get_local_names(task, local_tensors)
     receipt = _resume_interrupted_upload(client)
-    assignment = client.check_in(_get_signature(client, learner, task.client_config))
-    config = assignment.task.client_config
+    signature = _get_signature(client, learner, task.client_config)
+    local_values = _load_local_values(client, local_names)
 
-    stored_tensors = client.load_local_tensors()
-    # A view is not a shared array, so the learner gets a writable copy of it.
-    local_values = {
-        name: stored_tensors.get(name, assignment.parameters[name]).view() for name in local_names
-    }
+    def evaluate_model(parameters: Parameters) -> float | None:
+        model = {**parameters, **copy_parameters(local_values)}
+        return learner.evaluate(model, client.cluster.get_task().client_config)
+
+    assignment = client.check_in(signature, evaluate_model)
+    config = assignment.task.client_config
     models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local_values}}
     losses: dict[ModelSource, float] = {}
     if assignment.ticket is not None:
-        models["fine_tuned"], example_count = train_copy(learner, models["served"], config)
-        if (served_loss := evaluate_copy(learner, models["served"], config)) is not None:
+        models["fine_tuned"], example_count = train_copy(
+            learner, {**assignment.training_parameters, **local_values}, config
+        )
+        if (served_loss := assignment.served_loss) is None:
+            served_loss = evaluate_copy(learner, models["served"], config)
+        if served_loss is not None:
             models["local"], _ = train_copy(
                 learner, {**client.get_reference().parameters, **local_values}, config
             )
@@ -123,6 +128,14 @@ def _get_local_names(task: Task, patterns: Collection[str]) -> set[str]:
             raise ValueError(f"local tensor {name!r} is trainable in the task, so it is uploaded")
         names.update((schemas[name].name, *schemas[name].aliases))
     return names
+
+
+def _load_local_values(client: Client, names: Collection[str]) -> Parameters:
+    if not names:
+        return {}
+    tensors = {**client.get_reference().parameters, **client.load_local_tensors()}
+    # A view is not a shared array, so the learner gets a writable copy of it.
+    return {name: tensors[name].view() for name in names}
 
 
 def _resume_interrupted_upload(client: Client) -> Receipt | None:

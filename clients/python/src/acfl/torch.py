@@ -156,9 +156,11 @@ class TorchLearner(acfl.Learner):
         return export_trained_parameters(self._module, parameters), total_count
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        self.load_model(parameters)
         total_loss, total_count = 0.0, 0
-        with torch.no_grad():
+        with torch.no_grad(), torch.random.fork_rng(devices=[]):
+            # Every model gets the same shuffling and random masks, so losses are comparable.
+            torch.default_generator.manual_seed(0)
+            self.load_model(parameters)
             for losses, example_count in compute_losses(
                 self._module, self._loss_function, self._held_out_batches
             ):
