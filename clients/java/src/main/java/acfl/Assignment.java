@@ -19,13 +19,22 @@ public final class Assignment {
 
   final Headers headers;
   final Map<String, float[]> parameters;
+  final Map<String, float[]> trainingParameters;
   // Null if the check-in had none.
   final float[] signature;
   private final Task task;
+  // The served model's held-out loss. CheckIn sets it before it returns, if it has measured it.
+  double servedLoss = Double.NaN;
 
-  Assignment(Headers headers, Map<String, float[]> parameters, float[] signature, Task task) {
+  Assignment(
+      Headers headers,
+      Map<String, float[]> parameters,
+      Map<String, float[]> trainingParameters,
+      float[] signature,
+      Task task) {
     this.headers = headers;
     this.parameters = parameters;
+    this.trainingParameters = trainingParameters;
     this.signature = signature;
     this.task = task;
   }
@@ -51,8 +60,16 @@ public final class Assignment {
     return task;
   }
 
-  /** Returns a new copy of the model's trainable tensors, which may be trained in place. */
+  /** Returns a new copy of the served model's trainable tensors. This is the model to deploy. */
   public Map<String, float[]> copyParameters() {
     return copyTensors(parameters);
+  }
+
+  /**
+   * Returns a new copy of the model to train from, which may be trained in place. After a check-in
+   * with an evaluator it can be an unchecked candidate, so never deploy it.
+   */
+  public Map<String, float[]> copyTrainingParameters() {
+    return copyTensors(trainingParameters);
   }
 }

@@ -3,7 +3,6 @@ package acfl;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,6 +10,11 @@ import java.nio.ByteOrder;
 /** Buffer and stream operations that Android API level 26 lacks. */
 final class Bytes {
   static final int CHUNK_LENGTH = 16 << 10;
+
+  /** Fills the start of chunk, and returns the byte count, or -1 at the end. */
+  interface Source {
+    int readChunk(byte[] chunk) throws IOException;
+  }
 
   /** Receives the first length bytes of chunk. */
   interface Sink {
@@ -44,13 +48,10 @@ final class Bytes {
   }
 
   /** Copies source to its end, and returns the byte count. */
-  static long copyStream(InputStream source, long maxLength, Sink sink) throws IOException {
+  static long copyChunks(Source source, long maxLength, Sink sink) throws IOException {
     byte[] chunk = new byte[CHUNK_LENGTH];
     long totalLength = 0;
-    for (int length = source.read(chunk); length >= 0; length = source.read(chunk)) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedIOException("the thread was interrupted");
-      }
+    for (int length = source.readChunk(chunk); length >= 0; length = source.readChunk(chunk)) {
       totalLength += length;
       if (totalLength > maxLength) {
         throw new InvalidDataException("the body exceeds %d bytes", maxLength);

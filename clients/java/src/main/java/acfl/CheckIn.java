@@ -2,12 +2,20 @@ package acfl;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
-/** One check-in: its request, the version floor and the download of its model. */
+/** One check-in: its request, the version floor, its downloads and its report of losses. */
 final class CheckIn {
+  /** trainingPaths has at most one element. evaluation is null if no report is requested. */
+  private record Reply(
+      Assignment assignment, List<String> trainingPaths, EvaluationRequest evaluation) {}
+
+  private final boolean usesModelUrls;
   private final Sender sender;
   private final TaskCache taskCache;
   private final Task task;
@@ -19,8 +27,14 @@ final class CheckIn {
   private final StoredFile floorFile;
   private final long versionFloor;
 
-  CheckIn(StateDirectory directory, Sender sender, TaskCache taskCache, Encoding encoding)
+  CheckIn(
+      StateDirectory directory,
+      Sender sender,
+      TaskCache taskCache,
+      Encoding encoding,
+      boolean usesModelUrls)
       throws IOException {
+    this.usesModelUrls = usesModelUrls;
     this.sender = sender;
     this.taskCache = taskCache;
     task = taskCache.getTask();
@@ -32,7 +46,10 @@ final class CheckIn {
     versionFloor = floor != null && floor.key().equals(task.id()) ? floor.body().getLong(0) : 0;
   }
 
-  Assignment requestAssignment(String clientPath, float[] signature) throws IOException {
+  /** signature and evaluator may be null. */
+  Assignment requestAssignment(
+      String clientPath, float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
+      throws IOException {
     Map<String, String> headers = new HashMap<>();
     headers.put("Acfl-Task", task.id());
     headers.put("Acfl-Encoding", decoder.encoding().name().toLowerCase(Locale.ROOT));
@@ -40,21 +57,54 @@ final class CheckIn {
     if (lastModel != null) {
       headers.put("Acfl-Have", lastModel.key());
     }
+    if (usesModelUrls) {
+      headers.put("Prefer", "return=minimal");
+    }
+    if (evaluator != null) {
+      headers.put("Acfl-Evaluate", "1");
+    }
     var request = new Request("POST", clientPath + "/checkins", headers, encodeBody(signature));
-    Assignment assignment;
+    Reply reply;
     try {
-      assignment = sender.sendRequest(request, reply -> readAssignment(reply, signature));
+      reply = sender.sendRequest(request, exchange -> readReply(exchange, signature));
     } catch (RefusedException refusal) {
       if (refusal.getCode().equals(Problem.TASK_MISMATCH)) {
         taskCache.invalidateTask();
       }
       throw refusal;
     }
+    Assignment assignment = reply.assignment;
     if (assignment.getVersion() > versionFloor) {
       floorFile.writeContent(
           task.id(), Bytes.allocateBuffer(Long.BYTES).putLong(assignment.getVersion()).array());
     }
+    if (evaluator != null && reply.evaluation != null) {
+      assignment.servedLoss = evaluator.applyAsDouble(assignment.copyParameters());
+      if (Double.isFinite(assignment.servedLoss)) {
+        reportLosses(clientPath, reply, evaluator);
+      }
+    }
     return assignment;
+  }
+
+  /** Evaluates one model at a time. A failed request only omits the report. */
+  private void reportLosses(
+      String clientPath, Reply reply, ToDoubleFunction<Map<String, float[]>> evaluator)
+      throws IOException {
+    try {
+      List<Double> losses = new ArrayList<>();
+      for (String path : reply.evaluation.modelPaths()) {
+        Exchange.throwIfInterrupted();
+        losses.add(
+            evaluator.applyAsDouble(
+                reply.trainingPaths.contains(path)
+                    ? reply.assignment.copyTrainingParameters()
+                    : decoder.downloadModel(path)));
+      }
+      reply.evaluation.sendReport(sender, clientPath, reply.assignment.servedLoss, losses);
+    } catch (RefusedException | UnavailableException failure) {
+      Client.LOGGER.info("omitting the report of held-out losses: " + failure);
+    }
   }
 
   private byte[] encodeBody(float[] signature) {
@@ -68,7 +118,7 @@ final class CheckIn {
     return builder.encodeBody();
   }
 
-  private Assignment readAssignment(Exchange reply, float[] signature) throws IOException {
+  private Reply readReply(Exchange reply, float[] signature) throws IOException {
     var headers = Assignment.Headers.parseReply(reply);
     if (headers.version() < versionFloor) {
       throw new InvalidDataException(
@@ -76,23 +126,30 @@ final class CheckIn {
               + " delete %s if the cluster was created anew",
           headers.version(), versionFloor, floorFile.path());
     }
+    List<String> trainingPaths = ModelDecoder.parseModelPaths(reply, "Acfl-Training-Url", 1);
     Map<String, float[]> parameters;
+    Map<String, float[]> trainingParameters;
     try {
       parameters = readModel(reply);
+      trainingParameters =
+          trainingPaths.isEmpty() ? parameters : decoder.downloadModel(trainingPaths.get(0));
     } catch (RefusedException refusal) {
       // The next attempt of the check-in names a newer model.
       throw refusal.getCode().equals("model_not_found") ? new IOException(refusal) : refusal;
     }
-    return new Assignment(
-        headers, parameters, signature, taskCache.refreshSettings(headers.settingsVersion()));
+    Task currentTask = taskCache.refreshSettings(headers.settingsVersion());
+    return new Reply(
+        new Assignment(headers, parameters, trainingParameters, signature, currentTask),
+        trainingPaths,
+        EvaluationRequest.parseReply(reply));
   }
 
   private Map<String, float[]> readModel(Exchange reply) throws IOException {
     String etag = reply.getHeader("ETag");
-    if (reply.getStatus() == HttpURLConnection.HTTP_NO_CONTENT && lastModel != null) {
+    if (lastModel != null && !etag.isEmpty() && lastModel.key().equals(etag)) {
       return decoder.decodeModel(lastModel.body());
     }
-    try (var download = new Download(modelFile, etag)) {
+    try (var download = decoder.createDownload(modelFile, etag)) {
       Map<String, float[]> parameters = downloadModel(reply, download);
       download.commitFile();
       return parameters;
@@ -100,14 +157,17 @@ final class CheckIn {
   }
 
   private Map<String, float[]> downloadModel(Exchange reply, Download download) throws IOException {
-    String modelPath = reply.getHeader("Acfl-Model-Url");
+    List<String> paths = ModelDecoder.parseModelPaths(reply, "Acfl-Model-Url", 1);
+    if (reply.getStatus() == HttpURLConnection.HTTP_NO_CONTENT && !paths.isEmpty()) {
+      return download.completeBody(sender, paths.get(0), decoder::decodeModel);
+    }
     try {
       download.appendReply(reply);
     } catch (IOException failure) {
-      if (!Request.isApiPath(modelPath)) {
+      if (paths.isEmpty()) {
         throw failure;
       }
-      return download.completeBody(sender, modelPath, decoder::decodeModel);
+      return download.completeBody(sender, paths.get(0), decoder::decodeModel);
     }
     return download.decodeBody(decoder::decodeModel);
   }

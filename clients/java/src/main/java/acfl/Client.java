@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToDoubleFunction;
 import java.util.logging.Logger;
 
 /**
@@ -29,6 +31,7 @@ public final class Client implements Closeable {
 
   private final String clientPath;
   private final Encoding configuredEncoding;
+  private final boolean usesModelUrls;
   private final Sender sender;
   private final StateDirectory directory;
   private final TaskCache taskCache;
@@ -47,6 +50,7 @@ public final class Client implements Closeable {
         clientId, MAX_CLIENT_ID_BYTES);
     clientPath = "/v1/clients/" + Request.escapeComponent(clientId);
     configuredEncoding = options.encoding;
+    usesModelUrls = options.usesModelUrls;
     sender = new Sender(options);
     directory = new StateDirectory(stateDirectory);
     taskCache = new TaskCache(directory, sender);
@@ -79,10 +83,25 @@ public final class Client implements Closeable {
    * @param signature null if the device has no data, which gets a default model and cannot upload
    */
   public Assignment checkIn(float[] signature) throws IOException {
+    return checkIn(signature, null);
+  }
+
+  /**
+   * Checks in, and reports the losses of the models in the cluster's release check if it asks for
+   * them. Train from the result's copyTrainingParameters.
+   *
+   * @param evaluator returns a model's mean held-out loss, on the same examples in every call, or
+   *     NaN if the device has none. It owns its argument. If it is null, nothing is reported.
+   */
+  public Assignment checkIn(float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
+      throws IOException {
+    float[] signatureCopy = signature == null ? null : signature.clone();
     return runExclusively(
-        () ->
-            new CheckIn(directory, sender, taskCache, selectEncoding(taskCache.getTask()))
-                .requestAssignment(clientPath, signature == null ? null : signature.clone()));
+        () -> {
+          Encoding encoding = selectEncoding(taskCache.getTask());
+          return new CheckIn(directory, sender, taskCache, encoding, usesModelUrls)
+              .requestAssignment(clientPath, signatureCopy, signature == null ? null : evaluator);
+        });
   }
 
   /**
@@ -115,9 +134,7 @@ public final class Client implements Closeable {
     if (configuredEncoding != null) {
       return configuredEncoding;
     }
-    int parameterCount =
-        task.listTrainableTensors().stream().mapToInt(TensorSchema::countElements).sum();
-    return parameterCount >= MIN_PACKED_PARAMETER_COUNT ? Encoding.PACKED : Encoding.I8;
+    return task.countParameters() >= MIN_PACKED_PARAMETER_COUNT ? Encoding.PACKED : Encoding.I8;
   }
 
   private synchronized <T> T runExclusively(Call<T> call) throws IOException {

@@ -14,10 +14,12 @@ final class Download implements AutoCloseable {
   }
 
   private final StoredFile.Writer writer;
+  private final long maxBodyBytes;
   // The headers that request the missing bytes. Empty if the next attempt starts from the first.
   private final Map<String, String> rangeHeaders = new HashMap<>();
 
-  Download(StoredFile file, String key) {
+  Download(StoredFile file, String key, long maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
     writer = new StoredFile.Writer(file.path(), key);
   }
 
@@ -34,7 +36,10 @@ final class Download implements AutoCloseable {
     }
     String etag = reply.getHeader("ETag");
     try {
-      reply.copyBody(StoredFile.MAX_BODY_BYTES - writer.getBodyLength(), writer::appendBytes);
+      reply.copyBody(maxBodyBytes - writer.getBodyLength(), writer::appendBytes);
+    } catch (InvalidDataException oversized) {
+      writer.startBody();
+      throw oversized;
     } catch (IOException failure) {
       // Without a declared length the body may be complete, and no range would be satisfiable.
       if (!etag.isEmpty() && !reply.getHeader("Content-Length").isEmpty()) {
@@ -67,7 +72,13 @@ final class Download implements AutoCloseable {
   }
 
   <T> T decodeBody(Decoder<T> decoder) throws IOException {
-    return decoder.decodeBody(writer.mapBody());
+    try {
+      return decoder.decodeBody(writer.mapBody());
+    } catch (IOException failure) {
+      // An invalid body is not progress.
+      writer.startBody();
+      throw failure;
+    }
   }
 
   /** Replaces the StoredFile. Without this call, close discards the body. */

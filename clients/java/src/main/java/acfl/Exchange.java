@@ -12,7 +12,11 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -24,15 +28,16 @@ import java.util.concurrent.TimeoutException;
  * cannot evict one from its process-wide pool. So no connection is kept. A round has two requests
  * with training between them, which leaves little to reuse.
  *
- * <p>HttpURLConnection has no write timeout and ignores interrupts, so a background thread sends
- * the request while the caller watches its progress. The total time has no limit, because on a slow
- * link every retry would exceed that limit too.
+ * <p>HttpURLConnection has no write timeout. The JDK's ignores interrupts, and Android's clears the
+ * interrupt status. So a worker thread makes every blocking call, while the caller watches its
+ * progress. The total time has no limit, because on a slow link every retry would exceed it too.
  */
 final class Exchange implements Closeable {
   // The default of a node's limits.min_bytes_per_second.
   private static final long MIN_BYTES_PER_SECOND = 8192;
   private static final int MAX_BUFFERED_REPLY_BYTES = 1 << 20;
 
+  private final ExecutorService worker = Executors.newSingleThreadExecutor(Exchange::createDaemon);
   private final HttpURLConnection connection;
   private final long timeoutNanos;
   // The System.nanoTime by which the written bytes have left the socket's buffer on a slow link.
@@ -50,25 +55,16 @@ final class Exchange implements Closeable {
     return new InterruptedIOException("the thread was interrupted");
   }
 
+  static void throwIfInterrupted() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw convertInterrupt();
+    }
+  }
+
   /** Returns once the reply's headers have arrived. token may be null. */
   void sendRequest(Request request, String token) throws IOException {
     configureConnection(request, token);
-    var transfer = new FutureTask<>(() -> transferRequest(request.body()));
-    startDaemon(transfer);
-    while (status == 0) {
-      try {
-        status = transfer.get(computeRemainingNanos(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException timeout) {
-        if (computeRemainingNanos() <= 0) {
-          throw new SocketTimeoutException(
-              "no progress within requestTimeout " + Duration.ofNanos(timeoutNanos));
-        }
-      } catch (InterruptedException interrupt) {
-        throw convertInterrupt();
-      } catch (ExecutionException failure) {
-        throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
-      }
-    }
+    status = runOnWorker(() -> transferRequest(request.body()));
   }
 
   int getStatus() {
@@ -98,14 +94,24 @@ final class Exchange implements Closeable {
   }
 
   void copyBody(long maxLength, Bytes.Sink sink) throws IOException {
-    try (InputStream body =
-        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-      long length = body == null ? 0 : Bytes.copyStream(body, maxLength, sink);
-      // The JDK reports a closed connection as the regular end of the body.
-      long expectedLength = connection.getContentLengthLong();
-      if (length < expectedLength) {
-        throw new EOFException("the reply ended at byte " + length + " of " + expectedLength);
+    InputStream body =
+        runOnWorker(status < 400 ? connection::getInputStream : connection::getErrorStream);
+    long length = 0;
+    if (body != null) {
+      try {
+        length = Bytes.copyChunks(chunk -> runOnWorker(() -> body.read(chunk)), maxLength, sink);
+      } finally {
+        worker.submit(
+            () -> {
+              body.close();
+              return null;
+            });
       }
+    }
+    // The JDK reports a closed connection as the regular end of the body.
+    long expectedLength = connection.getContentLengthLong();
+    if (length < expectedLength) {
+      throw new EOFException("the reply ended at byte " + length + " of " + expectedLength);
     }
   }
 
@@ -118,7 +124,33 @@ final class Exchange implements Closeable {
   /** Does not wait, because closing a TLS socket of the JDK blocks while a write is blocked. */
   @Override
   public void close() {
-    startDaemon(new FutureTask<>(connection::disconnect, null));
+    worker.shutdown();
+    createDaemon(new FutureTask<>(connection::disconnect, null)).start();
+  }
+
+  /** Waits until operation ends, makes no progress for the timeout, or the caller is interrupted. */
+  private <T> T runOnWorker(Callable<T> operation) throws IOException {
+    throwIfInterrupted();
+    drainTime = System.nanoTime();
+    Future<T> result = worker.submit(operation);
+    try {
+      while (true) {
+        try {
+          return result.get(computeRemainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException timeout) {
+          if (computeRemainingNanos() <= 0) {
+            throw new SocketTimeoutException(
+                "no progress within requestTimeout " + Duration.ofNanos(timeoutNanos));
+          }
+        }
+      }
+    } catch (InterruptedException interrupt) {
+      throw convertInterrupt();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+    } finally {
+      result.cancel(true);
+    }
   }
 
   private void configureConnection(Request request, String token) throws IOException {
@@ -129,7 +161,6 @@ final class Exchange implements Closeable {
     connection.setRequestProperty("User-Agent", "acfl-java");
     // Android would otherwise decompress a proxy's gzip, which invalidates byte ranges.
     connection.setRequestProperty("Accept-Encoding", "identity");
-    request.headers().forEach(connection::setRequestProperty);
     if (token != null) {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
@@ -140,12 +171,15 @@ final class Exchange implements Closeable {
       connection.setRequestProperty("Content-Type", "application/octet-stream");
       readTimeoutNanos += computeDrainNanos(request.body().length);
     }
+    request.headers().forEach(connection::setRequestProperty);
     connection.setConnectTimeout((int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     connection.setReadTimeout((int) TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos));
   }
 
   private int transferRequest(byte[] body) throws IOException {
     connection.connect();
+    // disconnect has no effect while the connection is being opened.
+    throwIfInterrupted();
     long startTime = System.nanoTime();
     drainTime = startTime;
     if (body != null) {
@@ -174,9 +208,9 @@ final class Exchange implements Closeable {
     return TimeUnit.SECONDS.toNanos(byteCount) / MIN_BYTES_PER_SECOND;
   }
 
-  private static void startDaemon(Runnable action) {
+  private static Thread createDaemon(Runnable action) {
     var thread = new Thread(action, "acfl-request");
     thread.setDaemon(true);
-    thread.start();
+    return thread;
   }
 }

@@ -3,7 +3,10 @@ package acfl;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 
@@ -11,8 +14,30 @@ import java.util.zip.GZIPInputStream;
 record ModelDecoder(
     StateDirectory directory, Sender sender, Task task, Reference reference, Encoding encoding) {
   private static final String BASE_KEY = "base";
-  // Fits the largest model in F32, and its header.
-  private static final int MAX_DECOMPRESSED_BYTES = 64 << 20;
+  private static final String MODELS_PATH = "/v1/models/";
+
+  /** Returns the space-separated URLs in a reply header. None of them can lead to another host. */
+  static List<String> parseModelPaths(Exchange reply, String header, int maxCount)
+      throws InvalidDataException {
+    String text = reply.getHeader(header);
+    List<String> paths = text.isEmpty() ? Collections.emptyList() : Arrays.asList(text.split(" "));
+    if (paths.size() > maxCount || !paths.stream().allMatch(ModelDecoder::isModelPath)) {
+      throw new InvalidDataException(
+          "%s is \"%.200s\", expected up to %d paths in %s", header, text, maxCount, MODELS_PATH);
+    }
+    return paths;
+  }
+
+  /** Returns the model at path, without storing it. */
+  Map<String, float[]> downloadModel(String path) throws IOException {
+    try (var download = createDownload(directory.getFile("candidate"), "")) {
+      return download.completeBody(sender, path, this::decodeModel);
+    }
+  }
+
+  Download createDownload(StoredFile file, String key) {
+    return new Download(file, key, task.computeMaxModelBytes());
+  }
 
   Map<String, float[]> decodeModel(ByteBuffer body) throws IOException {
     TensorFile model =
@@ -43,9 +68,9 @@ record ModelDecoder(
       return stored;
     }
     String query = stored == null ? "" : "?base=" + Request.escapeComponent(stored.key());
-    String path = "/v1/models/" + Request.escapeComponent(name) + query;
+    String path = MODELS_PATH + Request.escapeComponent(name) + query;
     Map<String, float[]> offsets;
-    try (var download = new Download(file, name)) {
+    try (var download = createDownload(file, name)) {
       offsets =
           download.completeBody(sender, path, body -> decodeOffsets(decompressModel(body), stored));
     }
@@ -77,11 +102,17 @@ record ModelDecoder(
     return offsets;
   }
 
-  private static TensorFile decompressModel(ByteBuffer body) throws IOException {
+  private static boolean isModelPath(String path) {
+    return path.startsWith(MODELS_PATH) && Request.isApiPath(path);
+  }
+
+  private TensorFile decompressModel(ByteBuffer body) throws IOException {
     var output = new ByteArrayOutputStream();
     try (var input = new GZIPInputStream(Bytes.openStream(body))) {
-      Bytes.copyStream(
-          input, MAX_DECOMPRESSED_BYTES, (chunk, length) -> output.write(chunk, 0, length));
+      Bytes.copyChunks(
+          input::read,
+          task.computeMaxModelBytes(),
+          (chunk, length) -> output.write(chunk, 0, length));
     }
     return TensorFile.parseBody(ByteBuffer.wrap(output.toByteArray()));
   }

@@ -21,6 +21,7 @@ public final class Options {
   TokenSource tokenSource;
   SSLSocketFactory sslSocketFactory;
   Encoding encoding;
+  boolean usesModelUrls;
   Duration requestTimeout = Duration.ofSeconds(15);
   Duration retryTimeout = Duration.ofMinutes(2);
 
@@ -45,6 +46,16 @@ public final class Options {
   /** Sets the encoding. The default is PACKED for a large model, and otherwise I8. */
   public Options setEncoding(Encoding encoding) {
     this.encoding = encoding;
+    return this;
+  }
+
+  /**
+   * Downloads each model from its immutable URL instead of in the check-in's reply. It is off
+   * because it adds a request. Set it if an HTTP cache is in front of the nodes. See
+   * journal/packed-encoding.md.
+   */
+  public Options setUseModelUrls(boolean usesModelUrls) {
+    this.usesModelUrls = usesModelUrls;
     return this;
   }
 

@@ -3,6 +3,7 @@ package acfl;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decodes the packed tensors of a model, which are offsets from the reference model. */
 final class PackedDecoder {
@@ -32,6 +33,10 @@ final class PackedDecoder {
       }
     }
     List<Block> blocks = listNonzeroBlocks(limits, blockLength, length);
+    if (IntStream.range(0, blockCount).filter(index -> limits.get(index) != 0).count()
+        != blocks.size()) {
+      throw new InvalidDataException("tensor %s has a limit other than 0, 1, 2, 7 and 127", name);
+    }
     long byteCount = 0;
     for (Block block : blocks) {
       byteCount += block.packing.countBytes(block.end - block.begin);
@@ -45,7 +50,6 @@ final class PackedDecoder {
     return offset;
   }
 
-  /** Omits a block with an unknown limit, so that the byte count does not match. */
   private static List<Block> listNonzeroBlocks(ByteBuffer limits, int blockLength, int length) {
     List<Block> blocks = new ArrayList<>();
     for (Packing packing : Packing.values()) {

@@ -58,29 +58,45 @@ final class Round {
     Reference reference = client.getReference();
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
-    return client.checkIn(gradient.isEmpty() ? null : reference.computeSignature(gradient));
+    return client.checkIn(
+        gradient.isEmpty() ? null : reference.computeSignature(gradient),
+        parameters -> {
+          learner.loadParameters(parameters, reference.getFrozenTensors());
+          return learner.evaluateModel();
+        });
   }
 
   private Update trainModels(Assignment assignment) throws IOException {
     Object clientConfig = assignment.getTask().clientConfig();
-    loadParameters(assignment.copyParameters());
+    double servedLoss = assignment.servedLoss;
+    if (Double.isNaN(servedLoss)) {
+      loadParameters(assignment.copyParameters());
+      servedLoss = evaluateModel();
+    }
+    recordLoss(ModelSource.SERVED, assignment.parameters, servedLoss);
+    loadParameters(assignment.copyTrainingParameters());
     Map<String, float[]> start = exportCopy();
-    double servedLoss = evaluateCandidate(ModelSource.SERVED, assignment.parameters);
     int exampleCount = learner.trainModel(clientConfig);
     Map<String, float[]> trained = exportCopy();
+    recordLoss(ModelSource.FINE_TUNED, trained, evaluateModel());
     double localLoss = Double.NaN;
-    evaluateCandidate(ModelSource.FINE_TUNED, trained);
     if (!losses.isEmpty()) {
       loadParameters(client.getReference().copyParameters());
       learner.trainModel(clientConfig);
-      localLoss = evaluateCandidate(ModelSource.LOCAL, exportCopy());
+      Map<String, float[]> local = exportCopy();
+      localLoss = evaluateModel();
+      recordLoss(ModelSource.LOCAL, local, localLoss);
     }
     return new Update(start, trained, exampleCount, servedLoss, localLoss);
   }
 
-  /** Evaluates the learner's model, which parameters holds, and selects it if it is the best. */
-  private double evaluateCandidate(ModelSource source, Map<String, float[]> parameters) {
-    double loss = learner.evaluateModel();
+  private double evaluateModel() throws IOException {
+    Exchange.throwIfInterrupted();
+    return learner.evaluateModel();
+  }
+
+  /** Records a finite loss, and selects parameters if that loss is the lowest. */
+  private void recordLoss(ModelSource source, Map<String, float[]> parameters, double loss) {
     if (Double.isFinite(loss)) {
       if (loss < losses.getOrDefault(bestSource, Double.POSITIVE_INFINITY)) {
         bestSource = source;
@@ -88,11 +104,12 @@ final class Round {
       }
       losses.put(source, loss);
     }
-    return loss;
   }
 
   private void loadParameters(Map<String, float[]> parameters) throws IOException {
     learner.loadParameters(parameters, client.getReference().getFrozenTensors());
+    // Training or a gradient follows, which a stopped job must not start.
+    Exchange.throwIfInterrupted();
   }
 
   private Map<String, float[]> exportCopy() {

@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
@@ -18,8 +19,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Repeats a request, on one node after another, until it succeeds, is refused or times out. */
 final class Sender {
   /**
-   * Consumes a 2xx reply. An IOException fails only the attempt. A failure of local storage is
-   * thrown as an UncheckedIOException instead, and ends the call.
+   * Consumes a 2xx reply. An IOException fails only the attempt. A failure of local storage or of
+   * the token source is thrown as an UncheckedIOException instead, and ends the call.
    */
   interface ReplyReader<T> {
     T readReply(Exchange reply) throws IOException;
@@ -49,6 +50,7 @@ final class Sender {
   <T> T sendRequest(Request request, ReplyReader<T> reader) throws IOException {
     var retries = new Retries(request);
     while (true) {
+      Exchange.throwIfInterrupted();
       String token = getToken();
       try {
         return sendAttempt(request, token, reader, 0);
@@ -84,11 +86,16 @@ final class Sender {
     }
   }
 
-  private String getToken() throws IOException {
+  private String getToken() {
     if (tokenSource == null) {
       return null;
     }
-    String token = Objects.toString(tokenSource.getToken(), "").replace("\uFEFF", "").trim();
+    String token;
+    try {
+      token = Objects.toString(tokenSource.getToken(), "").replace("\uFEFF", "").trim();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     // HttpURLConnection would quote an illegal header value, and so the token, in its exception.
     Arguments.checkArgument(
         TOKEN.matcher(token).matches(), "the token must be one non-empty line of printable ASCII");
@@ -121,9 +128,7 @@ final class Sender {
 
     /** Selects the next endpoint and sleeps, or throws if no further attempt is to be made. */
     void waitAfterFailure(IOException failure) throws IOException {
-      if (Thread.currentThread().isInterrupted()) {
-        throw Exchange.convertInterrupt();
-      }
+      Exchange.throwIfInterrupted();
       Client.LOGGER.info(description + " on " + endpoints.get(0) + " ended with " + failure);
       Collections.rotate(endpoints, -1);
       long delayMillis = drawBackoffMillis();

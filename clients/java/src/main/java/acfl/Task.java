@@ -19,6 +19,8 @@ public record Task(
     double maxAbsoluteValue,
     Object clientConfig,
     long settingsVersion) {
+  // Fits the four header entries of a packed tensor with the longest name.
+  private static final int MAX_HEADER_BYTES_PER_TENSOR = 8192;
 
   static Task parseBody(ByteBuffer body) throws InvalidDataException {
     JsonObject json = Json.parseObject(body);
@@ -40,6 +42,15 @@ public record Task(
     List<TensorSchema> trainable = new ArrayList<>(tensors);
     trainable.removeIf(schema -> !schema.isTrainable());
     return trainable;
+  }
+
+  int countParameters() {
+    return listTrainableTensors().stream().mapToInt(TensorSchema::countElements).sum();
+  }
+
+  /** Returns a bound on the size of a model in any encoding, before or after decompression. */
+  long computeMaxModelBytes() {
+    return (long) Float.BYTES * countParameters() + MAX_HEADER_BYTES_PER_TENSOR * tensors.size();
   }
 
   /** Returns the validated values of schema. mapName names the application's map in errors. */

@@ -96,7 +96,7 @@ final class TaskCache {
 
   private <T> T downloadBody(String fileName, String key, String path, Download.Decoder<T> decoder)
       throws IOException {
-    try (var download = new Download(directory.getFile(fileName), key)) {
+    try (var download = new Download(directory.getFile(fileName), key, StoredFile.MAX_BODY_BYTES)) {
       T result = download.completeBody(sender, path, decoder);
       download.commitFile();
       return result;

@@ -64,6 +64,9 @@ record TensorFile(JsonObject header, ByteBuffer data) {
           throw new InvalidDataException(
               "tensor %s has dtype %s, expected F32, F16, BF16 or I8", name, dtype);
     }
+    if (!Float.isFinite(TensorFileBuilder.findMaxMagnitude(values, 0, length))) {
+      throw new InvalidDataException("tensor %s has a value that is not finite", name);
+    }
     return values;
   }
 

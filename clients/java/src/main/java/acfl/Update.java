@@ -57,7 +57,7 @@ public record Update(
         "start and trained share the array of tensor %s: copy it before training", schema.name());
     if (schema.isStatistic()) {
       // The cluster adds this delta to the served value, to recover the device's own value.
-      before = assignment.parameters.get(schema.name());
+      before = assignment.trainingParameters.get(schema.name());
     }
     float[] delta = new float[after.length];
     for (int index = 0; index < delta.length; index++) {

@@ -9,6 +9,7 @@ import static org.junit.Assert.assertTrue;
 import acfl.RoundResult.ModelSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -169,6 +170,46 @@ public final class ClientTest {
     leaveUpdateInOutbox();
     assertEquals(1, runRound(NODE_URL, new Bf16Learner()).receipt().get().sequence());
     assertEquals(2, runRound(NODE_URL, new Bf16Learner()).receipt().get().sequence());
+  }
+
+  @Test
+  public void interruptDuringTrainingEndsRound() throws IOException {
+    var learner =
+        new Bf16Learner() {
+          @Override
+          public int trainModel(Object clientConfig) {
+            assertFalse(Thread.currentThread().isInterrupted());
+            Thread.currentThread().interrupt();
+            requestCount = 0;
+            return super.trainModel(clientConfig);
+          }
+        };
+    learner.target = 0;
+    try {
+      assertThrows(InterruptedIOException.class, () -> runRound(NODE_URL, learner));
+    } finally {
+      assertTrue(Thread.interrupted());
+    }
+    assertEquals(0, requestCount);
+    assertEquals(1, runRound(NODE_URL, new Bf16Learner()).receipt().get().sequence());
+  }
+
+  @Test
+  public void interruptedTokenSourceEndsModelDownload() throws IOException {
+    Options.TokenSource tokenSource =
+        () -> {
+          // The check-in is request 1, and the download of its model is request 2.
+          if (isOffline && ++requestCount == 2) {
+            throw new InterruptedIOException("stopped");
+          }
+          return "token";
+        };
+    Options options = new Options(NODE_URL).setTokenSource(tokenSource).setUseModelUrls(true);
+    try (var client = new Client("device", getStateDirectory(), options)) {
+      client.getReference();
+      isOffline = true;
+      assertFails(InterruptedIOException.class, "stopped", () -> client.checkIn(null));
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package acfl;
 
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -42,7 +44,7 @@ public final class SenderTest {
             String code = isFirst ? firstCode : "overloaded";
             String problem = "{\"status\":503,\"detail\":\"\",\"code\":\"" + code + "\"}";
             exchange.getRequestBody().readAllBytes();
-            exchange.getResponseHeaders().set("Retry-After", isFirst ? "0" : "3600");
+            exchange.getResponseHeaders().set("Retry-After", isFirst ? "" : "3600");
             exchange.getResponseHeaders().set("Connection", "close");
             exchange.sendResponseHeaders(503, problem.length());
             exchange.getResponseBody().write(problem.getBytes(StandardCharsets.UTF_8));
@@ -75,6 +77,82 @@ public final class SenderTest {
         assertEquals(InterruptedIOException.class, upload.get().getClass());
       }
     }
+  }
+
+  @Test(timeout = 60_000)
+  public void interruptDuringDownloadEndsCallAndIsPreserved() throws IOException {
+    var requestCount = new AtomicInteger();
+    var server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.sendResponseHeaders(200, 2);
+          // The second byte never follows.
+          exchange.getResponseBody().write(0);
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    Sender.ReplyReader<Void> reader =
+        reply -> {
+          if (requestCount.get() == 1) {
+            reply.copyBody(2, (chunk, length) -> Thread.currentThread().interrupt());
+          }
+          return null;
+        };
+    Options options = createOptions(server.getAddress().getPort());
+    var sender = new Sender(options.setRequestTimeout(Duration.ofHours(1)));
+    try {
+      var request = new Request("GET", "/", Map.of(), null);
+      assertThrows(InterruptedIOException.class, () -> sender.sendRequest(request, reader));
+      assertTrue(Thread.interrupted());
+      assertEquals(1, requestCount.get());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test(timeout = 60_000)
+  public void interruptSurvivesStreamThatClearsIt() throws IOException {
+    Thread caller = Thread.currentThread();
+    var androidStream =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            caller.interrupt();
+            if (Thread.interrupted()) {
+              throw new InterruptedIOException();
+            }
+            return -1;
+          }
+        };
+    var connection =
+        new HttpURLConnection(null) {
+          @Override
+          public InputStream getInputStream() {
+            return androidStream;
+          }
+
+          @Override
+          public long getContentLengthLong() {
+            return 1;
+          }
+
+          @Override
+          public void connect() {}
+
+          @Override
+          public void disconnect() {}
+
+          @Override
+          public boolean usingProxy() {
+            return false;
+          }
+        };
+    try (var exchange = new Exchange(connection, Duration.ofHours(1))) {
+      assertThrows(IOException.class, exchange::readBody);
+    }
+    assertTrue(Thread.interrupted());
   }
 
   @Test
