@@ -73,8 +73,8 @@ func TestNodeExportsReferencedMetrics(t *testing.T) {
 	}
 }
 
-// scrapeActiveNode returns the metrics of a secure node that has applied an update with losses.
-func scrapeActiveNode(t *testing.T) string {
+// startActiveNode returns a secure node that has applied an update with losses from the client "device".
+func startActiveNode(t *testing.T) (_ *localcluster.Cluster, taskID string) {
 	ctx := t.Context()
 	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Secure: true})
 	options := client.Options{
@@ -88,7 +88,7 @@ func scrapeActiveNode(t *testing.T) string {
 	parameters, signature := client.Parameters{"weight": {1}}, []float32{1}
 	task, err := client.EncodeTask(client.TaskSpec{Parameters: parameters, Options: api.TaskOptions{SignatureSize: 1}})
 	require.NoError(t, err)
-	_, err = admin.CreateTask(ctx, task)
+	created, err := admin.CreateTask(ctx, task)
 	require.NoError(t, err)
 
 	cluster, err := client.Connect(ctx, options)
@@ -108,11 +108,15 @@ func scrapeActiveNode(t *testing.T) string {
 	// A read waits until the node has loaded the published groups.
 	_, err = admin.ListGroups(ctx)
 	require.NoError(t, err)
+	return nodes, created.TaskID
+}
 
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, options.Endpoints[0]+"/metrics", nil)
+func scrapeActiveNode(t *testing.T) string {
+	nodes, _ := startActiveNode(t)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, nodes.GetEndpoints()[0]+"/metrics", nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+nodes.Credentials.AdminToken)
-	reply, err := client.NewTransport(options.RootCAs).RoundTrip(request)
+	reply, err := client.NewTransport(nodes.Credentials.RootCAs).RoundTrip(request)
 	require.NoError(t, err)
 	defer reply.Body.Close()
 	metrics, err := io.ReadAll(reply.Body)
