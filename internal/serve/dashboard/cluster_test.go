@@ -121,6 +121,8 @@ func testNodeFailures(t *testing.T, executable string) {
 	unreachable := fmt.Sprintf("Nodes %d, %d are unreachable.", min(leader, other), max(leader, other))
 	p.waitForTexts("#alarms b", "No quorum.", unreachable, paused)
 	p.waitForCount("#groups tr", 4)
+	p.waitForResult(`scrollTo(0, 1e4), [String(scrollY > 200 && document.querySelector("#alarms b").getBoundingClientRect().top > 0)]`,
+		"an alarm in view on a scrolled page", func(results []string) bool { return results[0] == "true" })
 	p.runActions(chromedp.Reload())
 	p.waitForTexts("#alarms b", "No quorum.", unreachable, paused)
 	p.waitForMatch("#summary", fmt.Sprintf("^node %d is unavailable", own))
@@ -179,6 +181,15 @@ func testRecreatedCluster(t *testing.T, executable string) {
 	p.waitForTexts("#group-title", "Group r1.1 Scots")
 	p.waitForMatch("#group-state", `^Live, pinned · split from group 2 .* full ID \d{16}$`)
 	p.expectReadableLayout()
+	p.setHash("#group/1")
+	p.waitForMatch("#group-state", `^Merged, then restored as group r1\.1 Scots`)
+	p.waitForTexts("#group-events b", "split", "merge", "rename")
+	for _, reference := range []string{"r1.1", "Scots"} {
+		p.setHash("#group/r1.2")
+		p.waitForTexts("#group-title", "Group r1.2 does not exist in this cluster")
+		p.setHash("#group/" + reference)
+		p.waitForTexts("#group-title", "Group r1.1 Scots")
+	}
 }
 
 func testManyGroups(t *testing.T, executable string) {
@@ -223,8 +234,16 @@ func testManyGroups(t *testing.T, executable string) {
 	p.runActions(chromedp.Click("#events li:first-child a:first-child"))
 	p.waitForMatch("#group-title, #group-state", `^Group 201\|Merged; its clients are now served by group 7 Dialect 007`)
 	p.waitForTexts("#group-events b, #rename", "merge")
-	p.waitForResult(`[location.hash = "#group/9999"]`, "a hash", func(hashes []string) bool { return len(hashes) == 1 })
+	p.setHash("#group/9999")
 	p.waitForTexts("main h2", "Group 9999 does not exist in this cluster")
+
+	p.runActions(chromedp.Click("h1 a"), chromedp.Click("#events li:first-child b"))
+	c.applyOperation(api.Operation{Type: api.EventRetire, Group: 195, Successor: 7})
+	p.waitForTexts("#newer-events, #events li:first-child b", "Show 1 new", "merge")
+	p.runActions(chromedp.Click("#group-filter"))
+	p.waitForTexts("#newer-events, #events li:first-child b", "retire")
+	p.waitForMatch("#groups tr:last-child", "^195 Dialect 195 .* merged or retired$")
+	p.expectReadableLayout()
 }
 
 func testTokens(t *testing.T, executable string) {
@@ -233,18 +252,22 @@ func testTokens(t *testing.T, executable string) {
 	viewerToken := bytes.TrimSpace(require.Value(os.ReadFile(filepath.Join(c.GetOperatorDirectory(), "viewer-token"))))
 	p := c.openPage(1)
 	p.runActions(chromedp.SendKeys("#token", "incorrect"), chromedp.Click("#sign-in button"))
-	p.waitForMatch("#sign-in-error", "token")
+	p.waitForMatch("#sign-in-error", "^This cluster does not accept that token. Enter")
+	p.runActions(chromedp.SendKeys("#token", require.Value(c.Credentials.IssueClientToken("alice"))), chromedp.Click("#sign-in button"))
+	p.waitForMatch("#sign-in-error", "^That is a client's token. Enter")
 	p.runActions(chromedp.SendKeys("#token", fmt.Sprintf(" %s ", viewerToken)), chromedp.Click("#sign-in button"))
 	p.waitForTexts("#groups a", "1", "2")
 	p.runActions(chromedp.Reload())
 	p.waitForTexts("#groups a, #sign-in", "1", "2")
 
 	p.runActions(chromedp.Click("#groups tr:first-child a"), chromedp.SendKeys("#name", "17"), chromedp.Click("#save-name"))
-	p.waitForMatch("#rename-error", "^Renaming needs an admin token")
+	p.waitForMatch("#rename-error", "^Renaming needs an admin token. Enter")
 	p.runActions(chromedp.SendKeys("#admin-token", c.Credentials.AdminToken), chromedp.Click("#save-name"))
-	p.waitForTexts("#rename-error", `name "17" has the form of a group ID`)
+	p.waitForTexts("#rename-error", `The group was not renamed: name "17" has the form of a group ID.`)
 	p.runActions(chromedp.SendKeys("#name", "th district"), chromedp.Click("#save-name"))
 	p.waitForTexts("#group-title", "Group 1 17th district")
 	p.runActions(chromedp.SendKeys("#admin-token", c.Credentials.AdminToken), chromedp.Click("#remove-name"))
 	p.waitForTexts("#group-title", "Group 1")
+	p.runActions(chromedp.Click("#sign-out"), chromedp.WaitVisible("#sign-in"), chromedp.Reload())
+	p.waitForTexts("main h2, #sign-out", "This cluster needs a token")
 }

@@ -40,9 +40,9 @@ var (
 	testLabels = []api.GroupLabel{{ID: 1}, {ID: 9}}
 	// Group 1 is merged into its own child, which makes the lineage cyclic.
 	testEvents = []api.Event{
-		{Sequence: 1, Type: api.EventSplit, Source: "reviewer", TaskTimeSeconds: 10, Group: 1, Child: 9, Labels: testLabels, Evidence: json.RawMessage(`{"client_count":12,"separation":4.5678}`)},
-		{Sequence: 2, Type: api.EventMerge, Source: "operator", TaskTimeSeconds: 120, Group: 1, Successor: 9, Labels: testLabels},
-		{Sequence: 3, Type: api.EventSettings, Source: "operator", TaskTimeSeconds: 180, Evidence: json.RawMessage(fmt.Sprintf(`{"note":%q}`, markup))},
+		{Sequence: 1, Type: api.EventSplit, Description: "Split", Source: "reviewer", TaskTimeSeconds: 10, Group: 1, Child: 9, Labels: testLabels, Evidence: json.RawMessage(`{"client_count":12,"separation":4.5678}`)},
+		{Sequence: 2, Type: api.EventMerge, Description: "Merge", Source: "operator", TaskTimeSeconds: 120, Group: 1, Successor: 9, Labels: testLabels},
+		{Sequence: 3, Type: api.EventSettings, Description: "Settings", Source: "operator", TaskTimeSeconds: 180, Evidence: json.RawMessage(fmt.Sprintf(`{"note":%q}`, markup))},
 	}
 )
 

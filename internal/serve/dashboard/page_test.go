@@ -47,6 +47,11 @@ func (p page) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
 }
 
+func (p page) setHash(hash string) {
+	p.t.Helper()
+	require.Value(chromedp.Run(p.ctx, chromedp.Evaluate[string](fmt.Sprintf("location.hash = %q", hash))))
+}
+
 // waitForResult waits until script returns strings that satisfy isExpected. expectation is for the failure message.
 func (p page) waitForResult(script string, expectation any, isExpected func([]string) bool) {
 	p.t.Helper()

@@ -11,6 +11,7 @@ class ReplyError extends Error {
   constructor(status, { code, detail = `HTTP ${status}` }) {
     super(detail);
     this.code = code;
+    this.status = status;
     this.isTokenRefused = [401, 403].includes(status);
   }
 }
@@ -27,6 +28,10 @@ export async function requestPath(path, { token, timeout = REQUEST_TIMEOUT_MS, .
 
 export async function requestJson(path, options) {
   return (await requestPath(path, options)).json();
+}
+
+export async function searchGroups(text) {
+  return (await requestJson(`/v1/groups/search?${new URLSearchParams({ text })}`)).groups;
 }
 
 // An empty token selects the one that was entered at sign-in.

@@ -1,6 +1,6 @@
 // The data that the page has read from its node.
 
-import { requestJson } from "./api.js";
+import { requestJson, searchGroups } from "./api.js";
 
 const EVENT_PAGE_LENGTH = 300;
 const MAX_READING_COUNT = 150;
@@ -19,8 +19,10 @@ export class ClusterData {
   // The last eventLimit events, oldest first, without gaps.
   events = [];
   eventLimit = EVENT_PAGE_LENGTH;
-  // The last group whose page was open: its id, its events and its history, which is null if the group never existed.
+  // The last group whose page was open: the reference in the URL, its id, its events and its history, which is null if the group never existed.
   selection = null;
+  // The merged and retired groups that match the table's filter.
+  endedMatches = [];
 
   isSameTask(status) {
     if (status.cluster_id !== this.status?.cluster_id || status.task_id !== this.status.task_id) return false;
@@ -56,15 +58,29 @@ export class ClusterData {
     this.events = [...older, ...kept, ...newer];
   }
 
-  async refreshSelection(id) {
+  async refreshEndedMatches(filter) {
+    this.endedMatches = filter ? (await searchGroups(filter)).filter((match) => !match.live) : [];
+  }
+
+  // reference is an ID, a short ID or a name. It is resolved once, so the page keeps its group through a rename.
+  async refreshSelection(reference) {
+    const id = this.selection?.reference === reference && this.selection.id || await resolveGroup(reference);
+    if (!id) {
+      this.selection = { reference, history: null };
+      return;
+    }
     const previous = this.selection?.id === id ? this.selection : { events: [], eventCount: 0 };
     const eventCount = Math.max(previous.eventCount, this.status.event_count);
     const [history, newer] = await Promise.all([
       requestJson(`/v1/groups/${id}/history`).catch((error) => error.code === "group_not_found" ? null : Promise.reject(error)),
       requestEventRange(previous.eventCount, eventCount, { group: id }),
     ]);
-    this.selection = { id, history, eventCount, events: [...previous.events, ...newer] };
+    this.selection = { reference, id, history, eventCount, events: [...previous.events, ...newer] };
   }
+}
+
+async function resolveGroup(reference) {
+  return /^\d{1,16}$/.test(reference) ? Number(reference) : (await searchGroups(reference)).find((match) => match.exact)?.id;
 }
 
 // Returns the events that match filter and have a sequence number in (after, last].

@@ -1,6 +1,6 @@
 // Lists of events. The node writes each event's description.
 
-import { createHtml, createSvg, getGroupUrl, setChildren } from "./elements.js";
+import { createHtml, createSvg, getElement, getGroupUrl, setChildren } from "./elements.js";
 import { formatDuration, formatGroupId, formatStatistic, formatTime } from "./format.js";
 
 // The event whose evidence is shown.
@@ -10,8 +10,20 @@ export function toggleEvidence(sequence) {
   selectedSequence = sequence === selectedSequence ? null : sequence;
 }
 
+// The newest event that each list shows, by the list's ID.
+const newestShownEvents = new Map();
+
+// While a list is scrolled or under the pointer, newer events would move it, so a button counts them instead.
 export function renderEvents(listId, events) {
-  setChildren(listId, events.toReversed().map(createEventItem));
+  const container = getElement(listId).closest(".scroll");
+  const isInUse = container.scrollTop > 0 || container.matches(":hover");
+  // indexOf compares identities, so the events of another group or cluster are all shown.
+  const previousCount = events.indexOf(newestShownEvents.get(listId)) + 1;
+  const isHeld = isInUse && previousCount > 0 && !events.slice(previousCount).some((event) => event.sequence === selectedSequence);
+  const shown = isHeld ? events.slice(0, previousCount) : events;
+  newestShownEvents.set(listId, shown.at(-1));
+  setChildren(listId, shown.toReversed().map(createEventItem));
+  Object.assign(getElement(`newer-${listId}`), { hidden: shown.length === events.length, textContent: `Show ${events.length - shown.length} new` });
 }
 
 // Returns the marker of an event in a chart. A click on it selects the event.

@@ -13,7 +13,7 @@ export function renderGroupPage(selection, groups) {
   getElement("group-details").hidden = !history;
   getElement("rename").hidden = getElement("group-tiles").hidden = !live;
   setChildren("group-state", history ? describeState(selection, live?.group) : []);
-  if (!history) return setChildren("group-title", [selection ? `Group ${selection.id} does not exist in this cluster` : "Waiting for the group's data"]);
+  if (!history) return setChildren("group-title", [selection ? `Group ${selection.reference} does not exist in this cluster` : "Waiting for the group's data"]);
 
   setChildren("group-title", [`Group ${formatGroupId(history.group)} `, createHtml("bdi", {}, history.group.name ?? "")]);
   getElement("remove-name").hidden = !history.group.name;
@@ -27,11 +27,10 @@ export function renderGroupPage(selection, groups) {
 
 function describeState({ id, history, events }, group) {
   const origin = events.find((event) => event.child === id);
-  const isMerged = events.some((event) => event.group === id && event.type === "merge");
+  const ending = events.some((event) => event.group === id && event.type === "merge") ? "Merged" : "Retired";
+  const outcome = history.restored_as ? ", then restored as group " : "; its clients are now served by group ";
   return [
-    ...history.successor
-      ? [`${isMerged ? "Merged" : "Retired"}; its clients are now served by group `, createGroupLink(history.successor)]
-      : [group?.pinned ? "Live, pinned" : "Live"],
+    ...history.successor ? [ending, outcome, createGroupLink(history.restored_as ?? history.successor)] : [group?.pinned ? "Live, pinned" : "Live"],
     ...origin ? [" · split from group ", createGroupLink(origin.labels[0])] : [" · an initial seed"],
     history.group.short_id ? ` · full ID ${id}` : "",
   ];

@@ -10,7 +10,7 @@ import { renderLineage } from "./lineage.js";
 import { renderMap } from "./map.js";
 import { parseMetrics } from "./metrics.js";
 import { resetRenameForm, submitRename } from "./rename.js";
-import { renderTable, selectSortKey } from "./table.js";
+import { getFilter, renderTable, selectSortKey } from "./table.js";
 import { renderTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -22,9 +22,14 @@ let isSignInRequired = false;
 // Ends the wait between two polls.
 let wakeUp = Promise.withResolvers();
 
-// Returns 0 on the overview.
+// Returns the ID, short ID or name in the URL, or "" on the overview.
 function getSelectedGroup() {
-  return Number(location.hash.match(/^#group\/(\d{1,16})$/)?.[1] ?? 0);
+  const reference = location.hash.match(/^#group\/(.+)$/)?.[1] ?? "";
+  try {
+    return decodeURIComponent(reference);
+  } catch {
+    return reference; // A typed name can contain a literal "%".
+  }
 }
 
 function selectView() {
@@ -38,17 +43,18 @@ function renderPage() {
   const { status, groups, events } = cluster;
   const view = selectView();
   for (const element of document.querySelectorAll("main > *")) element.hidden = element.id !== view;
+  getElement("sign-out").hidden = !sessionStorage.getItem(TOKEN_KEY);
   renderAlarms(cluster, errors);
   if (!status) return;
   document.body.classList.toggle("outdated", Boolean(errors.nodeError || errors.queryError) || status.state !== "serving");
   renderHeader(status, Boolean(errors.nodeError));
-  if (view === "group-page") renderGroupPage(cluster.selection?.id === getSelectedGroup() ? cluster.selection : null, groups ?? []);
+  if (view === "group-page") renderGroupPage(cluster.selection?.reference === getSelectedGroup() ? cluster.selection : null, groups ?? []);
   if (view !== "overview") return;
   getElement("no-updates").hidden = status.accepted_update_count > 0;
   renderTiles(cluster.readings);
   getElement("group-panels").hidden = !groups;
   if (!groups) return;
-  renderTable(groups);
+  renderTable(groups, cluster.endedMatches);
   renderMap(groups);
   renderLineage(events, groups);
   renderEvents("events", events);
@@ -65,12 +71,14 @@ async function refreshCluster() {
   if (!canQuery) return;
   renderPage();
   const group = getSelectedGroup();
-  const results = await Promise.allSettled([cluster.refreshGroups(), group ? cluster.refreshSelection(group) : cluster.refreshEvents()]);
+  const requests = group ? [cluster.refreshSelection(group)] : [cluster.refreshEvents(), cluster.refreshEndedMatches(getFilter())];
+  const results = await Promise.allSettled([cluster.refreshGroups(), ...requests]);
   errors.queryError = results.find((result) => result.reason)?.reason.message;
 }
 
 function requestToken(error) {
-  getElement("sign-in-error").textContent = sessionStorage.getItem(TOKEN_KEY) ? error.message : "";
+  const cause = error.status === 403 ? "That is a client's token." : "This cluster does not accept that token.";
+  getElement("sign-in-error").textContent = sessionStorage.getItem(TOKEN_KEY) ? `${cause} Enter the content of operator/viewer-token or operator/admin-token.` : "";
   sessionStorage.removeItem(TOKEN_KEY);
   [cluster, errors, isSignInRequired] = [new ClusterData(), {}, true];
   renderPage();
@@ -99,9 +107,20 @@ getElement("sign-in").addEventListener("submit", (event) => {
   isSignInRequired = false;
   wakeUp.resolve();
 });
+getElement("sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+});
+getElement("group-filter").addEventListener("input", () => wakeUp.resolve());
+for (const listId of ["events", "group-events"]) {
+  getElement(`newer-${listId}`).addEventListener("click", () => {
+    getElement(listId).closest(".scroll").scrollTop = 0;
+    renderPage();
+  });
+}
 getElement("rename").addEventListener("submit", async (event) => {
   event.preventDefault();
-  await submitRename(getSelectedGroup(), event.submitter.id === "remove-name");
+  await submitRename(cluster.selection.id, event.submitter.id === "remove-name");
   wakeUp.resolve();
 });
 getElement("older-events").addEventListener("click", () => {

@@ -17,7 +17,15 @@ export async function submitRename(group, isRemoval) {
     resetRenameForm();
   } catch (error) {
     if (error.isTokenRefused) tokenInput.hidden = false;
-    getElement("rename-error").textContent = error.isTokenRefused ? `Renaming needs an admin token: ${error.message}` : error.message;
+    getElement("rename-error").textContent = describeFailure(error, tokenInput.value !== "");
   }
   fields.disabled = false;
+}
+
+function describeFailure(error, hasEnteredToken) {
+  if (error.isTokenRefused) {
+    return `${hasEnteredToken ? "That is not an admin token of this cluster" : "Renaming needs an admin token"}. Enter the content of operator/admin-token.`;
+  }
+  if (error.status < 500) return `The group was not renamed: ${error.message}.`;
+  return "The cluster did not confirm the change. If the name does not appear, try again.";
 }

@@ -23,24 +23,36 @@ export function computeSizes(groups) {
   return groups.map((group) => ({ group, share: group.support / totalSupport, relativeSize: group.support / maxSupport }));
 }
 
-export function renderTable(groups) {
+export function getFilter() {
+  return getElement("group-filter").value.trim().toLowerCase();
+}
+
+export function renderTable(groups, endedMatches) {
   const { key, isAscending } = order;
   for (const button of document.querySelectorAll("[data-sort-key]")) {
     button.parentElement.ariaSort = button.dataset.sortKey === key ? (isAscending ? "ascending" : "descending") : null;
   }
-  const filter = getElement("group-filter").value.trim().toLowerCase();
+  const isMatch = (label) => formatGroupLabel(label).toLowerCase().includes(getFilter());
   // A group without a value is last in both directions.
-  const entries = computeSizes(groups).filter(({ group }) => formatGroupLabel(group).toLowerCase().includes(filter))
+  const entries = computeSizes(groups).filter(({ group }) => isMatch(group))
     .sort(({ group: a }, { group: b }) => (a[key] === null) - (b[key] === null) || (a[key] - b[key]) * (isAscending ? 1 : -1));
   const toLossX = createScale(groups.flatMap((group) => [group.served_loss, group.local_loss]).filter(Number.isFinite), 4, LOSS_WIDTH - 4);
-  setChildren("groups", entries.map((entry) => createRow(entry, toLossX)));
+  setChildren("groups", [...entries.map((entry) => createRow(entry, toLossX)), ...endedMatches.filter(isMatch).map(createEndedRow)]);
+}
+
+function createGroupCell(label) {
+  return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", {}, label.pinned ? "pinned" : "")));
+}
+
+function createEndedRow(label) {
+  return createHtml("tr", {}, createGroupCell(label), createHtml("td", { class: "muted", colspan: 8 }, "merged or retired"));
 }
 
 function createRow({ group, share, relativeSize }, toLossX) {
   const bar = createSvg("svg", { class: "optional", width: BAR_WIDTH, height: 10 },
     createSvg("rect", { width: Math.max(2, BAR_WIDTH * relativeSize), height: 10, rx: 2, fill: getGroupColor(group.id) }));
   return createHtml("tr", {},
-    createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(group), createHtml("small", {}, group.pinned ? "pinned" : ""))),
+    createGroupCell(group),
     createHtml("td", {}, bar, formatPercent(share)),
     createNumberCell(formatNumber(group.applied_update_count), "optional"),
     createNumberCell(formatLoss(group.served_loss)),
