@@ -147,28 +147,31 @@ func (c *Cluster) ComputeSignature(meanGradient Parameters) ([]float32, error) {
 
 // validateParameters requires exactly the trainable tensors, with values that the cluster accepts.
 func (c *Cluster) validateParameters(parameters Parameters) error {
-	for name, values := range parameters {
-		expected, found := c.reference.Parameters[name]
-		if !found {
+	for name := range parameters {
+		if _, found := c.reference.Parameters[name]; !found {
 			return api.NewProblem(api.CodeUnknownTensor, "tensor %q is not a trainable tensor of the task", name)
 		}
-		if err := validateValues(name, values, len(expected)); err != nil {
-			return err
-		}
 	}
-	for name := range c.reference.Parameters {
-		if _, found := parameters[name]; !found {
-			return api.NewProblem(api.CodeMissingTensor, "tensor %q is missing", name)
+	for _, schema := range c.task.Load().Tensors {
+		if !schema.Trainable {
+			continue
+		}
+		values, found := parameters[schema.Name]
+		if !found {
+			return api.NewProblem(api.CodeMissingTensor, "tensor %q is missing", schema.Name)
+		}
+		if err := validateValues(schema.Name, values, len(c.reference.Parameters[schema.Name]), schema.Statistic != ""); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func validateValues(name string, values []float32, expectedLength int) error {
+func validateValues(name string, values []float32, expectedLength int, isStatistic bool) error {
 	if len(values) != expectedLength {
 		return api.NewProblem(api.CodeShapeMismatch, "tensor %q has %d elements, expected %d", name, len(values), expectedLength)
 	}
-	return task.ValidateNorms(name, tensor.Measure(values))
+	return task.ValidateNorms(name, tensor.Measure(values), isStatistic)
 }
 
 func (c *Cluster) loadTask(ctx context.Context, options Options) error {

@@ -151,7 +151,7 @@ func (c *Cluster) encodeUpdate(base *Model, update Update) ([]byte, error) {
 }
 
 func (c *Cluster) addSignature(builder *tensor.Builder, signature []float32) error {
-	if err := validateValues(api.SignatureTensor, signature, c.task.Load().SignatureSize); err != nil {
+	if err := validateValues(api.SignatureTensor, signature, c.task.Load().SignatureSize, false); err != nil {
 		return err
 	}
 	builder.AddFloats(api.SignatureTensor, []int{len(signature)}, signature, tensor.SelectSignatureDType(c.signatureDType, signature))

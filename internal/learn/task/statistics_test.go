@@ -133,3 +133,17 @@ func TestStatisticIsSeparateFromTheDeltaAndServedExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestStatisticMayReachTheSquareOfTheValueLimit(t *testing.T) {
+	parsed := require.Value(Parse(encodeVectorTask(nil, "running_var", "w")))
+	for values, isValid := range map[[2]float32]bool{{9e6, 1}: true, {9e11, 1}: true, {2e12, 1}: false, {1, 9e6}: false} {
+		var builder tensor.Builder
+		builder.AddFloats("running_var", []int{2}, []float32{1, values[0]}, tensor.F32)
+		builder.AddFloats("w", []int{2}, []float32{1, values[1]}, tensor.F32)
+		_, taskErr := Parse(builder.Encode())
+		builder.AddFloats(api.SignatureTensor, []int{4}, []float32{1, 1, 1, 1}, tensor.F32)
+		if _, updateErr := parsed.ParseUpdate(builder.Encode()); (taskErr == nil) != isValid || (updateErr == nil) != isValid {
+			t.Errorf("variance and weight %v: the errors of the task and the update are %v and %v, expected isValid = %t", values, taskErr, updateErr, isValid)
+		}
+	}
+}

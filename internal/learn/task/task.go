@@ -23,7 +23,9 @@ import (
 const (
 	// MaxAbsoluteValue bounds every parameter, delta, signature element and loss that is accepted.
 	// Its square times MaxParameterCount is far below the float32 range, so no norm overflows.
-	MaxAbsoluteValue  = 1e6
+	MaxAbsoluteValue = 1e6
+	// MaxStatisticValue replaces it for a running statistic, since a variance is a square.
+	MaxStatisticValue = MaxAbsoluteValue * MaxAbsoluteValue
 	MaxParameterCount = 1 << 23
 	// MaxTaskBytes fits 1 GiB of frozen tensors beside the largest trainable model with its signature scales.
 	MaxTaskBytes   = 1<<30 + 128<<20
@@ -127,6 +129,11 @@ func Parse(body []byte) (*Task, error) {
 	if err := t.setStatistics(file, options.Statistics); err != nil {
 		return nil, err
 	}
+	for _, target := range t.trainable {
+		if err := ValidateNorms(target.name, tensor.Measure(t.InitialParameters[target.begin:target.end]), target.isStatistic); err != nil {
+			return nil, err
+		}
+	}
 	t.getSketch = sync.OnceValues(t.computeSketch)
 	t.getSampleTerms = sync.OnceValue(t.listSampleTerms)
 	t.getStepFactors = sync.OnceValue(t.computeStepFactors)
@@ -185,14 +192,10 @@ func (t *Task) addTensor(source tensor.Tensor, isFrozen bool) error {
 	if !isFrozen {
 		values, _ = source.ConvertToFloats()
 	}
-	norms := tensor.Measure(values)
-	if len(values) == 0 || math.IsInf(float64(norms.MaxMagnitude), 0) {
+	if len(values) == 0 || math.IsInf(float64(tensor.Measure(values).MaxMagnitude), 0) {
 		t.frozen = append(t.frozen, source)
 		t.Tensors = append(t.Tensors, api.TensorSchema{Name: source.Name, DType: string(source.DType), Shape: source.Shape})
 		return nil
-	}
-	if err := ValidateNorms(source.Name, norms); err != nil {
-		return err
 	}
 	begin := len(t.InitialParameters)
 	if begin+len(values) > MaxParameterCount {
@@ -247,7 +250,7 @@ func (t *Task) setSignatureScales(sources []tensor.Tensor) error {
 		if !isFloat {
 			return api.NewProblem(api.CodeUnsupportedDType, "tensor %q has dtype %s, expected floating point", source.Name, source.DType)
 		}
-		if err := ValidateNorms(source.Name, tensor.Measure(values)); err != nil {
+		if err := ValidateNorms(source.Name, tensor.Measure(values), false); err != nil {
 			return err
 		}
 		copy(t.signatureScales[target.begin:target.end], values)

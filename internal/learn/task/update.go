@@ -84,7 +84,7 @@ func (t *Task) ParseUpdate(body []byte) (*Update, error) {
 	var total tensor.Norms
 	for i, trainable := range t.trainable {
 		norms := update.deltas[i].Measure()
-		if err := ValidateNorms(trainable.name, norms); err != nil {
+		if err := ValidateNorms(trainable.name, norms, trainable.isStatistic); err != nil {
 			return nil, err
 		}
 		if !trainable.isStatistic {
@@ -129,15 +129,19 @@ func (t *Task) ParseAcceptedUpdate(body []byte) (*Update, error) {
 }
 
 // ValidateNorms refuses the tensor name if its norms show a NaN, an infinity or a huge value.
-func ValidateNorms(name string, norms tensor.Norms) error {
+func ValidateNorms(name string, norms tensor.Norms, isStatistic bool) error {
+	limit := MaxAbsoluteValue
+	if isStatistic {
+		limit = MaxStatisticValue
+	}
 	switch magnitude := float64(norms.MaxMagnitude); {
 	case math.IsNaN(magnitude):
 		return api.NewProblem(api.CodeNaNValue, "tensor %q contains NaN", name)
 	case math.IsInf(magnitude, 0):
 		return api.NewProblem(api.CodeInfiniteValue, "tensor %q contains an infinite value", name)
-	case magnitude > MaxAbsoluteValue:
+	case magnitude > limit:
 		return api.NewProblem(api.CodeValueTooLarge, "tensor %q contains a value of magnitude %g, the limit is %g",
-			name, norms.MaxMagnitude, MaxAbsoluteValue)
+			name, norms.MaxMagnitude, limit)
 	}
 	return nil
 }
@@ -154,7 +158,7 @@ func (t *Task) decodeSignature(file *tensor.File) ([]float32, error) {
 	}
 	signature := bufferpool.GetFloats(view.Len())
 	view.DecodeRange(signature, 0)
-	return signature, ValidateNorms(api.SignatureTensor, tensor.Measure(signature))
+	return signature, ValidateNorms(api.SignatureTensor, tensor.Measure(signature), false)
 }
 
 // refuseUnknownTensors allows the signature, and the names that isExpected accepts in one form each.

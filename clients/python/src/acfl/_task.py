@@ -114,11 +114,12 @@ class Task:
             name = schema.name
             delta = compute_delta(served[name], schema.select_values(trained))
             magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
+            limit = self.max_absolute_value ** (2 if schema.statistic else 1)
             # Checked here because quantization would hide a NaN from the cluster's validation.
-            if not magnitude <= self.max_absolute_value:
+            if not magnitude <= limit:
                 raise ValueError(
                     f"training diverged: tensor {name!r} changed by {magnitude}, "
-                    f"and the limit is {self.max_absolute_value}"
+                    f"and the limit is {limit}"
                 )
             _check_ties(schema, served, trained)
             if encoding == "packed" and delta.size >= MIN_PACKED_LENGTH and not schema.statistic:

@@ -112,7 +112,7 @@ final class CheckIn {
       return new byte[0];
     }
     task.validateValues("signature", signature, task.signatureSize());
-    task.validateMagnitude("signature", signature);
+    task.validateMagnitude("signature", signature, false);
     var builder = new TensorFileBuilder();
     builder.addSignature(signature, decoder.encoding());
     return builder.encodeBody();

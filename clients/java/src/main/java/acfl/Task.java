@@ -70,10 +70,11 @@ public record Task(
   }
 
   /** Applies the cluster's limit to values that are about to be sent. */
-  void validateMagnitude(String description, float[] values) {
+  void validateMagnitude(String description, float[] values, boolean isStatistic) {
+    double limit = isStatistic ? maxAbsoluteValue * maxAbsoluteValue : maxAbsoluteValue;
     float magnitude = TensorFileBuilder.findMaxMagnitude(values, 0, values.length);
     Arguments.checkArgument(
-        magnitude <= maxAbsoluteValue,
-        "%s has magnitude %s, expected at most %s", description, magnitude, maxAbsoluteValue);
+        magnitude <= limit,
+        "%s has magnitude %s, expected at most %s", description, magnitude, limit);
   }
 }

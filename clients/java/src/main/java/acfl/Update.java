@@ -63,7 +63,7 @@ public record Update(
     for (int index = 0; index < delta.length; index++) {
       delta[index] = after[index] - before[index];
     }
-    task.validateMagnitude("the delta of tensor " + schema.name(), delta);
+    task.validateMagnitude("the delta of tensor " + schema.name(), delta, schema.isStatistic());
     return delta;
   }
 
