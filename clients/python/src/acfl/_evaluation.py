@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import httpx
 
+from acfl._autocast import disable_autocast_cache
 from acfl._connection import Connection
 from acfl._encoding import Parameters
 from acfl._errors import RefusedError, UnavailableError
@@ -65,6 +66,7 @@ class EvaluationRequest:
             _logger.info("omitting the report of held-out losses: %s", error)
 
 
+@disable_autocast_cache()
 def compute_loss(evaluate: EvaluateFunction, parameters: Parameters) -> float | None:
     """Call evaluate on a copy of parameters."""
     loss = evaluate(copy_parameters(parameters))

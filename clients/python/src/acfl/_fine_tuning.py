@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, field
 from typing import Any
 
+from acfl._autocast import disable_autocast_cache
 from acfl._encoding import Parameters
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._parameters import copy_parameters, interpolate_parameters
@@ -27,6 +28,7 @@ class PersonalModel:
     parameters: Parameters = field(repr=False)
 
 
+@disable_autocast_cache()
 def fine_tune(
     learner: Learner, parameters: Parameters, config: Any = None, *, max_pass_count: int = 10
 ) -> PersonalModel:

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from typing import Any, Literal
 
+from acfl._autocast import disable_autocast_cache
 from acfl._client import Client, Receipt
 from acfl._encoding import Parameters
 from acfl._errors import RefusedError
@@ -42,6 +43,7 @@ class RoundResult:
     parameters: Parameters = field(repr=False)
 
 
+@disable_autocast_cache()
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
     """Check in, report held-out losses, train, upload one update, and give learner the best model.
 

@@ -11,6 +11,7 @@ import torch
 from torch.nn.modules.batchnorm import _BatchNorm
 
 import acfl
+from acfl._autocast import disable_autocast_cache
 from acfl._round import match_names
 from acfl._torch_losses import (
     LossFunction,
@@ -30,6 +31,7 @@ from acfl._torch_state import (
 __all__ = ["LossFunction", "TorchLearner", "encode_task"]
 
 
+@disable_autocast_cache()
 def encode_task(
     module: torch.nn.Module,
     loss_function: LossFunction | None = None,
@@ -112,6 +114,7 @@ class TorchLearner(acfl.Learner):
         self._default_config = {"learning_rate": learning_rate, "epoch_count": epoch_count}
         self._create_optimizer = create_optimizer
 
+    @disable_autocast_cache()
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
         """Return a digest of the sorted losses of the training examples under the probe model.
 
@@ -129,6 +132,7 @@ class TorchLearner(acfl.Learner):
         losses = np.sort(torch.cat(batch_losses).cpu().numpy())
         return hashlib.sha256(losses.tobytes()).hexdigest() if np.isfinite(losses).all() else None
 
+    @disable_autocast_cache()
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
         import_parameters(self._module, reference.parameters)
         tensors = get_tensors(self._module, reference.parameters)
@@ -138,6 +142,7 @@ class TorchLearner(acfl.Learner):
         )
         return None if gradient is None else reference.compute_signature(gradient)
 
+    @disable_autocast_cache()
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         learning_rate, epoch_count = self._parse_config(config)
         import_parameters(self._module, parameters)
@@ -155,6 +160,7 @@ class TorchLearner(acfl.Learner):
                 total_count += example_count
         return export_trained_parameters(self._module, parameters), total_count
 
+    @disable_autocast_cache()
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
         total_loss, total_count = 0.0, 0
         with torch.no_grad(), torch.random.fork_rng(devices=[]):
@@ -168,6 +174,7 @@ class TorchLearner(acfl.Learner):
                 total_count += example_count
         return total_loss / total_count if total_count else None
 
+    @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
         import_parameters(self._module, parameters)
         self._module.eval()
