@@ -11,7 +11,7 @@ import torch
 import acfl
 from acfl._safetensors import encode_tensors
 from acfl.flower import FlowerLearner
-from test_flower import create_client
+from test_flower import compute_finite_differences, create_client
 
 SIGNATURE_SIZE = 64
 CONFIG = {"lr": 0.02}
@@ -35,7 +35,8 @@ def compute_signatures(reference, numpy_client):
     delta = reference.compute_signature(
         {name: values - reference.parameters[name] for name, values in trained.items()}
     )
-    relative_derivatives = learner.compute_signature(reference, CONFIG)
+    recorded_gradient = learner.compute_signature(reference, CONFIG)
+    relative_derivatives = compute_finite_differences(numpy_client, reference)
     loss = learner.evaluate(reference.parameters, CONFIG)
     return {
         "delta of fit": delta,
@@ -43,6 +44,7 @@ def compute_signatures(reference, numpy_client):
         "delta of unit length": delta / np.linalg.norm(delta),
         "finite differences of the loss": relative_derivatives * loss,
         "finite differences of its logarithm": relative_derivatives,
+        "gradient recorded during fit": recorded_gradient,
     }
 
 

@@ -1,13 +1,14 @@
-"""ClientAppLearner against a real node, with a fake of the part of flwr.app that it uses."""
+"""ClientApp and Client against a real node, with a fake of the part of flwr that acfl uses."""
 
 import sys
+from collections import namedtuple
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import acfl
-from acfl.flower import ClientAppLearner, encode_task
+from acfl.flower import ClientAppLearner, FlowerLearner, encode_task
 
 # Not in alphabetical order, which is the task's.
 ARRAY_NAMES = ["weight", "bias"]
@@ -41,6 +42,43 @@ class Message(SimpleNamespace):
         return hasattr(self, "error")
 
 
+Instructions = namedtuple("Instructions", ["parameters", "config"])
+
+
+class Client:
+    """Fits each array to its index."""
+
+    __module__ = "flwr.client"
+
+    def fit(self, instructions):
+        arrays = [
+            Array(array.numpy() + instructions.config["lr"] * (index - array.numpy()))
+            for index, array in enumerate(instructions.parameters)
+        ]
+        status = SimpleNamespace(code=0)
+        return SimpleNamespace(status=status, parameters=arrays, num_examples=7, metrics={})
+
+    def evaluate(self, instructions):
+        values = np.concatenate([array.numpy() for array in instructions.parameters])
+        loss = float(np.sum((values - np.arange(len(values))) ** 2))
+        return SimpleNamespace(loss=loss, num_examples=7, metrics={})
+
+
+class ClientFnApp:
+    def _call(self, message, context):
+        method = "fit" if message.metadata.message_type == "train" else "evaluate"
+        arrays, config = (message.content[f"{method}ins.{key}"] for key in Instructions._fields)
+        result = getattr(Client(), method)(Instructions(arrays.values(), config))
+        records = {"num_examples": MetricRecord(num_examples=result.num_examples)}
+        if method == "fit":
+            records["parameters"] = ArrayRecord(zip(arrays, result.parameters, strict=True))
+        else:
+            records["loss"] = MetricRecord(loss=result.loss)
+        return Message(content=RecordDict({f"{method}res.{key}": records[key] for key in records}))
+
+    __call__ = _call
+
+
 def run_app(message, context):
     """Fits each array to the target with the same index."""
     arrays = {name: array.numpy() for name, array in message.content["arrays"].items()}
@@ -55,13 +93,23 @@ def run_app(message, context):
 
 
 @pytest.fixture
-def run_app_round(cluster, monkeypatch):
+def fake_flower(monkeypatch):
     flower = SimpleNamespace(
         **{item.__name__: item for item in (Array, ArrayRecord, RecordDict, Message)},
         ConfigRecord=dict,
         Metadata=SimpleNamespace,
+        FitIns=Instructions,
+        EvaluateIns=Instructions,
+        Code=SimpleNamespace(OK=0),
+        ndarrays_to_parameters=lambda arrays: [Array(values) for values in arrays],
+        parameters_to_ndarrays=lambda arrays: [array.numpy() for array in arrays],
     )
     monkeypatch.setitem(sys.modules, "flwr.app", flower)
+    monkeypatch.setitem(sys.modules, "flwr.common", flower)
+
+
+@pytest.fixture
+def run_app_round(cluster, fake_flower):
     arrays = ArrayRecord({name: Array(np.zeros(1)) for name in ARRAY_NAMES})
     cluster.create_task(encode_task(arrays, client_config={"lr": 0.5}))
     context = SimpleNamespace(run_id=1, node_id=2, node_config={"targets": [[2], [4]]})
@@ -95,3 +143,17 @@ def test_misuse_is_reported(run_app_round):
         run_app_round(array_names=["weight"])
     with pytest.raises(RuntimeError, match="out of memory"):
         run_app_round(lambda *_: Message(error=SimpleNamespace(reason="out of memory")))
+    with pytest.raises(TypeError, match=r"use ClientAppLearner\(app, context\)"):
+        FlowerLearner(ClientFnApp())
+    with pytest.raises(ValueError, match="get_parameters that is not overridden"):
+        encode_task([])
+
+
+def test_round_runs_client_fn_app_and_its_client(cluster, fake_flower):
+    # The task orders the name "10" before "2".
+    cluster.create_task(encode_task([np.zeros(1)] * 11, client_config={"lr": 0.5}))
+    context = SimpleNamespace(run_id=1, node_id=2)
+    for learner in (ClientAppLearner(ClientFnApp(), context), FlowerLearner(Client())):
+        result = acfl.run_round(acfl.Client(cluster, type(learner).__name__, None), learner)
+        assert result.receipt.sequence == 1
+        assert result.losses["local"] == sum(index**2 for index in range(11)) / 4

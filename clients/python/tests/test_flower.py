@@ -17,13 +17,13 @@ def generate_examples(community, example_count):
 
 
 class TutorialClient:
-    """Trains with Adam, returns views of its tensors, and sums its loss over batches."""
+    """Trains with AdamW, returns views of its tensors, and sums its loss over batches."""
 
     def __init__(self, training_examples, held_out_examples):
         self.module = nn.Sequential(nn.Linear(12, 16), nn.Tanh(), nn.Linear(16, 4))
         self.training_examples = training_examples
         self.held_out_examples = held_out_examples
-        self.evaluation_count = 0
+        self.fit_count = 0
 
     def get_parameters(self, config):
         return [tensor.numpy() for tensor in self.module.state_dict().values()]
@@ -37,8 +37,9 @@ class TutorialClient:
             yield nn.functional.cross_entropy(self.module(inputs), labels)
 
     def fit(self, parameters, config):
+        self.fit_count += 1
         self.set_parameters(parameters)
-        optimizer = torch.optim.Adam(self.module.parameters(), lr=config["lr"])
+        optimizer = torch.optim.AdamW(self.module.parameters(), lr=config["lr"], weight_decay=0.1)
         for loss in self.compute_batch_losses(self.training_examples):
             optimizer.zero_grad()
             loss.backward()
@@ -46,7 +47,6 @@ class TutorialClient:
         return self.get_parameters(config), len(self.training_examples[0]), {}
 
     def evaluate(self, parameters, config):
-        self.evaluation_count += 1
         self.set_parameters(parameters)
         with torch.no_grad():
             loss = sum(loss.item() for loss in self.compute_batch_losses(self.held_out_examples))
@@ -69,21 +69,52 @@ def compute_signature(numpy_client, reference):
     return FlowerLearner(numpy_client).compute_signature(reference, {"lr": 0.02})
 
 
-def test_signature_matches_autograd(reference):
-    numpy_client = create_client(0, 200)
-    signature = compute_signature(numpy_client, reference)
+def compute_finite_differences(numpy_client, reference):
+    """Compute the signature as if the client did not use PyTorch."""
+    numpy_client.fit = lambda parameters, config: (parameters, 1, {})
+    return compute_signature(numpy_client, reference)
+
+
+def compute_exact_signature(numpy_client, examples, reference):
     numpy_client.set_parameters([values.copy() for values in reference.parameters.values()])
-    sum(numpy_client.compute_batch_losses(numpy_client.held_out_examples)).log().backward()
-    expected = reference.compute_signature(
+    numpy_client.module.zero_grad()
+    sum(numpy_client.compute_batch_losses(examples)).log().backward()
+    return reference.compute_signature(
         {str(index): tensor.grad for index, tensor in enumerate(numpy_client.module.parameters())}
     )
+
+
+def test_signature_is_gradient_of_training_data(cluster):
+    torch.manual_seed(1)
+    numpy_client = TutorialClient(generate_examples(0, 500), generate_examples(1, 10))
+    # The two LayerNorms have equal arrays.
+    numpy_client.module[1] = nn.Sequential(nn.LayerNorm(16), nn.Tanh(), nn.LayerNorm(16))
+    cluster.create_task(encode_task(numpy_client.get_parameters({})))
+    reference = cluster.get_reference()
+    signature = compute_signature(numpy_client, reference)
+    expected = compute_exact_signature(numpy_client, numpy_client.training_examples, reference)
+    assert np.linalg.norm(signature - expected) < 1e-3 * np.linalg.norm(expected)
+
+
+def test_finite_differences_match_gradient_of_held_out_data(reference):
+    numpy_client = create_client(0, 200)
+    signature = compute_finite_differences(numpy_client, reference)
+    expected = compute_exact_signature(numpy_client, numpy_client.held_out_examples, reference)
     assert np.linalg.norm(signature - expected) < 0.05 * np.linalg.norm(expected)
 
 
-def test_signature_does_not_depend_on_amount_of_data(reference):
+def test_finite_differences_keep_variance_positive(cluster):
+    cluster.create_task(encode_task([np.zeros(32), np.repeat([1e-6, 1], 16)]))
+    numpy_client = create_client(0, 0)
+    numpy_client.evaluate = lambda arrays, config: (np.sqrt(arrays[1]).sum(), 1, {})
+    assert 0 < np.abs(compute_finite_differences(numpy_client, cluster.get_reference())).sum() < 1
+
+
+@pytest.mark.parametrize("method", [compute_signature, compute_finite_differences])
+def test_signature_does_not_depend_on_amount_of_data(reference, method):
     def compute_mean_signature(community, client_count, example_count):
         clients = (create_client(community, example_count) for _ in range(client_count))
-        return np.mean([compute_signature(client, reference) for client in clients], axis=0)
+        return np.mean([method(client, reference) for client in clients], axis=0)
 
     small_clients = compute_mean_signature(0, 80, 50)
     large_clients = compute_mean_signature(0, 2, 2000)
@@ -99,16 +130,16 @@ def test_signature_is_recomputed_only_for_new_data(cluster):
     arrays = [0 * array for array in numpy_client.get_parameters({})]
     cluster.create_task(encode_task(arrays, client_config={"lr": 0.02}))
     client = acfl.Client(cluster, "device", None)
-    evaluation_counts = []
+    fit_counts = []
     for examples in [generate_examples(0, 50)] * 2 + [generate_examples(1, 50)]:
-        numpy_client.held_out_examples, numpy_client.evaluation_count = examples, 0
+        numpy_client.held_out_examples, numpy_client.fit_count = examples, 0
         acfl.run_round(client, FlowerLearner(numpy_client))
-        evaluation_counts.append(numpy_client.evaluation_count)
-    # Two evaluations give the fingerprint, and three the held-out losses.
-    assert evaluation_counts[0] == evaluation_counts[2] > evaluation_counts[1] == 5
+        fit_counts.append(numpy_client.fit_count)
+    assert fit_counts == [3, 2, 3]
 
 
-def test_client_with_default_evaluate_trains(cluster, reference):
+def test_client_without_evaluate_or_pytorch_trains(cluster, reference, monkeypatch):
+    monkeypatch.setattr("acfl._torch_recorder.record_log_loss_gradient", lambda *_: None)
     clients = [create_client(community, 500) for community in (0, 0, 1)] + [create_client(0, 0)]
     for numpy_client in clients:
         numpy_client.evaluate = lambda parameters, config: (0.0, 0, {})
@@ -123,7 +154,7 @@ def test_random_evaluation_is_rejected(reference):
     numpy_client = create_client(0, 50)
     numpy_client.module[1] = nn.Dropout()
     with pytest.raises(ValueError, match="turn off dropout"):
-        compute_signature(numpy_client, reference)
+        compute_finite_differences(numpy_client, reference)
 
 
 def test_round_uploads_result_of_fit(cluster, reference):

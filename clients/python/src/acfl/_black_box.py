@@ -1,12 +1,18 @@
 """Signatures of a learner that exposes training and evaluation, but no gradient.
 
 The result of training depends on its number of steps, so a signature made from it also reflects a
-client's amount of data. Where it can, BlackBoxLearner instead measures each signature element as a
-finite difference of the loss, which is linear in the data whatever the optimizer.
+client's amount of data. BlackBoxLearner uses the first of these that applies:
+
+1. The gradients that PyTorch computes during training, at constant weights.
+2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
+3. The direction of training.
+
 journal/flower-signature.md compares the alternatives.
 """
 
 import math
+import sys
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -38,6 +44,14 @@ class BlackBoxLearner(acfl.Learner):
         The logarithm cancels any factor in the loss, so an evaluate that returns a sum over
         examples or batches, as many do, gives the same signature as one that returns the mean.
         """
+        if "torch" in sys.modules:
+            from acfl._torch_recorder import record_log_loss_gradient
+
+            gradient = record_log_loss_gradient(
+                lambda model: self.train(model, config), reference.parameters, reference.weights
+            )
+            if gradient is not None:
+                return reference.compute_signature(gradient)
         loss = self.evaluate(reference.parameters, config)
         if loss is None:
             return self._compute_training_direction(reference, config)
@@ -50,8 +64,8 @@ class BlackBoxLearner(acfl.Learner):
                 "turn off dropout, shuffling and augmentation in it"
             )
         derivatives = [
-            self._measure_derivative(reference, bucket, loss, config)
-            for bucket in range(reference.signature_size)
+            self._measure_derivative(reference, direction, loss, config)
+            for direction in _generate_directions(reference)
         ]
         return np.array(derivatives, dtype=np.float32) / np.float32(loss)
 
@@ -68,13 +82,8 @@ class BlackBoxLearner(acfl.Learner):
         return sketch / np.float32(np.linalg.norm(sketch) or 1)
 
     def _measure_derivative(
-        self, reference: acfl.Reference, bucket: int, loss: float, config: Any
+        self, reference: acfl.Reference, direction: acfl.Parameters, loss: float, config: Any
     ) -> float:
-        """Return the derivative of the loss along the weights of one bucket."""
-        direction = {
-            name: weights * (reference.buckets[name] == bucket)
-            for name, weights in reference.weights.items()
-        }
         length = _compute_length(direction)
         if length == 0:
             return 0.0
@@ -96,6 +105,17 @@ class BlackBoxLearner(acfl.Learner):
         if loss is None:
             raise ValueError("evaluate returned 0 examples during the computation of a signature")
         return loss
+
+
+def _generate_directions(reference: acfl.Reference) -> Iterator[acfl.Parameters]:
+    """Yield the weights of each bucket, except those that could make a variance negative."""
+    weights = dict(reference.weights)
+    for name in reference.statistic_names:
+        values = reference.parameters[name]
+        if values.min() >= 0 and values.any():
+            weights[name] = weights[name] * (values >= _STEP_LENGTH)
+    for bucket in range(reference.signature_size):
+        yield {name: weights[name] * (reference.buckets[name] == bucket) for name in weights}
 
 
 def _compute_length(direction: acfl.Parameters) -> float:

@@ -28,6 +28,7 @@ class Reference:
     Attributes:
         body: The reply to GET /v1/task/reference.
         parameters: The reference model.
+        statistic_names: The tensors that the cluster averages.
         buckets: For each trainable tensor, the signature index of each element.
         weights: For each trainable tensor, the sign times the scale of each element.
     """
@@ -38,6 +39,7 @@ class Reference:
         self._task = task
         self.body = body
         self.signature_size = task.signature_size
+        self.statistic_names = [schema.name for schema in task.tensors if schema.statistic]
         self.parameters = task.decode_model({**tensors, **(frozen or {})})
         self.buckets: Parameters = {
             name: tensors[_BUCKET_PREFIX + name].astype(np.int32, copy=False) for name in names

@@ -1,4 +1,4 @@
-"""Runs an unchanged Flower ClientApp or NumPyClient. Only ClientAppLearner imports Flower."""
+"""Runs an unchanged Flower ClientApp, Client or NumPyClient. The last needs no Flower package."""
 
 import importlib
 import time
@@ -13,7 +13,10 @@ from acfl._safetensors import Array
 
 __all__ = ["ClientAppLearner", "FlowerLearner", "NumPyClient", "encode_task"]
 
-_EXAMPLE_COUNT_METRIC = "num-examples"
+_CLIENT_FN_RECORD_KEYS = {
+    "train": ("fitins.parameters", "fitins.config"),
+    "evaluate": ("evaluateins.parameters", "evaluateins.config"),
+}
 _MESSAGE_TTL_SECONDS = 12 * 3600.0
 
 
@@ -36,8 +39,8 @@ def encode_task(
     """Return the task file for Cluster.create_task.
 
     Args:
-        arrays: The initial model: an ArrayRecord, whose keys name the tensors, or the result of
-            NumPyClient.get_parameters, whose tensors are named by their index, from "0".
+        arrays: The initial model: an ArrayRecord, whose keys name the tensors, or the list that
+            NumPyClient.fit receives, whose tensors are named by their index, from "0".
         frozen_indices: Arrays that are left out of updates.
         statistics: Maps a tensor's name to "mean", "variance" or "none". Without an entry, the
             cluster averages every vector that can be a running statistic.
@@ -47,6 +50,11 @@ def encode_task(
     parameters = (
         _convert_record(arrays) if isinstance(arrays, Mapping) else _convert_to_parameters(arrays)
     )
+    if not parameters:
+        raise ValueError(
+            "arrays is empty, as is the result of a get_parameters that is not overridden; "
+            "pass the arrays of your strategy's initial_parameters"
+        )
     names = list(parameters)
     for index in frozen_indices:
         if index not in range(len(names)):
@@ -61,10 +69,23 @@ def encode_task(
 
 
 class FlowerLearner(BlackBoxLearner):
-    """Adapts numpy_client. If it implements evaluate, that must be deterministic."""
+    """Adapts a NumPyClient, or a Client such as a client_fn returns.
 
-    def __init__(self, numpy_client: NumPyClient) -> None:
-        self._numpy_client = numpy_client
+    If it implements evaluate, that must be deterministic.
+    """
+
+    def __init__(self, numpy_client: NumPyClient | Any) -> None:
+        if not hasattr(numpy_client, "fit"):
+            raise TypeError(
+                f"numpy_client is a {type(numpy_client).__name__}, which has no fit method; "
+                "for a ClientApp use ClientAppLearner(app, context)"
+            )
+        # A Client inherits from flwr's class of that name, and a NumPyClient does not.
+        is_client = any(
+            base.__name__ == "Client" and base.__module__.startswith("flwr.")
+            for base in type(numpy_client).__mro__
+        )
+        self._numpy_client = _ClientAdapter(numpy_client) if is_client else numpy_client
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         arrays, example_count, _ = self._numpy_client.fit(_convert_to_arrays(parameters), config)
@@ -77,13 +98,35 @@ class FlowerLearner(BlackBoxLearner):
         return float(loss) if example_count > 0 else None
 
 
+class _ClientAdapter:
+    """Gives a flwr.client.Client the methods of a NumPyClient."""
+
+    def __init__(self, client: Any) -> None:
+        self._flower = importlib.import_module("flwr.common")
+        self._client = client
+
+    def fit(self, parameters: list[Array], config: Any) -> tuple[list[Array], int, Any]:
+        flower = self._flower
+        reply = self._client.fit(flower.FitIns(flower.ndarrays_to_parameters(parameters), config))
+        if reply.status.code != flower.Code.OK:
+            raise RuntimeError(f"fit replied with the status {reply.status}")
+        return flower.parameters_to_ndarrays(reply.parameters), reply.num_examples, reply.metrics
+
+    def evaluate(self, parameters: list[Array], config: Any) -> tuple[float, int, Any]:
+        request = self._flower.EvaluateIns(self._flower.ndarrays_to_parameters(parameters), config)
+        reply = self._client.evaluate(request)
+        return reply.loss, reply.num_examples, reply.metrics
+
+
 class ClientAppLearner(BlackBoxLearner):
     """Adapts a ClientApp, by sending it the messages that Flower's FedAvg strategy sends.
 
     Args:
-        app: Has an @app.train() function, and optionally a deterministic @app.evaluate() function.
+        app: Has a client_fn, or an @app.train() function and optionally an @app.evaluate() one.
+            Evaluation must be deterministic.
         context: The flwr.app.Context that those functions receive.
         array_names: The keys of the model's ArrayRecord, in order. A task does not store the order.
+            None stands for a task that was made from a list of arrays.
         loss_metric: The metric of the evaluate function's reply that holds the loss.
     """
 
@@ -91,22 +134,25 @@ class ClientAppLearner(BlackBoxLearner):
         self,
         app: Callable[[Any, Any], Any],
         context: Any,
-        array_names: Iterable[str],
+        array_names: Iterable[str] | None = None,
         *,
         loss_metric: str = "eval_loss",
     ) -> None:
         self._flower = importlib.import_module("flwr.app")
         self._app = app
         self._context = context
-        self._array_names = list(array_names)
-        self._loss_metric = loss_metric
+        self._array_names = None if array_names is None else list(array_names)
+        # ClientApp has no public attribute that shows a client_fn, whose records have other keys.
+        self._has_client_fn = getattr(app, "_call", None) is not None
+        self._loss_metric = "loss" if self._has_client_fn else loss_metric
+        self._count_metric = "num_examples" if self._has_client_fn else "num-examples"
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         content = self._send_message("train", parameters, config)
         records = list(content.array_records.values())
         if len(records) != 1:
             raise ValueError(f"the train reply has {len(records)} ArrayRecords, expected 1")
-        return _convert_record(records[0]), int(_get_metric(content, _EXAMPLE_COUNT_METRIC))
+        return _convert_record(records[0]), int(_get_metric(content, self._count_metric))
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
         try:
@@ -116,19 +162,23 @@ class ClientAppLearner(BlackBoxLearner):
             if str(error).startswith("No evaluate function registered"):
                 return None
             raise
-        if _get_metric(content, _EXAMPLE_COUNT_METRIC) == 0:
+        if _get_metric(content, self._count_metric) == 0:
             return None
         return _get_metric(content, self._loss_metric)
 
     def _send_message(self, message_type: str, parameters: acfl.Parameters, config: Any) -> Any:
         """Call the app, and return the RecordDict of its reply."""
-        if names := parameters.keys() ^ self._array_names:
+        array_names = self._array_names or [str(index) for index in range(len(parameters))]
+        if names := parameters.keys() ^ array_names:
             raise ValueError(f"array_names and the task differ in the tensors {sorted(names)}")
         flower = self._flower
-        arrays = {name: flower.Array(np.asarray(parameters[name])) for name in self._array_names}
+        arrays = {name: flower.Array(np.asarray(parameters[name])) for name in array_names}
+        arrays_key, config_key = (
+            _CLIENT_FN_RECORD_KEYS[message_type] if self._has_client_fn else ("arrays", "config")
+        )
         records = {
-            "arrays": flower.ArrayRecord(arrays),
-            "config": flower.ConfigRecord({"server-round": 1, **config}),
+            arrays_key: flower.ArrayRecord(arrays),
+            config_key: flower.ConfigRecord({"server-round": 1, **config}),
         }
         # Without explicit metadata, Message reads its identifiers from Flower's own runtime.
         metadata = flower.Metadata(
