@@ -8,6 +8,8 @@ type Model struct {
 	ETag string
 	// Location is the immutable URL of Body, if it has one.
 	Location string
+	// BaseName names the model that a packed Body is relative to, if any.
+	BaseName string
 	// IsPacked is set if Body is compressed with gzip, as EncodingPacked requires.
 	IsPacked bool
 	// Body is shared between replies and must not be modified.
@@ -19,7 +21,9 @@ type CheckInRequest struct {
 	ClientID string
 	TaskID   string
 	Encoding Encoding
-	Body     []byte
+	// IsEvaluator is set if the request has HeaderEvaluate.
+	IsEvaluator bool
+	Body        []byte
 }
 
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
@@ -29,6 +33,7 @@ type CheckInReply struct {
 	LastSequence    uint64
 	SettingsVersion uint64
 	Cost            uint64
+	Evaluation      EvaluationRequest
 }
 
 // UploadRequest is PUT /v1/clients/{client_id}/updates/{sequence}.

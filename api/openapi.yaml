@@ -112,6 +112,7 @@ paths:
         - {name: Acfl-Have, in: header, description: "The ETag of the model that the client holds, with its quotes", schema: {type: string}}
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/Frozen"
+        - {name: Acfl-Evaluate, in: header, description: "The client follows Acfl-Evaluation-Ticket, Acfl-Evaluation-Urls and Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
         - {name: Prefer, in: header, description: Omits a body that has an Acfl-Model-Url, schema: {type: string, enum: [return=minimal]}}
       requestBody:
         description: The tensor `__signature__`. An empty body gets a default model and no ticket.
@@ -126,6 +127,9 @@ paths:
             ETag: {$ref: "#/components/headers/ETag"}
             Acfl-Model-Url: {$ref: "#/components/headers/ModelURL"}
             Acfl-Ticket: {description: Opaque; valid on every node for limits.ticket_lifetime_s, schema: {type: string}}
+            Acfl-Evaluation-Ticket: {description: Opaque; asks the client for an EvaluationReport, schema: {type: string}}
+            Acfl-Evaluation-Urls: {description: "The paths of up to 8 models to evaluate, separated by spaces", schema: {type: string}}
+            Acfl-Training-Url: {description: "The path of the model to train from, if that is not the served one", schema: {type: string}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
             Acfl-Cost: {description: The relative cost of a request to this node, schema: {type: integer, minimum: 1}}
@@ -135,6 +139,21 @@ paths:
         "204":
           description: The client already has these bytes, or prefers to get them from Acfl-Model-Url
           headers: *checkInHeaders
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/evaluations:
+    post:
+      operationId: report_evaluation
+      tags: [clients]
+      summary: Report the held-out losses that a check-in asked for
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EvaluationReport"}}
+      responses:
+        "204": {description: The report is replicated. A repeated or late one is ignored}
         default: {$ref: "#/components/responses/Problem"}
   /v1/clients/{client_id}/updates/{sequence}:
     put:
@@ -200,6 +219,16 @@ paths:
       operationId: get_working_model
       tags: [operators]
       summary: Get the F32 plain sum of every applied update, released or not
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses: *modelResponses
+  /v1/groups/{id}/candidate-model:
+    get:
+      operationId: get_candidate_model
+      tags: [operators]
+      summary: Get the optimizer's latest model, which may not have passed a release check
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -575,6 +604,35 @@ components:
         index: {type: integer, description: "The position among all accepted updates, from 1"}
         balance: {type: number, description: "The weight in (0, 1] that offsets frequent reporting"}
         duplicate: {type: boolean}
+    EvaluationReport:
+      type: object
+      required: [ticket, served_loss]
+      properties:
+        ticket: {type: string, description: The value of Acfl-Evaluation-Ticket}
+        served_loss: {type: number}
+        losses: {type: array, items: {type: [number, "null"]}, description: "One for each of Acfl-Evaluation-Urls, on the examples of served_loss; null if it is not finite"}
+    Release:
+      type: object
+      properties:
+        state: {type: string, enum: [unchecked, current, evaluating, held, paused]}
+        reason: {type: string, description: One sentence; its wording can change}
+        approvable: {type: boolean, description: "The group is paused, and a model has passed its trial"}
+        held_count: {type: integer, description: Worse candidates since the last one that passed}
+        reset_count: {type: integer, description: Those of them that had diverged}
+        reset_version: {type: integer, description: "The version of the last reset, which dropped the unchecked steps, or 0"}
+        report_count: {type: integer, description: Clients that have reported in the open trial}
+        evaluator_share: {type: number, description: Recent updates whose clients offered to evaluate}
+        last_trial: {oneOf: [{$ref: "#/components/schemas/Trial"}, {type: "null"}]}
+    Trial:
+      type: object
+      properties:
+        version: {type: integer, description: The version at which the trial ended}
+        verdict: {type: string, enum: [passed, worse, inconclusive]}
+        fraction: {type: number, description: "The winning share of the way from the served model to the candidate, or 0"}
+        diverged: {type: boolean, description: The candidate was reset}
+        client_count: {type: integer}
+        loss_change: {type: number, description: "The mean change of the held-out loss at fraction, or at the candidate if that is 0"}
+        standard_error: {type: number}
     GroupList:
       type: object
       properties:
@@ -601,6 +659,7 @@ components:
         clipped_share: {type: number, description: Recent updates that were scaled down as oversized}
         excluded_share: {type: number, description: Recent updates that were all zeros or trained from a discarded model}
         unreleased_update_count: {type: integer, description: Applied updates that the served model lacks}
+        release: {$ref: "#/components/schemas/Release"}
         map_position: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         checkpoints: {type: array, items: {$ref: "#/components/schemas/Checkpoint"}}
     Checkpoint:
@@ -656,7 +715,7 @@ components:
       type: object
       properties:
         sequence: {type: integer}
-        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, rename]}
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, rename, pause, resume, approve]}
         time: {type: string, format: date-time, description: The leader's wall clock; absent in an event of release 0.1.x}
         version: {type: integer}
         task_time_s: {type: number}
@@ -672,7 +731,8 @@ components:
       type: object
       required: [type]
       properties:
-        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, rename]}
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, rename, pause, resume, approve], description: "Without group, the last three apply to all groups"}
+        force: {type: boolean, description: "An approval serves the latest candidate, whatever its trial shows"}
         name: {type: string, maxLength: 64, description: The new name in a rename; an empty or absent one removes the name}
         group: {type: integer}
         successor: {type: integer, description: Required for a merge; a retirement defaults to the nearest group}

@@ -25,6 +25,7 @@ type Group struct {
 	ReleasedVersion uint64 `json:"released_version"`
 	Pinned          bool   `json:"pinned"`
 	GroupStatistics
+	Release Release `json:"release"`
 	// MapPosition is the centroid projected on the two leading principal components of all groups.
 	MapPosition [2]float64   `json:"map_position"`
 	Checkpoints []Checkpoint `json:"checkpoints"`
@@ -150,8 +151,9 @@ type Event struct {
 
 // Operation is the body of POST /v1/operations. The reply is the Event that it caused.
 type Operation struct {
-	Type  EventType `json:"type"`
-	Group uint64    `json:"group,omitempty"`
+	Type EventType `json:"type"`
+	// Group may be 0 in a pause, a resumption or an approval, which then applies to all groups.
+	Group uint64 `json:"group,omitempty"`
 	// Successor is required for a merge. A retirement defaults to the nearest group.
 	Successor uint64 `json:"successor,omitempty"`
 	// Version selects the checkpoint of a rollback, or the epoch whose unrecoverable updates a discard drops.
@@ -160,6 +162,8 @@ type Operation struct {
 	Settings json.RawMessage `json:"settings,omitempty"`
 	// Name is the new name in a rename. If it is empty, the group's name is removed.
 	Name string `json:"name,omitempty"`
+	// IsForced makes an approval serve the latest candidate, whatever its trial shows.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // Settings are the cluster-wide values that change without a restart. GET /v1/settings returns them.

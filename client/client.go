@@ -38,15 +38,20 @@ type Client struct {
 	base *baseModel
 }
 
-// Assignment is the result of a check-in: the model to train, and the ticket to upload with.
+// Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
 type Assignment struct {
 	GroupModel
+	// TrainingParameters are Parameters, unless CheckInAndEvaluate received a candidate. Never deploy them unchanged: they are not checked.
+	TrainingParameters Parameters
 	// Ticket is empty after a check-in without a signature, which permits no upload.
 	Ticket string
 	// LastSequence is the sequence number of the client's last accepted update, or 0.
 	LastSequence uint64
 	// ClientConfig is the operator's current client_config.
 	ClientConfig json.RawMessage
+
+	// candidate is the model of TrainingParameters, or nil if that is the served one.
+	candidate *Model
 }
 
 // NewClient returns the client with the given ID, in the state that options.Store holds.
@@ -89,9 +94,15 @@ func formatClientPath(id string) (string, error) {
 func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	assignment, _, err := c.checkIn(ctx, signature, false)
+	return assignment, err
+}
+
+// checkIn also returns the reply's headers. The caller holds c.mutex.
+func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator bool) (*Assignment, http.Header, error) {
 	if c.state.Pending != nil {
 		if _, err := c.sendPending(ctx); err != nil {
-			return nil, fmt.Errorf("resume the previous upload: %w", err)
+			return nil, nil, fmt.Errorf("resume the previous upload: %w", err)
 		}
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
@@ -99,7 +110,7 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 	if len(signature) > 0 {
 		var builder tensor.Builder
 		if err := c.cluster.addSignature(&builder, signature); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		r.body = builder.Encode()
 		r.header.Set("Content-Type", binaryContentType)
@@ -111,31 +122,38 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 	if c.cluster.usesModelURLs {
 		r.header.Set("Prefer", api.PreferMinimal)
 	}
-	model, header, err := c.downloadModel(ctx, r, held)
-	if err != nil {
-		return nil, err
+	if isEvaluator {
+		r.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
 	}
-	c.lastETag = model.etag
-	lastSequence, err := parseNumericHeader(header, api.HeaderLastSequence)
+	assignment, header, err := c.downloadModels(ctx, r, held)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	c.lastETag = assignment.etag
+	assignment.LastSequence, err = parseNumericHeader(header, api.HeaderLastSequence)
+	if err != nil {
+		return nil, nil, err
 	}
 	settingsVersion, err := parseNumericHeader(header, api.HeaderSettingsVersion)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := c.cluster.refreshTask(ctx, settingsVersion, c.options.Token); err != nil {
-		return nil, fmt.Errorf("refresh client_config: %w", err)
+		return nil, nil, fmt.Errorf("refresh client_config: %w", err)
 	}
-	return &Assignment{model, header.Get(api.HeaderTicket), lastSequence, c.cluster.task.Load().ClientConfig}, nil
+	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), c.cluster.task.Load().ClientConfig
+	return assignment, header, nil
 }
 
 // GetGroupModel returns the model of group, or of its successor if it was merged or retired.
 func (c *Client) GetGroupModel(ctx context.Context, group uint64) (GroupModel, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	model, _, err := c.downloadModel(ctx, c.newRequest(http.MethodGet, fmt.Sprintf("/v1/groups/%d/model", group)), nil)
-	return model, err
+	assignment, _, err := c.downloadModels(ctx, c.newRequest(http.MethodGet, fmt.Sprintf("/v1/groups/%d/model", group)), nil)
+	if err != nil {
+		return GroupModel{}, err
+	}
+	return assignment.GroupModel, nil
 }
 
 // GetLatestReceipt returns the receipt of the client's last accepted update.
@@ -144,8 +162,10 @@ func (c *Client) GetLatestReceipt(ctx context.Context) (api.Receipt, error) {
 	return sendJSON[api.Receipt](ctx, c.cluster.sender, c.newRequest(http.MethodGet, c.path+"/updates/latest"))
 }
 
-// downloadModel discards a reply below the version floor, and tries another node.
-func (c *Client) downloadModel(ctx context.Context, r request, held *Model) (model GroupModel, header http.Header, err error) {
+// downloadModels returns an assignment with only its models. It discards a reply below the version floor, and tries another node.
+func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ *Assignment, header http.Header, err error) {
+	var model GroupModel
+	var candidate *Model
 	r.header.Set(api.HeaderEncoding, string(c.cluster.downloadEncoding))
 	r.header.Set(api.HeaderFrozen, api.FrozenOmit)
 	r.readReply = func(reply *http.Response) (err error) {
@@ -157,10 +177,13 @@ func (c *Client) downloadModel(ctx context.Context, r request, held *Model) (mod
 			return fmt.Errorf("model version %d is below version %d, which this client has received", model.Version, c.state.VersionFloor)
 		}
 		model.Model, err = c.readModel(ctx, reply, model.Group, held)
+		if candidate = nil; err == nil && header.Get(api.HeaderTrainingURL) != "" {
+			candidate, err = c.getNamedModel(ctx, model.Group, header.Get(api.HeaderTrainingURL))
+		}
 		return err
 	}
 	if err := c.cluster.sender.send(ctx, r); err != nil {
-		return GroupModel{}, nil, err
+		return nil, nil, err
 	}
 	if next := c.state; model.Version > next.VersionFloor {
 		next.VersionFloor = model.Version
@@ -168,7 +191,10 @@ func (c *Client) downloadModel(ctx context.Context, r request, held *Model) (mod
 	}
 	c.base = cmp.Or(model.base, c.base)
 	model.Model = c.cluster.copyUnlessShared(model.Model)
-	return model, header, err
+	if candidate != nil {
+		candidate = c.cluster.copyUnlessShared(candidate)
+	}
+	return &Assignment{GroupModel: model, TrainingParameters: cmp.Or(candidate, model.Model).Parameters, candidate: candidate}, header, err
 }
 
 func (c *Client) newRequest(method, path string) request {

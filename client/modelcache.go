@@ -16,15 +16,32 @@ const sharedModelCount = 128
 type modelCache struct {
 	byETag        sync.Map // string to weak.Pointer[Model]
 	latestByGroup *lru.Cache[uint64, *Model]
+	// byURL holds the latest candidates and evaluated models. It is nil unless clients share models.
+	byURL *lru.Cache[string, *Model]
 }
 
 func newModelCache(sharesModels bool) *modelCache {
-	groupCount := 1
+	// lru.New fails only for a size below 1.
+	cache, groupCount := &modelCache{}, 1
 	if sharesModels {
 		groupCount = sharedModelCount
+		cache.byURL, _ = lru.New[string, *Model](sharedModelCount)
 	}
-	latestByGroup, _ := lru.New[uint64, *Model](groupCount) // It fails only for a size below 1.
-	return &modelCache{latestByGroup: latestByGroup}
+	cache.latestByGroup, _ = lru.New[uint64, *Model](groupCount)
+	return cache
+}
+
+func (m *modelCache) findNamedModel(url string) (model *Model) {
+	if m.byURL != nil {
+		model, _ = m.byURL.Get(url)
+	}
+	return model
+}
+
+func (m *modelCache) addNamedModel(url string, model *Model) {
+	if m.byURL != nil {
+		m.byURL.Add(url, model)
+	}
 }
 
 func (m *modelCache) findModel(etag string) *Model {

@@ -17,8 +17,8 @@ type Trainer struct {
 	ComputeGradient func(reference Parameters) (Parameters, error)
 	// Train changes parameters in place, and returns the number of examples that it used.
 	Train func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
-	// Evaluate, if set, returns the loss on data that Train does not use. It must not modify parameters.
-	Evaluate func(parameters Parameters) (float32, error)
+	// Evaluate, if set, returns the loss on data that Train does not use. It selects Round.Best, and the cluster's releases.
+	Evaluate EvaluateFunc
 	// LocalModel, if set, is a model that was trained on this client's data alone.
 	// The operator sees the share of each group's clients for which it beats the served model.
 	LocalModel Parameters
@@ -44,7 +44,7 @@ type Round struct {
 	BestSource ModelSource
 }
 
-// RunRound computes the signature, checks in, trains, uploads, and selects the best model.
+// RunRound computes the signature, checks in, evaluates, trains, uploads, and selects the best model.
 // If only the upload fails, it returns the round together with the error.
 func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) {
 	if trainer.ComputeGradient == nil || trainer.Train == nil {
@@ -58,11 +58,11 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	if err != nil {
 		return nil, err
 	}
-	assignment, err := c.CheckIn(ctx, signature)
+	assignment, err := c.CheckInAndEvaluate(ctx, signature, trainer.Evaluate)
 	if err != nil {
 		return nil, err
 	}
-	update := Update{Trained: assignment.Parameters.Clone(), Signature: signature}
+	update := Update{Trained: assignment.TrainingParameters.Clone(), Signature: signature}
 	if update.ExampleCount, err = trainer.Train(update.Trained, assignment.ClientConfig); err != nil {
 		return nil, fmt.Errorf("train: %w", err)
 	}

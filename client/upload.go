@@ -23,7 +23,7 @@ var ErrUploadPending = errors.New("an upload is pending")
 
 // Update is the result of local training.
 type Update struct {
-	// Exactly one of Trained, Delta and EncodedDelta is set. Delta is Trained minus the assignment's parameters.
+	// Exactly one of Trained, Delta and EncodedDelta is set. Delta is Trained minus Assignment.TrainingParameters.
 	Trained, Delta Parameters
 	EncodedDelta   *EncodedDelta
 	Signature      []float32
@@ -40,7 +40,7 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	if assignment == nil || assignment.Ticket == "" {
 		return api.Receipt{}, errors.New("an upload requires the assignment of a check-in with a signature")
 	}
-	body, err := c.cluster.encodeUpdate(assignment.Model, update)
+	body, err := c.cluster.encodeUpdate(cmp.Or(assignment.candidate, assignment.Model), update)
 	if err != nil {
 		return api.Receipt{}, err
 	}

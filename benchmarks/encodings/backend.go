@@ -60,19 +60,27 @@ func (b *encodedBackend) setEncodings(triple string) (err error) {
 
 func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
 	checkIn.Signature = b.signature.roundTrip(checkIn.Signature)
+	if evaluate := checkIn.Evaluate; evaluate != nil {
+		checkIn.Evaluate = func(parameters []float32) float32 { return evaluate(b.downloadModel(parameters)) }
+	}
 	assignment, err := b.Backend.CheckIn(ctx, checkIn)
 	if err != nil {
 		return assignment, err
 	}
-	served := assignment.Parameters
-	decode, _ := b.downloads.LoadOrStore(&served[0], sync.OnceValue(func() []float32 {
-		if b.packsDownloads {
-			return roundTripPackedModel(b.task, served)
+	for _, parameters := range []*[]float32{&assignment.Parameters, &assignment.TrainingParameters} {
+		if shared := *parameters; shared != nil {
+			decode, _ := b.downloads.LoadOrStore(&shared[0], sync.OnceValue(func() []float32 { return b.downloadModel(shared) }))
+			*parameters = decode.(func() []float32)()
 		}
-		return b.roundTripModel(served, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape) })
-	}))
-	assignment.Parameters = decode.(func() []float32)()
+	}
 	return assignment, nil
+}
+
+func (b *encodedBackend) downloadModel(parameters []float32) []float32 {
+	if b.packsDownloads {
+		return roundTripPackedModel(b.task, parameters)
+	}
+	return b.roundTripModel(parameters, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape) })
 }
 
 func (b *encodedBackend) Upload(ctx context.Context, upload simulate.Upload) error {

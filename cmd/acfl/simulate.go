@@ -33,7 +33,7 @@ const (
 type simulation struct {
 	cluster                                  clusterFlags
 	seed                                     uint64
-	epochSeconds                             float64
+	epochSeconds, uncheckedShare             float64
 	encoding                                 string
 	grouping                                 grouping.Config
 	isInProcess, hasBaselines, hasComparison bool
@@ -80,6 +80,7 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 	flags.BoolVar(&s.hasComparison, "compare", false, "also run the baselines, FedAdam, FedBuff, IFCA, RPCL and AFCL's cooperative rule")
 	flags.BoolVar(&s.isInProcess, "in-process", false, "run the grouping code without a cluster; the result is then deterministic")
 	flags.Float64Var(&s.epochSeconds, "epoch-seconds", simulate.DefaultEpochSeconds, "simulated time between epochs")
+	flags.Float64Var(&s.uncheckedShare, "unchecked-share", 0, "share of clients that take no part in the release check")
 	flags.StringVar(&s.encoding, "encoding", "", "wire encoding: f32, f16, bf16, i8 or packed (default: the client library's)")
 	flags.StringSliceVar(&groupingSettings, "grouping", nil, "`key=value` settings of the configuration file's [grouping] section")
 	source.registerFlags(command)
@@ -92,6 +93,9 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 func (s *simulation) validateFlags(groupingSettings []string) error {
 	if !(s.epochSeconds >= minEpochSeconds) {
 		return fmt.Errorf("--epoch-seconds is %v, expected at least %d", s.epochSeconds, minEpochSeconds)
+	}
+	if !(s.uncheckedShare >= 0 && s.uncheckedShare <= 1) {
+		return fmt.Errorf("--unchecked-share is %v, expected 0 to 1", s.uncheckedShare)
 	}
 	if _, err := tensor.GetDType(cmp.Or(api.Encoding(s.encoding), api.EncodingF32)); err != nil {
 		return fmt.Errorf("--encoding: %w", err)
@@ -135,7 +139,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 		backend = cluster
 	}
 	run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{
-		EpochSeconds: s.epochSeconds, OnEpoch: simulate.NewProgressPrinter(ctx, backend, log),
+		EpochSeconds: s.epochSeconds, UncheckedShare: s.uncheckedShare, HasLossHistories: true, OnEpoch: simulate.NewProgressPrinter(ctx, backend, log),
 	})
 	if err != nil {
 		return err

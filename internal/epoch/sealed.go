@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -83,12 +84,24 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		update.Client = grouping.ClientKey(record.Client)
 		update.Group = view.ResolveGroup(record.Group).Id
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
+		update.IsBaseLagging, update.IsEvaluator = record.BaseLagging, record.Evaluator
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	for _, erasure := range view.ListSealedErasures() {
 		sealed.erasedClients = append(sealed.erasedClients, grouping.ClientKey(erasure.Client))
 	}
-	sealed.plan = state.PlanEpoch(sealed.updates, catalog.ConvertToSeconds(view.GetSealedTaskTime()))
+	sealed.plan = state.PlanEpoch(sealed.updates, decodeReports(view), catalog.ConvertToSeconds(view.GetSealedTaskTime()))
 	sealed.changedBytes = sealed.plan.EstimateChangedBytes()
 	return sealed, nil
+}
+
+func decodeReports(view *ledger.View) []check.Report {
+	reports := make([]check.Report, len(view.SealedReports))
+	for index, record := range view.SealedReports {
+		reports[index] = check.Report{
+			Request: check.Request{Group: record.Group, Trial: record.Trial, Neighbor: record.Neighbor, TaskTime: record.TaskTime},
+			Client:  grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
+		}
+	}
+	return reports
 }

@@ -56,7 +56,7 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 	}
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
 	s.sliceSum = newSliceSum(s.sealed, indexes)
-	s.sealed.plan, s.sealed.sums = state.PlanEpoch(s.sealed.updates, 0), map[uint64]*sliceSum{1: s.sliceSum}
+	s.sealed.plan, s.sealed.sums = state.PlanEpoch(s.sealed.updates, nil, 0), map[uint64]*sliceSum{1: s.sliceSum}
 	s.freeModelBytes = maxModelCount * s.sealed.plan.CountDeltaSumBytes()
 	for index, body := range s.bodies {
 		require.NoError(t, s.addUpdate(s.sealed, index, body, false))

@@ -64,7 +64,7 @@ func (l *Ledger) Load(reader kv.Reader) error {
 	if err := checkFormatVersion("stored ledger", l.view.Control.FormatVersion); err != nil {
 		return err
 	}
-	if err := l.loadLineage(reader); err != nil {
+	if err := errors.Join(l.loadLineage(reader), l.loadSealedReports(reader)); err != nil {
 		return err
 	}
 	return scanRecords(reader, []byte{updateBatchPrefix}, nil, func(key []byte, batch *ledgerpb.UpdateBatch) bool {
@@ -101,6 +101,8 @@ func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.Command_AcceptBatch:
 		result.Verdicts, err = l.acceptBatch(store, kind.AcceptBatch)
+	case *ledgerpb.Command_Report:
+		err = l.addReport(store, kind.Report)
 	case *ledgerpb.Command_Seal:
 		err = l.sealEpoch(store, kind.Seal)
 	case *ledgerpb.Command_Publish:

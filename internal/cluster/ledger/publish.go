@@ -21,7 +21,7 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	l.updateControl(store, func(control *ledgerpb.Control) { control.Sealed = seal })
 	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
 	l.sealedKeys, l.openKeys = l.openKeys, nil
-	return nil
+	return l.loadSealedReports(store)
 }
 
 func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
@@ -58,6 +58,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 		store.Delete(key)
 	}
 	l.view.SealedUpdates, l.sealedKeys = nil, nil
+	l.deleteSealedReports(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Sealed = nil
 		control.PendingOperations = control.PendingOperations[len(publish.Outcomes):]

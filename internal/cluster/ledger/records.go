@@ -18,6 +18,7 @@ import (
 //	"G"                                    Catalog
 //	"N"                                    Counters
 //	"u" | index of the last update (8)     UpdateBatch
+//	"r" | epoch (8) | client key (16)      Report
 //	"o" | operation ID (16)                Outcome
 //	"c" | namespace (4) | client key (16)  Client
 //	"e" | namespace (4) | sequence (8)     Event
@@ -30,6 +31,7 @@ var (
 
 const (
 	updateBatchPrefix = 'u'
+	reportPrefix      = 'r'
 	outcomePrefix     = 'o'
 	clientPrefix      = 'c'
 	eventPrefix       = 'e'

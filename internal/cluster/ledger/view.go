@@ -14,6 +14,8 @@ type View struct {
 	Counters Counters
 	// SealedUpdates are the updates of Control.Sealed, in the order of acceptance.
 	SealedUpdates []*ledgerpb.Update
+	// SealedReports are its reports, in order of client key.
+	SealedReports []*ledgerpb.Report
 
 	lineage
 }

@@ -49,6 +49,8 @@ type Update struct {
 	// Staleness is the released mass that the model of BaseVersion lacks.
 	Staleness   float64
 	BaseVersion uint64
+	// IsBaseLagging becomes Base.Lagging.
+	IsBaseLagging bool
 	// IsExcluded marks a delta that says nothing about the served model, and IsMisaligned one that is probably negated or random.
 	IsExcluded, IsMisaligned bool
 }

@@ -56,9 +56,9 @@ func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {
 	return grouping.UnmarshalSeed(s.ID, s.State, centroid)
 }
 
-// addPeriodicCheckpoint saves the model that the group serves at version, unless the hour of taskTime has a checkpoint.
+// addPeriodicCheckpoint saves model, which the group served at version, unless the hour of taskTime has a checkpoint.
 // If the checkpoint of a fold has that version, it waits for the next release, since a rollback selects by version.
-func (g *Group) addPeriodicCheckpoint(version uint64, taskTime float64) {
+func (g *Group) addPeriodicCheckpoint(model Vector, version uint64, taskTime float64) {
 	hasCheckpoint := slices.ContainsFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool {
 		if checkpoint.Fold != nil {
 			return checkpoint.Version == version
@@ -66,13 +66,13 @@ func (g *Group) addPeriodicCheckpoint(version uint64, taskTime float64) {
 		return int(checkpoint.TaskTime/secondsPerHour) == int(taskTime/secondsPerHour)
 	})
 	if !hasCheckpoint {
-		g.addCheckpoint(version, taskTime, nil)
+		g.addCheckpoint(model, version, taskTime, nil)
 	}
 }
 
-// addCheckpoint saves the served model, and drops the checkpoints that are no longer kept.
-func (g *Group) addCheckpoint(version uint64, taskTime float64, fold *Fold) {
-	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: g.Vectors[ServedModel], Fold: fold})
+// addCheckpoint saves a served model, and drops the checkpoints that are no longer kept.
+func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fold *Fold) {
+	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: model, Fold: fold})
 	var folds, hourly, daily []*Checkpoint
 	for _, checkpoint := range g.Checkpoints {
 		if checkpoint.Fold != nil {

@@ -63,6 +63,9 @@ type SplitFinder func(pool *grouping.Pool, group uint64) (grouping.Intent, error
 
 // ApplyOperation carries out an operator's request on a group. It returns at least one event, unless it fails or is a rename.
 func (e *Editor) ApplyOperation(ctx context.Context, operation api.Operation, findSplit SplitFinder) ([]Event, error) {
+	if operation.Type.IsReleaseControl() && (operation.Group == 0 || e.state.Groups[operation.Group] != nil) {
+		return e.controlReleases(operation)
+	}
 	if e.state.Groups[operation.Group] == nil {
 		return nil, newRejection("group %d is not a live group", operation.Group)
 	}
@@ -136,7 +139,7 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		if err != nil {
 			return nil, fmt.Errorf("split group %d: %w", change.Group, err)
 		}
-		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion}
+		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion, Check: parent.Check.NewChild()}
 	case change.Successor != 0:
 		if err := e.foldGroup(ctx, previous, change); err != nil {
 			return nil, fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
@@ -158,7 +161,7 @@ func (e *Editor) replacePool(pool *grouping.Pool) {
 }
 
 // foldGroup carries out a merge or a retirement. previous is the pool before it.
-// It serves a mix of the two served models, and keeps the buffered updates of both for an ordinary release.
+// The mix of the two candidates becomes the candidate. It keeps the buffered updates of both for an ordinary release.
 func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change grouping.Change) (err error) {
 	folded, successor := e.state.Groups[change.Group], e.state.Groups[change.Successor].clone()
 	// Retirements of unused initial seeds would evict the checkpoints of real merges.
@@ -166,7 +169,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	isUsed := change.Type == api.EventMerge || state.Support+state.Optimizer.ReleasedMass > 0
 	if isUsed {
 		// The checkpoint holds the served model, and so none of the unreleased updates.
-		successor.addCheckpoint(e.state.Version, e.state.TaskTime, &Fold{
+		successor.addCheckpoint(successor.Vectors[ServedModel], e.state.Version, e.state.TaskTime, &Fold{
 			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
 		})
 	}
@@ -177,12 +180,15 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		return err
 	}
 	if isUsed {
-		model, err := mixVectors(ctx, successor.Vectors[ServedModel], folded.Vectors[ServedModel], change.FoldWeight)
+		model, err := mixVectors(ctx, successor.Vectors[CandidateModel], folded.Vectors[CandidateModel], change.FoldWeight)
 		if err != nil {
 			return err
 		}
 		// The fold has just cloned the successor's seed, so nothing else refers to its state.
-		successor.serveModel(e.state.Pool.GetSeed(change.Successor).GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
+		seed := e.state.Pool.GetSeed(change.Successor)
+		successor.replaceCandidate(seed.GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
+		successor.beginLag(e.state.Version, seed.GetReleasedMass())
+		successor.submitCandidate(e.state.isChecked(successor), seed.GetReleasedMass(), e.state.Version, e.state.TaskTime)
 		delete(successor.Vectors, statisticsSum)
 	}
 	e.state.Groups[change.Successor] = successor

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -17,6 +18,7 @@ type Epoch struct {
 	plan       *grouping.Plan
 	statistics statisticsPlan
 	updates    []grouping.Update
+	reports    []check.Report
 	// batches and isReleasePlanned are keyed by group.
 	batches          map[uint64]aggregator.Batch
 	isReleasePlanned map[uint64]bool
@@ -28,9 +30,9 @@ type Epoch struct {
 }
 
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
-func (s *State) PlanEpoch(updates []grouping.Update, taskTime float64) *Epoch {
+func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, taskTime float64) *Epoch {
 	epoch := &Epoch{
-		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates,
+		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates, reports: reports,
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
 	}

@@ -2,15 +2,22 @@ package engine
 
 import "github.com/acfl/acfl/internal/learn/grouping"
 
-// Base identifies the served model that a client trains from. It travels in the client's ticket.
+// Base identifies the model that a client trains from. It travels in the client's ticket.
 type Base struct {
 	Group, Version uint64
 	// Mass is the absorbed mass that the model holds, from which staleness is counted.
 	Mass float64
+	// IsLagging is set for a served model that differs from the candidate. Any other base is the candidate.
+	IsLagging bool
+	// IsEvaluator is set if the client offered to evaluate.
+	IsEvaluator bool
 }
 
 // GetBase returns the Base of the model that the live group serves.
 func (s *State) GetBase(group uint64) Base {
+	if lag := s.Groups[group].Check.Lag; lag != nil {
+		return Base{Group: group, Version: s.Version, Mass: lag.ServedMass, IsLagging: true}
+	}
 	return Base{Group: group, Version: s.Version, Mass: s.Pool.GetSeed(group).GetReleasedMass()}
 }
 
@@ -35,6 +42,8 @@ func (s *State) EvaluateUpdate(upload Upload, outcome grouping.Outcome) grouping
 		BaseGroup:        upload.Base.Group,
 		BaseVersion:      upload.Base.Version,
 		BaseMass:         upload.Base.Mass,
+		IsBaseLagging:    upload.Base.IsLagging,
+		IsEvaluator:      upload.Base.IsEvaluator,
 		StalenessSeconds: float32(max(upload.StalenessSeconds, 0)),
 		DeltaNorm:        upload.DeltaNorm,
 		ExampleCount:     upload.ExampleCount,

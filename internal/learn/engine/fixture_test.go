@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -49,16 +50,16 @@ func (c *testTask) newUpdates(count int, group uint64, base Base, delta Delta) [
 	return updates
 }
 
-func (c *testTask) planEpoch(updates []testUpdate) *Epoch {
+func (c *testTask) planEpoch(updates []testUpdate, reports ...check.Report) *Epoch {
 	var records []grouping.Update
 	for _, update := range updates {
 		records = append(records, update.Update)
 	}
-	return c.PlanEpoch(records, c.TaskTime)
+	return c.PlanEpoch(records, reports, c.TaskTime)
 }
 
-func (c *testTask) runEpoch(updates []testUpdate) {
-	epoch, groups := c.planEpoch(updates), map[uint64]*Group{}
+func (c *testTask) runEpoch(updates []testUpdate, reports ...check.Report) {
+	epoch, groups := c.planEpoch(updates, reports...), map[uint64]*Group{}
 	var seeds []*grouping.Seed
 	for id := range c.Groups {
 		sums := Sums{}

@@ -10,7 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// releaseModel takes the optimizer's step, and serves the result.
+// releaseModel takes the optimizer's step, and makes the result the candidate.
 func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Group, aggregate *aggregator.Aggregate) error {
 	state, geometry, reader := seed.GetState().Optimizer, e.previous.Layout.Geometry, &vectorReader{ctx: ctx}
 	fit := e.getHierarchy().FitPrior(seed, aggregate.Mass)
@@ -18,7 +18,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 	base := group.computeMeanBase(reader, state, aggregate)
 	release := optimizer.Release{
 		Aggregate: aggregate, Geometry: geometry, Base: base,
-		Served: reader.readVector(group.Vectors[ServedModel]), Trailing: reader.readVector(group.Vectors[trailingModel], Values(base)),
+		Served: reader.readVector(group.Vectors[CandidateModel]), Trailing: reader.readVector(group.Vectors[trailingModel], Values(base)),
 		Moments:      reader.readVector(group.Vectors[secondMoments], make(Values, geometry.CountRows())),
 		Prior:        &optimizer.Prior{Model: prior, Movement: e.computePriorMovement(reader, seed, group), OwnShare: ownShare, Precision: fit.Precision},
 		Support:      seed.GetState().Support,
@@ -34,8 +34,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 	tensor.Axpy(ownShare, release.Served, prior)
 	tensor.Axpy(-ownShare, previousModel, prior)
 
-	group.addPeriodicCheckpoint(e.previous.Version, e.previous.TaskTime)
-	group.serveModel(state, Values(release.Served), e.version, e.taskTime)
+	group.replaceCandidate(state, Values(release.Served), e.version, e.taskTime)
 	group.Vectors[trailingModel], group.Vectors[secondMoments], group.Vectors[priorModel] = Values(release.Trailing), Values(release.Moments), Values(prior)
 	return nil
 }
@@ -49,11 +48,11 @@ func (s *State) computeTaskStepSize() float64 {
 }
 
 // computePrior returns the model that the hierarchy predicts for a group, and the share that the group's own model has in it.
-// It reads only served models, so it passes on nothing that clients could not already see.
+// It reads only candidates, so it passes on nothing that clients could not already see.
 func (e *Epoch) computePrior(reader *vectorReader, id uint64, relatives []*optimizer.Term) (prior []float32, ownShare float32) {
 	prior, trunkShare := make([]float32, e.previous.Layout.ParameterCount), 1.0
 	for _, relative := range relatives {
-		reader.addVector(relative.Coefficient, e.previous.Groups[relative.Group].Vectors[ServedModel], prior)
+		reader.addVector(relative.Coefficient, e.previous.Groups[relative.Group].Vectors[CandidateModel], prior)
 		trunkShare -= relative.Coefficient
 	}
 	tensor.Axpy(float32(trunkShare), e.computeTrunk(reader), prior)
@@ -84,7 +83,7 @@ func (e *Epoch) computeTrunk(reader *vectorReader) []float32 {
 	}
 	trunk := make([]float32, e.previous.Layout.ParameterCount)
 	for _, term := range e.getHierarchy().Trunk {
-		reader.addVector(term.Coefficient, e.previous.Groups[term.Group].Vectors[ServedModel], trunk)
+		reader.addVector(term.Coefficient, e.previous.Groups[term.Group].Vectors[CandidateModel], trunk)
 	}
 	if reader.err == nil {
 		e.trunk.Store(&trunk)

@@ -19,7 +19,7 @@ func (e *Epoch) planReleases() {
 	s := e.previous
 	budgetBytes := max(minReleaseBytes, releaseBytesPerSecond*(e.taskTime-s.TaskTime))
 	ids := slices.SortedFunc(maps.Keys(s.Groups), func(left, right uint64) int {
-		return cmp.Or(cmp.Compare(s.Groups[left].ReleasedVersion, s.Groups[right].ReleasedVersion), cmp.Compare(left, right))
+		return cmp.Or(cmp.Compare(s.Groups[left].Check.CandidateVersion, s.Groups[right].Check.CandidateVersion), cmp.Compare(left, right))
 	})
 	maxCount := int(math.Ceil(budgetBytes / float64(4*s.Layout.ParameterCount)))
 	e.isReleasePlanned = map[uint64]bool{}

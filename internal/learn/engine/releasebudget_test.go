@@ -15,13 +15,13 @@ func TestReleaseBudgetPrefersTheLongestWaitAndGrowsWithTime(t *testing.T) {
 	var updates []grouping.Update
 	// Group 1 has waited longest, but has nothing to release.
 	for group, releasedVersion := range map[uint64]uint64{2: 3, 3: 1, 4: 2} {
-		c.Groups[group].ReleasedVersion = releasedVersion
+		c.Groups[group].Check.CandidateVersion = releasedVersion
 		for _, update := range c.newUpdates(100, group, c.GetBase(group), nil) {
 			updates = append(updates, update.Update)
 		}
 	}
 	for elapsedSeconds, expected := range map[float64][]uint64{2: {3, 4}, 60: {2, 3, 4}} {
-		released := slices.Sorted(maps.Keys(c.PlanEpoch(updates, elapsedSeconds).isReleasePlanned))
+		released := slices.Sorted(maps.Keys(c.PlanEpoch(updates, nil, elapsedSeconds).isReleasePlanned))
 		if !slices.Equal(released, expected) {
 			t.Errorf("an epoch of %v s releases groups %v, expected %v", elapsedSeconds, released, expected)
 		}

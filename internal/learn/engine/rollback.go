@@ -60,7 +60,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 
 func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, evidence []byte) {
 	group := r.state.Groups[id].clone()
-	group.Vectors, group.ReleasedVersion = newVectors(model), r.state.Version
+	group.Vectors, group.ReleasedVersion, group.Check = newVectors(model), r.state.Version, group.Check.Restart(r.state.Version)
 	r.state.Groups[id] = group
 	r.replacePool(r.state.Pool.DiscardModels(id, firstDiscardedVersion, r.state.Version))
 	r.events = append(r.events, Event{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence})
@@ -113,7 +113,9 @@ func (r *rollback) restoreGroup(seed *grouping.Seed, model Vector) {
 	savedID := seed.ID
 	seed.ID, seed.Pinned = r.state.NextSeedID, true
 	r.replacePool(r.state.Pool.AddGroup(seed))
-	r.state.Groups[seed.ID] = &Group{Vectors: newVectors(model), CreatedVersion: r.state.Version, ReleasedVersion: r.state.Version}
+	r.state.Groups[seed.ID] = &Group{
+		Vectors: newVectors(model), CreatedVersion: r.state.Version, ReleasedVersion: r.state.Version, Check: r.state.Groups[r.group].Check.Restart(r.state.Version),
+	}
 	r.events = append(r.events, Event{Type: api.EventSplit, ByOperator: true, Group: r.group, Child: seed.ID, Evidence: encodeRestoredGroup(savedID), RestoredGroup: savedID})
 }
 

@@ -54,7 +54,7 @@ func TestRollbackPastMergeLeavesOneGroupForEachCommunity(t *testing.T) {
 
 func (c *testTask) isDiscarded(base Base, group uint64) bool {
 	updates := []grouping.Update{c.newUpdates(1, group, base, nil)[0].Update}
-	c.PlanEpoch(updates, c.TaskTime)
+	c.PlanEpoch(updates, nil, c.TaskTime)
 	return updates[0].IsBaseDiscarded
 }
 

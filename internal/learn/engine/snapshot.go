@@ -10,24 +10,59 @@ import (
 	"github.com/acfl/acfl/internal/learn/optimizer"
 )
 
-// snapshotPrefix starts the name of a former served model, from which a stale update's base is interpolated.
-const snapshotPrefix = "snapshot_"
+// These start the names of a former candidate, and of a former served model that lagged behind the candidate.
+const snapshotPrefix, laggingSnapshotPrefix = "snapshot_", "lagging_"
 
-func formatSnapshotName(firstVersion uint64) string {
-	return snapshotPrefix + strconv.FormatUint(firstVersion, 10)
+// modelHistory holds the kept versions of a model that clients train from. A stale update's base is interpolated from them.
+type modelHistory struct {
+	currentName, snapshotPrefix string
+	currentVersion              uint64
+	snapshots                   optimizer.Snapshots
 }
 
-// serveModel replaces the served model from version on, and keeps the old one as a snapshot.
-func (g *Group) serveModel(state *optimizer.State, model Vector, version uint64, taskTime float64) {
-	if g.ReleasedVersion < version {
-		g.Vectors[formatSnapshotName(g.ReleasedVersion)] = g.Vectors[ServedModel]
-		state.AddSnapshot(&optimizer.Snapshot{FirstVersion: g.ReleasedVersion, LastVersion: version - 1, ReplacedAt: taskTime})
-		maps.DeleteFunc(g.Vectors, func(name string, _ Vector) bool {
-			hasName := func(snapshot *optimizer.Snapshot) bool { return formatSnapshotName(snapshot.FirstVersion) == name }
-			return strings.HasPrefix(name, snapshotPrefix) && !slices.ContainsFunc(state.Snapshots, hasName)
-		})
+func (g *Group) getCandidateHistory(state *optimizer.State) modelHistory {
+	return modelHistory{CandidateModel, snapshotPrefix, g.Check.CandidateVersion, state.Snapshots}
+}
+
+func (g *Group) getLaggingHistory() modelHistory {
+	return modelHistory{ServedModel, laggingSnapshotPrefix, g.ReleasedVersion, g.Check.LaggingSnapshots}
+}
+
+func (g *Group) getHistory(state *optimizer.State, isLagging bool) modelHistory {
+	if isLagging {
+		return g.getLaggingHistory()
 	}
-	g.Vectors[ServedModel], g.ReleasedVersion = model, version
+	return g.getCandidateHistory(state)
+}
+
+func (h modelHistory) formatSnapshotName(firstVersion uint64) string {
+	return h.snapshotPrefix + strconv.FormatUint(firstVersion, 10)
+}
+
+// addSnapshot keeps the current model of history, which version is about to replace, and returns the new snapshots.
+func (g *Group) addSnapshot(history modelHistory, version uint64, taskTime float64) optimizer.Snapshots {
+	if history.currentVersion == version {
+		return history.snapshots
+	}
+	g.Vectors[history.formatSnapshotName(history.currentVersion)] = g.Vectors[history.currentName]
+	history.snapshots = history.snapshots.AddSnapshot(&optimizer.Snapshot{FirstVersion: history.currentVersion, LastVersion: version - 1, ReplacedAt: taskTime})
+	g.dropUnlistedSnapshots(history)
+	return history.snapshots
+}
+
+func (g *Group) dropUnlistedSnapshots(history modelHistory) {
+	maps.DeleteFunc(g.Vectors, func(name string, _ Vector) bool {
+		hasName := func(snapshot *optimizer.Snapshot) bool {
+			return history.formatSnapshotName(snapshot.FirstVersion) == name
+		}
+		return strings.HasPrefix(name, history.snapshotPrefix) && !slices.ContainsFunc(history.snapshots, hasName)
+	})
+}
+
+// replaceCandidate makes model the candidate from version on. Only the release check serves it.
+func (g *Group) replaceCandidate(state *optimizer.State, model Vector, version uint64, taskTime float64) {
+	state.Snapshots = g.addSnapshot(g.getCandidateHistory(state), version, taskTime)
+	g.Vectors[CandidateModel], g.Check.CandidateVersion = model, version
 }
 
 // interpolateBases expresses bases by the models that the group keeps, each named by its first version.
@@ -35,12 +70,16 @@ func (g *Group) serveModel(state *optimizer.State, model Vector, version uint64,
 // An update that was trained from another group's model counts as trained from this group's of the same version. That is exact
 // for the child of a split, which has its parent's snapshots. Otherwise it keeps a faulty group's model out of this one.
 func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Base) (kept []*aggregator.Base) {
-	weights := map[uint64]float64{}
-	for _, base := range bases {
-		state.InterpolateModel(base.Version, g.ReleasedVersion, func(firstVersion uint64, share float64) { weights[firstVersion] += share * base.Weight })
-	}
-	for _, version := range slices.Sorted(maps.Keys(weights)) {
-		kept = append(kept, &aggregator.Base{Version: version, Weight: weights[version]})
+	for _, isLagging := range []bool{false, true} {
+		history, weights := g.getHistory(state, isLagging), map[uint64]float64{}
+		for _, base := range bases {
+			if base.Lagging == isLagging {
+				history.snapshots.InterpolateModel(base.Version, history.currentVersion, func(firstVersion uint64, share float64) { weights[firstVersion] += share * base.Weight })
+			}
+		}
+		for _, version := range slices.Sorted(maps.Keys(weights)) {
+			kept = append(kept, &aggregator.Base{Version: version, Weight: weights[version], Lagging: isLagging})
+		}
 	}
 	return kept
 }
@@ -49,9 +88,10 @@ func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Bas
 func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, aggregate *aggregator.Aggregate) []float32 {
 	mean := make([]float32, len(aggregate.DeltaSum))
 	for _, base := range g.interpolateBases(state, aggregate.Bases) {
-		name := formatSnapshotName(base.Version)
-		if base.Version == g.ReleasedVersion {
-			name = ServedModel
+		history := g.getHistory(state, base.Lagging)
+		name := history.formatSnapshotName(base.Version)
+		if base.Version == history.currentVersion {
+			name = history.currentName
 		}
 		reader.addVector(base.Weight/aggregate.CoefficientSum, g.Vectors[name], mean)
 	}

@@ -3,7 +3,7 @@
 //	evaluate    State.EvaluateUpdate   reduces an upload to the numbers that the plan needs
 //	plan        State.PlanEpoch        derives each update's coefficients from those numbers
 //	accumulate  Epoch.AddDelta         adds the updates' vectors to sums, in any order and on any node
-//	step        Epoch.StepSeed         advances one seed from its sums, and releases its model
+//	step        Epoch.StepSeed         advances one seed from its sums, and releases what its reports have passed
 //	edit        Editor                 merges, splits, retires and rolls back groups
 //
 // A node and the in-process simulator only move data between these calls. The engine reads no clock, and its
@@ -14,7 +14,10 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -49,12 +52,13 @@ type State struct {
 
 // Group holds the models of a seed that serves clients. It is immutable once it is in a State.
 type Group struct {
-	// Vectors always has ReleasedSum and ServedModel. A driver stores every entry, whatever its name and length.
+	// Vectors always has ReleasedSum, ServedModel and CandidateModel. A driver stores every entry, whatever its name and length.
 	Vectors map[string]Vector
 	// ReleasedVersion is the version at which ServedModel last changed.
 	CreatedVersion, ReleasedVersion uint64
 	// Checkpoints are in order of version.
 	Checkpoints []*Checkpoint
+	Check       *check.State
 }
 
 // NewState returns version 0 of a task, in which every group has initialModel.
@@ -62,7 +66,7 @@ func NewState(config grouping.Config, layout Layout, initialModel Vector, random
 	seeds := grouping.NewInitialSeeds(config, layout.SignatureSize, randomSeed)
 	state := &State{Layout: layout, NextSeedID: uint64(len(seeds) + 1), Pool: grouping.NewPool(config, seeds), Groups: map[uint64]*Group{}}
 	for _, seed := range state.Pool.ListGroups() {
-		state.Groups[seed.ID] = &Group{Vectors: newVectors(initialModel)}
+		state.Groups[seed.ID] = &Group{Vectors: newVectors(initialModel), Check: &check.State{}}
 	}
 	return state
 }
@@ -71,6 +75,7 @@ func NewState(config grouping.Config, layout Layout, initialModel Vector, random
 func (g *Group) clone() *Group {
 	next := *g
 	next.Vectors, next.Checkpoints = maps.Clone(g.Vectors), slices.Clone(g.Checkpoints)
+	next.Check = proto.CloneOf(g.Check)
 	return &next
 }
 
@@ -93,6 +98,7 @@ func (s *State) ListGroups(getAppliedCount func(group uint64) uint64) api.GroupL
 			ReleasedVersion:    group.ReleasedVersion,
 			Pinned:             seed.Pinned,
 			GroupStatistics:    seed.Summarize(s.TaskTime),
+			Release:            s.DescribeRelease(seed.ID),
 			Checkpoints:        checkpoints,
 		})
 	}

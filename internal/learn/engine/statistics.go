@@ -56,7 +56,7 @@ func (s *State) planStatistics(updates []grouping.Update) statisticsPlan {
 	clientLimit := max(maxStatisticsClients, s.Pool.GetConfig().MinReleaseClients)
 	for index, update := range updates {
 		round, contributor := plan.rounds[update.Group], update.Client.GetContributorID()
-		isBaseCurrent := update.BaseGroup == update.Group && update.BaseVersion >= round.FirstVersion
+		isBaseCurrent := update.BaseGroup == update.Group && !update.IsBaseLagging && update.BaseVersion >= round.FirstVersion
 		if isBaseCurrent && len(round.Contributors) < clientLimit && !slices.Contains(round.Contributors, contributor) {
 			round.Contributors, plan.isCounted[index] = append(round.Contributors, contributor), true
 		}
@@ -88,11 +88,11 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	}
 	hasEnoughClients := len(round.Contributors) >= e.previous.Pool.GetConfig().MinReleaseClients
 	// If clients change only the statistics, the optimizer has nothing to release.
-	isReleased := group.ReleasedVersion == e.version || hasEnoughClients && seed.GetState().Aggregator.Buffer.Mass == 0
+	isReleased := group.Check.CandidateVersion == e.version || hasEnoughClients && seed.GetState().Aggregator.Buffer.Mass == 0
 	if err := group.addToVector(ctx, statisticsSum, 1, sums[statisticsSum]); err != nil || !isReleased && !isNewRound {
 		return err
 	}
-	model, err := e.previous.Groups[seed.ID].Vectors[ServedModel].ReadValues(ctx)
+	model, err := e.previous.Groups[seed.ID].Vectors[CandidateModel].ReadValues(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,16 +139,16 @@ func (l Layout) resetNegativeVariances(model []float32) (isChanged bool) {
 	return isChanged
 }
 
-// serveStatistics copies the statistics of model into the served model.
+// serveStatistics copies the statistics of model into the candidate.
 func (g *Group) serveStatistics(ctx context.Context, layout Layout, model []float32, version uint64) error {
-	served, err := g.Vectors[ServedModel].ReadValues(ctx)
+	served, err := g.Vectors[CandidateModel].ReadValues(ctx)
 	if err != nil {
 		return err
 	}
 	for _, statistic := range layout.Statistics {
 		copy(served[statistic.Begin:statistic.End], model[statistic.Begin:])
 	}
-	g.Vectors[ServedModel], g.ReleasedVersion = Values(served), version
+	g.Vectors[CandidateModel], g.Check.CandidateVersion = Values(served), version
 	return nil
 }
 
@@ -156,7 +156,7 @@ func (g *Group) serveStatistics(ctx context.Context, layout Layout, model []floa
 func (e *Editor) repairVariances(ctx context.Context, group *Group) error {
 	model, err := group.Vectors[ServedModel].ReadValues(ctx)
 	if err == nil && e.state.Layout.resetNegativeVariances(model) {
-		group.Vectors[ServedModel] = Values(model)
+		group.Vectors[ServedModel], group.Vectors[CandidateModel] = Values(model), Values(model)
 	}
 	return err
 }

@@ -20,7 +20,10 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err := e.stepModel(ctx, seed, group, sums); err != nil {
 		return nil, nil, err
 	}
-	return seed, group, e.stepStatistics(ctx, seed, group, sums)
+	if err := e.stepStatistics(ctx, seed, group, sums); err != nil {
+		return nil, nil, err
+	}
+	return seed, group, e.stepCheck(ctx, seed, group)
 }
 
 // BuildState returns the state after the epoch, from the results of StepSeed for every seed.

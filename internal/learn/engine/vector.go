@@ -17,7 +17,7 @@ type Vector interface {
 	ReadValues(ctx context.Context) ([]float32, error)
 }
 
-// Values is a Vector in memory. Every vector that the engine computes has this type.
+// Values is a Vector in memory. Every vector that the engine adds to a Group has this type.
 type Values []float32
 
 // ReadValues returns a copy of v.
@@ -28,11 +28,18 @@ const (
 	// ReleasedSum is the initial model plus every released delta times its coefficient, and BufferedSum, if present,
 	// is the same sum of the other applied deltas. Together they are the working model, which no optimizer state enters.
 	ReleasedSum, BufferedSum = "working", aggregator.DeltaSum
-	// ServedModel is the model that clients receive.
-	ServedModel = "served"
+	// ServedModel is the model that clients deploy, and CandidateModel the one that the optimizer steps.
+	ServedModel, CandidateModel = "served", "candidate"
+	// frozenModel is the candidate of the open trial. passedModel awaits an operator's approval.
+	frozenModel, passedModel = "frozen", "passed"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
+
+// IsDownloadable reports whether a check-in can name the vector with that name, so that every node needs it.
+func IsDownloadable(name string) bool {
+	return name == ServedModel || name == CandidateModel || name == frozenModel
+}
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
 // child of a split, the successor of a fold and a group that was rolled back all lack the vector.
@@ -47,11 +54,14 @@ type vectorPolicy struct {
 }
 
 var vectorPolicies = map[string]vectorPolicy{
-	ReleasedSum:    {startsAsModel: true, foldVectors: mixVectors},
-	ServedModel:    {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	snapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
-	secondMoments:  {isInherited: true, foldVectors: mixVectors},
-	statisticsSum:  {foldVectors: keepSuccessorVector},
+	ReleasedSum:           {startsAsModel: true, foldVectors: mixVectors},
+	ServedModel:           {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	CandidateModel:        {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	frozenModel:           {foldVectors: keepSuccessorVector},
+	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
+	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
+	secondMoments:         {isInherited: true, foldVectors: mixVectors},
+	statisticsSum:         {foldVectors: keepSuccessorVector},
 }
 
 // newVectors returns the vectors of a group that starts from model.

@@ -56,6 +56,8 @@ type Update struct {
 	BaseMass  float64
 	// BaseVersion is the version of the check-in, or 0 if the ingress did not record it.
 	BaseVersion uint64
+	// IsBaseLagging and IsEvaluator are the flags of the engine.Base.
+	IsBaseLagging, IsEvaluator bool
 	// IsBaseDiscarded is set by PlanEpoch if a rollback has discarded the model that the client trained from.
 	IsBaseDiscarded  bool
 	StalenessSeconds float32

@@ -8,11 +8,14 @@ const (
 	snapshotLifetimeSeconds = 12 * 3600
 )
 
-// AddSnapshot records the served model that is being replaced, and drops the snapshots that are no longer kept.
+// Snapshots describe the kept former versions of one model, oldest first.
+type Snapshots []*Snapshot
+
+// AddSnapshot returns the snapshots with the model that is being replaced, and without those that are no longer kept.
 // The gaps between the kept ones grow in proportion to their age. A model that was served for long, such as
 // through a community's idle hours, would leave a long gap, and so is kept.
-func (s *State) AddSnapshot(latest *Snapshot) {
-	snapshots := append(slices.Clone(s.Snapshots), latest)
+func (s Snapshots) AddSnapshot(latest *Snapshot) Snapshots {
+	snapshots := append(slices.Clone(s), latest)
 	for len(snapshots) > 1 && latest.ReplacedAt-snapshots[1].ReplacedAt > snapshotLifetimeSeconds {
 		snapshots = snapshots[1:]
 	}
@@ -28,21 +31,21 @@ func (s *State) AddSnapshot(latest *Snapshot) {
 		}
 		snapshots = slices.Delete(snapshots, droppedIndex, droppedIndex+1)
 	}
-	s.Snapshots = snapshots
+	return snapshots
 }
 
 // InterpolateModel expresses the model that was served at version by one or two kept models, whose shares sum to 1.
 // It names each by its first version, which is servedVersion for the current one.
-func (s *State) InterpolateModel(version, servedVersion uint64, visit func(firstVersion uint64, share float64)) {
-	index, laterVersion := len(s.Snapshots), servedVersion
-	for ; index > 0 && version <= s.Snapshots[index-1].LastVersion; index-- {
-		laterVersion = s.Snapshots[index-1].FirstVersion
+func (s Snapshots) InterpolateModel(version, servedVersion uint64, visit func(firstVersion uint64, share float64)) {
+	index, laterVersion := len(s), servedVersion
+	for ; index > 0 && version <= s[index-1].LastVersion; index-- {
+		laterVersion = s[index-1].FirstVersion
 	}
 	if index == 0 || version >= laterVersion {
 		visit(laterVersion, 1)
 		return
 	}
-	earlier := s.Snapshots[index-1]
+	earlier := s[index-1]
 	share := float64(version-earlier.LastVersion) / float64(laterVersion-earlier.LastVersion)
 	visit(earlier.FirstVersion, 1-share)
 	visit(laterVersion, share)

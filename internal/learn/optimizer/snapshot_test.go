@@ -13,7 +13,7 @@ func TestSnapshotsKeepAModelThatWasServedForLong(t *testing.T) {
 		if version == idleBegin {
 			version = idleEnd
 		}
-		state.AddSnapshot(&Snapshot{FirstVersion: firstVersion, LastVersion: version, ReplacedAt: float64(version)})
+		state.Snapshots = Snapshots(state.Snapshots).AddSnapshot(&Snapshot{FirstVersion: firstVersion, LastVersion: version, ReplacedAt: float64(version)})
 	}
 	if len(state.Snapshots) > maxSnapshotCount {
 		t.Errorf("there are %d snapshots, expected at most %d", len(state.Snapshots), maxSnapshotCount)
@@ -24,7 +24,7 @@ func TestSnapshotsKeepAModelThatWasServedForLong(t *testing.T) {
 	}
 	for version := range uint64(servedVersion + 1) {
 		var model float64
-		state.InterpolateModel(version, servedVersion, func(firstVersion uint64, share float64) { model += share * countReleases(firstVersion) })
+		Snapshots(state.Snapshots).InterpolateModel(version, servedVersion, func(firstVersion uint64, share float64) { model += share * countReleases(firstVersion) })
 		if math.Abs(model-countReleases(version)) > 1e-6 {
 			t.Fatalf("the model of version %d is %v, expected %v", version, model, countReleases(version))
 		}

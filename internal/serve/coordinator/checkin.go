@@ -6,7 +6,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -37,22 +39,37 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, newBlockedProblem()
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
-	var group uint64
-	if len(request.Body) == 0 {
-		group = state.Pool.GetDefaultGroup()
-	} else {
-		signature, err := state.Task.ParseSignature(request.Body)
-		if err != nil {
-			return api.CheckInReply{}, err
-		}
-		group = state.Pool.Compete(signature).Group
-		bufferpool.PutFloats(signature)
-		if reply.Ticket, err = c.issueTicket(state, group, request.ClientID); err != nil {
-			return api.CheckInReply{}, err
-		}
+	group, err := selectGroup(state, request.Body)
+	if err != nil {
+		return api.CheckInReply{}, err
 	}
 	reply.Model, err = c.Catalog.GetServedModel(ctx, state, state.View.FindSeed(group), request.Encoding)
+	if err != nil || len(request.Body) == 0 {
+		return reply, err
+	}
+	base := state.GetBase(group)
+	if request.IsEvaluator && state.View.IsFormatActive(ledger.Format3) {
+		assignment := state.AssignApplicant(group, c.newApplicant(state, request.ClientID, client))
+		if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request, reply.BaseName); err != nil {
+			return api.CheckInReply{}, err
+		}
+		base = assignment.Base
+	}
+	reply.Ticket, err = c.issueTicket(state, base, request.ClientID)
 	return reply, err
+}
+
+// selectGroup returns the group that serves the client whose check-in has that body.
+func selectGroup(state *catalog.State, body []byte) (uint64, error) {
+	if len(body) == 0 {
+		return state.Pool.GetDefaultGroup(), nil
+	}
+	signature, err := state.Task.ParseSignature(body)
+	if err != nil {
+		return 0, err
+	}
+	defer bufferpool.PutFloats(signature)
+	return state.Pool.Compete(signature).Group, nil
 }
 
 // computeCost returns the value of api.HeaderCost. Every upload waits for the slowest holders, so a client
@@ -65,9 +82,9 @@ func (c *Coordinator) computeCost() uint64 {
 	return uint64(cost.Microseconds())
 }
 
-func (c *Coordinator) issueTicket(state *catalog.State, group uint64, clientID string) (string, error) {
+func (c *Coordinator) issueTicket(state *catalog.State, base engine.Base, clientID string) (string, error) {
 	return c.TicketKeys.Sign(ticket.Ticket{
-		Base:                 state.GetBase(group),
+		Base:                 base,
 		TaskTimeMilliseconds: state.View.Catalog.TaskTimeMilliseconds,
 		IssueTimeUnixSeconds: c.Now().Unix(),
 	}, state.Task.ID, clientID)
@@ -104,6 +121,15 @@ func (c *Coordinator) GetWorkingModel(ctx context.Context, id uint64) (api.Model
 		return api.Model{Group: group.GetId()}, err
 	}
 	return c.Catalog.GetWorkingModel(ctx, state, group)
+}
+
+// GetCandidateModel is GetGroupModel for the model that the optimizer steps.
+func (c *Coordinator) GetCandidateModel(ctx context.Context, id uint64) (api.Model, error) {
+	state, group, err := c.readGroup(ctx, id)
+	if err != nil || group.Id != id {
+		return api.Model{Group: group.GetId()}, err
+	}
+	return c.Catalog.GetCandidateModel(ctx, state, group)
 }
 
 func (c *Coordinator) readGroup(ctx context.Context, id uint64) (*catalog.State, *ledgerpb.Seed, error) {

@@ -31,6 +31,8 @@ type eventEvidence struct {
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
+	GroupCount           int           `json:"group_count"`
+	IsForced             bool          `json:"force"`
 
 	// The remaining fields decided the splits and merges of release 0.1.x.
 	Separation     float64  `json:"separation"`
@@ -72,6 +74,8 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("pinned group %s, so the reviewer does not merge, split or retire it", group)
 	case api.EventUnpin:
 		action = fmt.Sprintf("unpinned group %s", group)
+	case api.EventPause, api.EventResume, api.EventApprove:
+		action = evidence.describeReleaseControl(event.Type, group)
 	case api.EventRollback:
 		action = fmt.Sprintf("rolled group %s back to its model of version %d", group, evidence.CheckpointVersion)
 		if evidence.RestoredGroup != 0 {
@@ -98,6 +102,24 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("caused an event of type %s", event.Type)
 	}
 	return subject + " " + action + reason + "."
+}
+
+// describeReleaseControl returns the action of a pause, a resumption or an approval. group has ID 0 if that applied to all groups.
+func (e eventEvidence) describeReleaseControl(eventType api.EventType, group api.GroupLabel) string {
+	target := fmt.Sprintf("group %s", group)
+	if group.ID == 0 {
+		target = formatCount(e.GroupCount, "group")
+	}
+	switch {
+	case eventType == api.EventPause:
+		return "paused the releases of " + target
+	case eventType == api.EventResume:
+		return "resumed the releases of " + target
+	case e.IsForced:
+		return "released the latest candidate of " + target + " without a check"
+	default:
+		return "approved the waiting release of " + target
+	}
 }
 
 // describeReason returns the clause that follows "because" for a decision of the reviewer, or "".

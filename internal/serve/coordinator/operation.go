@@ -28,6 +28,11 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 	if err := validateOperation(request, state.Settings); err != nil {
 		return api.Event{}, err
 	}
+	if request.Type.IsReleaseControl() {
+		if err := c.requireFormat(ledger.Format3, "an operation of type "+string(request.Type)); err != nil {
+			return api.Event{}, err
+		}
+	}
 	operation := &ledgerpb.Operation{Id: generateID()}
 	if operation.Request, err = json.Marshal(request); err != nil {
 		return api.Event{}, err
@@ -66,7 +71,11 @@ func validateOperation(request api.Operation, settings catalog.Settings) error {
 	if err := api.ValidateGroupName(request.Name); err != nil {
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
+	if request.Type != api.EventApprove && request.IsForced {
+		return api.NewProblem(api.CodeInvalidRequest, "an operation of type %q takes no force", request.Type)
+	}
 	switch request.Type {
+	case api.EventPause, api.EventResume, api.EventApprove:
 	case api.EventSettings:
 		if _, err := settings.Patch(request.Settings); err != nil {
 			return api.NewProblem(api.CodeInvalidSettings, "%v", err)

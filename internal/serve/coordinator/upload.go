@@ -78,8 +78,8 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	if err != nil {
 		return api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}
-	if age := c.Now().Sub(time.Unix(base.IssueTimeUnixSeconds, 0)); age > c.TicketLifetime {
-		return api.NewProblem(api.CodeTicketExpired, "the ticket is %s old; the limit is %s", age.Round(time.Second), c.TicketLifetime)
+	if err := c.checkTicketAge(base.IssueTimeUnixSeconds); err != nil {
+		return err
 	}
 	if request.ExampleCount == 0 {
 		return api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
@@ -109,6 +109,14 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	}, state.Pool.Compete(parsed.Signature))
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
+	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
+	return nil
+}
+
+func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
+	if age := c.Now().Sub(time.Unix(issueTimeUnixSeconds, 0)); age > c.TicketLifetime {
+		return api.NewProblem(api.CodeTicketExpired, "the ticket is %s old; the limit is %s", age.Round(time.Second), c.TicketLifetime)
+	}
 	return nil
 }
 

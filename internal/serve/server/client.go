@@ -22,6 +22,9 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
+	if request.IsEvaluator, err = e.parseEvaluateHeader(); err != nil {
+		return err
+	}
 	maxBytes, err := s.coordinator.AdmitCheckIn(e.ctx, e.clientID)
 	if err != nil {
 		return err
@@ -43,6 +46,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if reply.Ticket != "" {
 		e.Header().Set(api.HeaderTicket, reply.Ticket)
 	}
+	e.setEvaluationHeaders(reply.Evaluation)
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)
 	e.setIntegerHeader(api.HeaderCost, reply.Cost)

@@ -116,6 +116,10 @@ func (s *Server) getWorkingModel(e *exchange) error {
 	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return s.coordinator.GetWorkingModel(e.ctx, group) })
 }
 
+func (s *Server) getCandidateModel(e *exchange) error {
+	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return s.coordinator.GetCandidateModel(e.ctx, group) })
+}
+
 // serveGroupModel replies with the model of group {id}, or redirects to the same endpoint of its successor.
 func (s *Server) serveGroupModel(e *exchange, getModel func(group uint64) (api.Model, error)) error {
 	group, err := e.parsePathInteger("id")

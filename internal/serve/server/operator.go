@@ -13,22 +13,24 @@ import (
 
 const maxJSONBytes = 1 << 20
 
-// readJSON decodes the body into document. An empty body leaves it unchanged; an unknown field is refused.
 func (s *Server) readJSON(e *exchange, document any) error {
-	return e.handleBody(s.operatorBodies, maxJSONBytes, func(body []byte) error {
-		if len(body) == 0 {
-			return nil
-		}
-		decoder := json.NewDecoder(bytes.NewReader(body))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(document); err != nil {
-			return api.NewProblem(api.CodeMalformedBody, "invalid JSON body: %v", err)
-		}
-		if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-			return api.NewProblem(api.CodeMalformedBody, "invalid JSON body: data follows the object at offset %d", decoder.InputOffset())
-		}
+	return e.handleBody(s.operatorBodies, maxJSONBytes, func(body []byte) error { return decodeJSON(body, document) })
+}
+
+// decodeJSON decodes body into document. An empty body leaves it unchanged; an unknown field is refused.
+func decodeJSON(body []byte, document any) error {
+	if len(body) == 0 {
 		return nil
-	})
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(document); err != nil {
+		return api.NewProblem(api.CodeMalformedBody, "invalid JSON body: %v", err)
+	}
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return api.NewProblem(api.CodeMalformedBody, "invalid JSON body: data follows the object at offset %d", decoder.InputOffset())
+	}
+	return nil
 }
 
 func (s *Server) createTask(e *exchange) error {

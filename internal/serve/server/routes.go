@@ -44,6 +44,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_task", "GET /v1/task", allRoles, s.getTask},
 		{"get_reference", "GET /v1/task/reference", modelRoles, s.getReference},
 		{checkInRouteName, "POST /v1/clients/{client_id}/checkins", clientRoles, s.checkIn},
+		{"report_evaluation", "POST /v1/clients/{client_id}/evaluations", clientRoles, s.reportEvaluation},
 		{"get_frozen_tensors", "GET /v1/task/frozen", modelRoles, s.getFrozenTensors},
 		{"upload", "PUT /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
 		{"get_latest_receipt", "GET /v1/clients/{client_id}/updates/latest", clientRoles, s.getLatestReceipt},
@@ -60,6 +61,7 @@ func (s *Server) listAPIRoutes() []route {
 
 		{"create_task", "PUT /v1/task", adminRoles, s.createTask},
 		{"get_working_model", "GET /v1/groups/{id}/working-model", adminRoles, s.getWorkingModel},
+		{"get_candidate_model", "GET /v1/groups/{id}/candidate-model", adminRoles, s.getCandidateModel},
 		{"run_operation", "POST /v1/operations", adminRoles, s.runOperation},
 		{"flush_updates", "POST /v1/flush", adminRoles, s.flushUpdates},
 		{"add_member", "POST /v1/members", adminRoles, s.addMember},

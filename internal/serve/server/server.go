@@ -50,11 +50,13 @@ type Coordinator interface {
 	AdmitUpload(ctx context.Context, clientID string, sequence uint64) (maxBodyBytes int64, err error)
 	CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error)
 	Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error)
+	ReportEvaluation(ctx context.Context, clientID string, report api.EvaluationReport) error
 	GetLatestReceipt(ctx context.Context, clientID string) (api.Receipt, error)
 
-	// GetGroupModel and GetWorkingModel set Model.Group to the final successor if group was merged or retired.
+	// These three set Model.Group to the final successor if group was merged or retired.
 	GetGroupModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	GetWorkingModel(ctx context.Context, group uint64) (api.Model, error)
+	GetCandidateModel(ctx context.Context, group uint64) (api.Model, error)
 	// GetNamedModel returns only a Location if the client must get the model without a base.
 	GetNamedModel(ctx context.Context, name, baseName string) (api.Model, error)
 

@@ -1,8 +1,9 @@
-// Package ticket signs what a check-in served, so that no node keeps state until the upload.
+// Package ticket signs what a check-in served and asked for, so that no node keeps state until the client answers.
 //
 // A ticket is the unpadded base64url form of these little-endian fields:
 //
-//	format version (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
+//	upload      kind (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
+//	evaluation  kind (1) | group (8) | trial (8) | neighbor (8) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
 package ticket
@@ -15,55 +16,106 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 )
 
+// The first byte of a signed message is its kind. That of an upload ticket also holds two flags.
 const (
-	formatVersion = 1
-	tagLength     = 16
+	uploadKind, evaluationKind, drawKind = 1, 2, 3
+	laggingFlag, evaluatorFlag           = 1 << 7, 1 << 6
+	tagLength                            = 16
 )
 
 // ErrInvalid means that no key signed the ticket for this task and client.
 var ErrInvalid = errors.New("the ticket was not issued to this client for this task")
 
-// Ticket names the model that a client was served.
+// Ticket names the model that a client trains from.
 type Ticket struct {
 	engine.Base
 	TaskTimeMilliseconds uint64
 	IssueTimeUnixSeconds int64
 }
 
+type uploadFields struct {
+	Group, Version       uint64
+	Mass                 float64
+	TaskTimeMilliseconds uint64
+	IssueTimeUnixSeconds int64
+}
+
+// Evaluation names the models that a client was asked to evaluate.
+type Evaluation struct {
+	check.Request
+	IssueTimeUnixSeconds int64
+}
+
 // Keys are the cluster's ticket keys. The first signs, and all verify.
 type Keys [][]byte
 
-func computeTag(key, fields []byte, taskID, clientID string) []byte {
+func computeTag(key, message []byte, taskID, clientID string) []byte {
 	mac := hmac.New(sha256.New, key)
-	// The fields have a fixed length and a task ID has no zero byte, so the message is unambiguous.
-	mac.Write(slices.Concat(fields, []byte(taskID), []byte{0}, []byte(clientID)))
+	// The kind fixes the length of message and a task ID has no zero byte, so the input is unambiguous.
+	mac.Write(slices.Concat(message, []byte(taskID), []byte{0}, []byte(clientID)))
 	return mac.Sum(nil)[:tagLength]
 }
 
 // Sign returns the text of ticket.
 func (k Keys) Sign(ticket Ticket, taskID, clientID string) (string, error) {
-	fields, err := binary.Append([]byte{formatVersion}, binary.LittleEndian, ticket)
-	if err != nil {
-		return "", err
+	header := byte(uploadKind)
+	if ticket.IsLagging {
+		header |= laggingFlag
 	}
-	return base64.RawURLEncoding.EncodeToString(append(fields, computeTag(k[0], fields, taskID, clientID)...)), nil
+	if ticket.IsEvaluator {
+		header |= evaluatorFlag
+	}
+	return k.signFields(header, uploadFields{ticket.Group, ticket.Version, ticket.Mass, ticket.TaskTimeMilliseconds, ticket.IssueTimeUnixSeconds}, taskID, clientID)
 }
 
 // Verify returns the ticket that text holds, or ErrInvalid.
 func (k Keys) Verify(text, taskID, clientID string) (Ticket, error) {
-	var ticket Ticket
-	fieldsLength := 1 + binary.Size(ticket)
+	var fields uploadFields
+	header, err := k.verifyFields(text, uploadKind, &fields, taskID, clientID)
+	base := engine.Base{Group: fields.Group, Version: fields.Version, Mass: fields.Mass, IsLagging: header&laggingFlag != 0, IsEvaluator: header&evaluatorFlag != 0}
+	return Ticket{base, fields.TaskTimeMilliseconds, fields.IssueTimeUnixSeconds}, err
+}
+
+// SignEvaluation returns the text of evaluation.
+func (k Keys) SignEvaluation(evaluation Evaluation, taskID, clientID string) (string, error) {
+	return k.signFields(evaluationKind, evaluation, taskID, clientID)
+}
+
+// VerifyEvaluation returns the evaluation that text holds, or ErrInvalid.
+func (k Keys) VerifyEvaluation(text, taskID, clientID string) (evaluation Evaluation, err error) {
+	_, err = k.verifyFields(text, evaluationKind, &evaluation, taskID, clientID)
+	return evaluation, err
+}
+
+// ComputeDraw returns a number in [0, 1) that is equal on every node, and that the client cannot predict.
+func (k Keys) ComputeDraw(sequence uint64, taskID, clientID string) float64 {
+	tag := computeTag(k[0], binary.LittleEndian.AppendUint64([]byte{drawKind}, sequence), taskID, clientID)
+	return float64(binary.LittleEndian.Uint32(tag)) / (1 << 32)
+}
+
+func (k Keys) signFields(header byte, fields any, taskID, clientID string) (string, error) {
+	message, err := binary.Append([]byte{header}, binary.LittleEndian, fields)
+	if err != nil {
+		return "", err
+	}
+	return base64.RawURLEncoding.EncodeToString(append(message, computeTag(k[0], message, taskID, clientID)...)), nil
+}
+
+// verifyFields decodes a ticket of that kind into fields, and returns its first byte.
+func (k Keys) verifyFields(text string, kind byte, fields any, taskID, clientID string) (header byte, _ error) {
+	messageLength := 1 + binary.Size(fields)
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || len(data) != fieldsLength+tagLength || data[0] != formatVersion {
-		return Ticket{}, ErrInvalid
+	if err != nil || len(data) != messageLength+tagLength || data[0]&^(laggingFlag|evaluatorFlag) != kind {
+		return 0, ErrInvalid
 	}
-	fields, tag := data[:fieldsLength], data[fieldsLength:]
-	if !slices.ContainsFunc(k, func(key []byte) bool { return hmac.Equal(tag, computeTag(key, fields, taskID, clientID)) }) {
-		return Ticket{}, ErrInvalid
+	message, tag := data[:messageLength], data[messageLength:]
+	if !slices.ContainsFunc(k, func(key []byte) bool { return hmac.Equal(tag, computeTag(key, message, taskID, clientID)) }) {
+		return 0, ErrInvalid
 	}
-	_, err = binary.Decode(fields[1:], binary.LittleEndian, &ticket)
-	return ticket, err
+	_, err = binary.Decode(message[1:], binary.LittleEndian, fields)
+	return message[0], err
 }

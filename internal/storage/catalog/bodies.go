@@ -10,7 +10,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bytecache"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 )
 
 const (
@@ -37,7 +36,7 @@ func (k bodyKey) formatLocation() string { return api.FormatModelURL(k.name, k.b
 func (k bodyKey) isPacked() bool { return strings.HasSuffix(k.name, packedNameSuffix) }
 
 func (k bodyKey) describeBody(body []byte) api.Model {
-	return api.Model{ETag: k.formatETag(), Location: k.formatLocation(), IsPacked: k.isPacked(), Body: body}
+	return api.Model{ETag: k.formatETag(), Location: k.formatLocation(), BaseName: k.baseName, IsPacked: k.isPacked(), Body: body}
 }
 
 // bodyCache lets all requests for a body share one encoding. Its caches share the memory of a body.
@@ -99,11 +98,7 @@ func (c *bodyCache) admitDifference(parameterCount int) bool {
 	return c.differenceBudget.AllowN(time.Now(), parameterCount)
 }
 
-// dropOutdated removes the models that no group of view serves from c.served.
-func (c *bodyCache) dropOutdated(view *ledger.View) {
-	isServed := map[string]bool{}
-	for _, seed := range view.Catalog.Seeds {
-		isServed[formatNameStem(view, seed.ServedModel)] = true
-	}
-	c.served.DeleteFunc(func(key bodyKey) bool { return !isServed[getNameStem(key.name)] })
+// dropOutdated removes the models that no check-in at state names from c.served.
+func (c *bodyCache) dropOutdated(state *State) {
+	c.served.DeleteFunc(func(key bodyKey) bool { return !state.releasedModels[getNameStem(key.name)].isCurrent })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
@@ -134,7 +135,11 @@ func listDigests(view *ledger.View) (common, dispersed []blob.Digest) {
 	for _, seed := range view.Catalog.Seeds {
 		common, dispersed = appendDigests(common, seed.Centroid, seed.ServedModel), appendDigests(dispersed, seed.WorkingModel)
 		for _, vector := range seed.Vectors {
-			dispersed = appendDigests(dispersed, vector.Digest)
+			if engine.IsDownloadable(vector.Name) {
+				common = appendDigests(common, vector.Digest)
+			} else {
+				dispersed = appendDigests(dispersed, vector.Digest)
+			}
 		}
 		for _, checkpoint := range seed.Checkpoints {
 			common = appendDigests(common, checkpoint.ServedModel)

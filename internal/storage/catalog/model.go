@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/blob"
 )
@@ -23,7 +24,7 @@ const (
 
 // GetServedModel returns the trainable tensors that clients of group, a group of state, receive.
 func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerpb.Seed, encoding api.Encoding) (model api.Model, err error) {
-	served := newModelSource(state, group.ServedModel, encoding)
+	served := newModelSource(state, blobVector{s, group.ServedModel}, encoding)
 	if encoding == api.EncodingPacked {
 		model, err = s.getDifferenceFromCheckpoint(ctx, state, group, served)
 	}
@@ -42,7 +43,7 @@ func (s *Store) getDifferenceFromCheckpoint(ctx context.Context, state *State, g
 		if checkpoint.Merged != nil {
 			continue
 		}
-		base := newModelSource(state, checkpoint.ServedModel, api.EncodingPacked)
+		base := newModelSource(state, blobVector{s, checkpoint.ServedModel}, api.EncodingPacked)
 		baseBody, err := s.getBaseBody(ctx, state, base)
 		if err != nil || 8*float64(len(baseBody)) < minBaseBitsPerParameter*float64(state.Task.ParameterCount) {
 			return api.Model{}, err
@@ -68,7 +69,7 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	}
 	source := findReleasedModel(state, name)
 	if baseName == "" {
-		if source.digest == nil {
+		if source.vector == nil {
 			return api.Model{}, api.NewProblem(api.CodeModelNotFound, "model %.100q is not a recent release", name)
 		}
 		return s.getWholeModel(ctx, state, source)
@@ -97,40 +98,61 @@ func (s *Store) GetWorkingModel(ctx context.Context, state *State, group *ledger
 	}
 	body, err := state.Task.EncodeModel(parameters, api.EncodingF32)
 	digest := blob.ComputeDigest(body)
-	working := newModelSource(state, digest[:], api.EncodingF32)
+	working := newModelSource(state, blobVector{digest: digest[:]}, api.EncodingF32)
 	return api.Model{Group: group.Id, Version: state.GetVersion(), ETag: bodyKey{name: working.name}.formatETag(), Body: body}, err
+}
+
+// GetCandidateModel returns the trainable tensors of the model that the optimizer of group steps.
+func (s *Store) GetCandidateModel(ctx context.Context, state *State, group *ledgerpb.Seed) (api.Model, error) {
+	model, err := s.getWholeModel(ctx, state, newModelSource(state, state.Groups[group.Id].Vectors[engine.CandidateModel], api.EncodingF32))
+	model.Group, model.Version = group.Id, state.GetVersion()
+	return model, err
 }
 
 // modelSource is a stored model in one encoding.
 type modelSource struct {
 	name     string
-	digest   []byte
+	vector   engine.Vector
 	encoding api.Encoding
 }
 
 var packedNameSuffix = fmt.Sprint("-", api.EncodingPacked, task.PackedModelVersion)
 
 // newModelSource puts the task in the name, since the digest covers neither the reference nor the shapes.
-func newModelSource(state *State, digest []byte, encoding api.Encoding) modelSource {
+func newModelSource(state *State, vector engine.Vector, encoding api.Encoding) modelSource {
 	suffix := "-" + string(encoding)
 	if encoding == api.EncodingPacked {
 		suffix = packedNameSuffix
 	}
-	return modelSource{formatNameStem(state.View, digest) + suffix, digest, encoding}
+	return modelSource{formatNameStem(state.View, vector) + suffix, vector, encoding}
+}
+
+// FormatModelName returns the name under which GetNamedModel finds a model of an engine.Assignment.
+func (s *State) FormatModelName(model engine.Vector, encoding api.Encoding) string {
+	return newModelSource(s, model, encoding).name
 }
 
 // formatNameStem returns the part of a model's name that all its encodings share.
-func formatNameStem(view *ledger.View, digest []byte) string {
-	return fmt.Sprintf("%.16s-%.16x", view.Control.Task.Id, digest)
+func formatNameStem(view *ledger.View, vector engine.Vector) string {
+	return fmt.Sprintf("%.16s-%.16x", view.Control.Task.Id, identifyVector(vector))
+}
+
+// identifyVector returns a digest that determines the values of a stored vector, or of a point between two.
+func identifyVector(vector engine.Vector) []byte {
+	if point, isPoint := vector.(engine.Point); isPoint {
+		digest := blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(point.From), identifyVector(point.To), point.Fraction))
+		return digest[:]
+	}
+	return vector.(blobVector).digest
 }
 
 func getNameStem(name string) string { return name[:max(0, strings.LastIndexByte(name, '-'))] }
 
-// findReleasedModel returns a source with only the name, unless the model was served in one of the last versions or is a checkpoint.
+// findReleasedModel returns a source with only the name, unless a check-in of one of the last versions could name the model, or it is a checkpoint.
 func findReleasedModel(state *State, name string) modelSource {
 	if released, found := state.releasedModels[getNameStem(name)]; found {
 		for _, encoding := range api.ListEncodings() {
-			if source := newModelSource(state, released.digest, encoding); source.name == name {
+			if source := newModelSource(state, released.vector, encoding); source.name == name {
 				return source
 			}
 		}
@@ -138,28 +160,32 @@ func findReleasedModel(state *State, name string) modelSource {
 	return modelSource{name: name}
 }
 
-// releasedModel is a model that clients may read. lastVersion is the last catalog that refers to it.
+// releasedModel is a model that clients may read.
 type releasedModel struct {
-	digest      []byte
+	vector engine.Vector
+	// lastVersion is the last catalog that refers to the model. isCurrent is set if a check-in can name it now.
 	lastVersion uint64
+	isCurrent   bool
 }
 
 // listReleasedModels returns the released models whose blobs are retained, by the stem of their names. previous may be nil.
-func listReleasedModels(view *ledger.View, previous *State) map[string]releasedModel {
-	models, version := map[string]releasedModel{}, view.Catalog.Version
+func listReleasedModels(state, previous *State) map[string]releasedModel {
+	models, version := map[string]releasedModel{}, state.GetVersion()
 	if previous != nil {
 		for stem, model := range previous.releasedModels {
 			if version-model.lastVersion < retainedVersionCount {
-				models[stem] = model
+				models[stem] = releasedModel{model.vector, model.lastVersion, false}
 			}
 		}
 	}
-	for _, seed := range view.Catalog.Seeds {
-		if !seed.Spare {
-			models[formatNameStem(view, seed.ServedModel)] = releasedModel{seed.ServedModel, version}
+	for _, group := range state.Groups {
+		for _, checkpoint := range group.Checkpoints {
+			models[formatNameStem(state.View, checkpoint.ServedModel)] = releasedModel{checkpoint.ServedModel, version, false}
 		}
-		for _, checkpoint := range seed.Checkpoints {
-			models[formatNameStem(view, checkpoint.ServedModel)] = releasedModel{checkpoint.ServedModel, version}
+	}
+	for _, group := range state.Groups {
+		for _, vector := range append(group.ListTrialPoints(), group.Vectors[engine.ServedModel], group.Vectors[engine.CandidateModel]) {
+			models[formatNameStem(state.View, vector)] = releasedModel{vector, version, true}
 		}
 	}
 	return models
@@ -181,7 +207,7 @@ func (s *Store) getBaseBody(ctx context.Context, state *State, base modelSource)
 }
 
 func (s *Store) encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) ([]byte, error) {
-	parameters, err := s.ReadVector(ctx, source.digest)
+	parameters, err := source.vector.ReadValues(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
@@ -27,12 +29,18 @@ func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
 // DecodeSeeds returns the seeds and the groups of records. It reads no blob but their centroids.
 func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed) ([]*grouping.Seed, map[uint64]*engine.Group, error) {
 	seeds, groups := make([]*grouping.Seed, len(records)), map[uint64]*engine.Group{}
+	for _, record := range records {
+		if !record.Spare {
+			checkState, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+			if err != nil {
+				return nil, nil, fmt.Errorf("decode group %d: %w", record.Id, err)
+			}
+			groups[record.Id] = s.decodeGroup(record, checkState)
+		}
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReadCount)
 	for index, record := range records {
-		if !record.Spare {
-			groups[record.Id] = s.decodeGroup(record)
-		}
 		reads.Go(func() (err error) {
 			if seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx); err != nil {
 				return fmt.Errorf("decode seed %d: %w", record.Id, err)
@@ -47,11 +55,13 @@ func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {
 	return engine.SavedSeed{ID: record.Id, State: record.State, Centroid: blobVector{s, record.Centroid}}
 }
 
-func (s *Store) decodeGroup(record *ledgerpb.Seed) *engine.Group {
+func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *engine.Group {
 	group := &engine.Group{
 		Vectors:        map[string]engine.Vector{engine.ReleasedSum: blobVector{s, record.WorkingModel}, engine.ServedModel: blobVector{s, record.ServedModel}},
-		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion,
+		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion, Check: checkState,
 	}
+	// A record omits a candidate that is the served model.
+	group.Vectors[engine.CandidateModel] = group.Vectors[engine.ServedModel]
 	for _, vector := range record.Vectors {
 		group.Vectors[vector.Name] = blobVector{s, vector.Digest}
 	}
@@ -121,12 +131,15 @@ func (e *recordEncoder) encodeSavedSeed(seed engine.SavedSeed) *ledgerpb.Seed {
 
 func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) {
 	record.CreatedVersion, record.ReleasedVersion = group.CreatedVersion, group.ReleasedVersion
+	record.Check, record.ServedModel = check.MarshalState(group.Check), e.addCommonVector(engine.ServedModel, group.Vectors[engine.ServedModel])
 	for _, name := range slices.Sorted(maps.Keys(group.Vectors)) {
-		switch digest := e.addVector(name, group.Vectors[name]); name {
-		case engine.ReleasedSum:
+		if engine.IsDownloadable(name) {
+			e.addCommonVector(name, group.Vectors[name])
+		}
+		switch digest := e.addVector(name, group.Vectors[name]); {
+		case name == engine.ReleasedSum:
 			record.WorkingModel = digest
-		case engine.ServedModel:
-			record.ServedModel = e.addCommonVector(name, group.Vectors[name])
+		case name == engine.ServedModel, name == engine.CandidateModel && bytes.Equal(digest, record.ServedModel):
 		default:
 			record.Vectors = append(record.Vectors, &ledgerpb.NamedVector{Name: name, Digest: digest})
 		}

@@ -36,7 +36,7 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 			t.Errorf("ListDigests omits the blob of %v", require.Value(decodeVector(data)))
 		}
 	}
-	decoded := new(Store).decodeGroup(record)
+	decoded := new(Store).decodeGroup(record, nil)
 	for name, expected := range group.Vectors {
 		actual := require.Value(decodeVector(batch.blobs[blob.Digest(decoded.Vectors[name].(blobVector).digest)]))
 		if !slices.Equal(actual, expected.(engine.Values)) {
@@ -51,6 +51,6 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 
 func TestNonFiniteVectorIsRefusedByName(t *testing.T) {
 	seed := grouping.NewInitialSeeds(grouping.DefaultConfig(), 4, 1)[0]
-	_, err := new(Batch).AddSeed(seed, &engine.Group{Vectors: map[string]engine.Vector{"moment": engine.Values{float32(math.NaN())}}}, nil)
+	_, err := new(Batch).AddSeed(seed, &engine.Group{Vectors: map[string]engine.Vector{engine.ServedModel: engine.Values{0}, "moment": engine.Values{float32(math.NaN())}}}, nil)
 	require.ErrorContains(t, err, "moment: vector has a non-finite value")
 }

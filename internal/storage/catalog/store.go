@@ -111,7 +111,7 @@ func (s *Store) Load(ctx context.Context, view *ledger.View) (*State, error) {
 		return nil, err
 	}
 	s.latest.Store(state)
-	s.bodies.dropOutdated(view)
+	s.bodies.dropOutdated(state)
 	return state, nil
 }
 
@@ -120,7 +120,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	if err != nil {
 		return nil, err
 	}
-	state := &State{View: view, releasedModels: listReleasedModels(view, previous), Settings: settings}
+	state := &State{View: view, Settings: settings}
 	if previous != nil {
 		state.Task = previous.Task
 	} else if state.Task, err = s.readTask(ctx, view); err != nil {
@@ -134,6 +134,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.Clients,
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups,
 	}
+	state.releasedModels = listReleasedModels(state, previous)
 	for _, record := range view.Catalog.Seeds {
 		if err := state.MigrateSeed(ctx, record.Id, record.State, record.AppliedUpdateCount); err != nil {
 			return nil, fmt.Errorf("migrate seed %d: %w", record.Id, err)

@@ -31,6 +31,8 @@ type CheckIn struct {
 	// Signature is cached by the client and must not be modified. It may be kept.
 	// It is nil for a client without data, which gets the default group and never uploads.
 	Signature []float32
+	// Evaluate returns the loss that the client reports for a model. It is nil if the client takes no part in the release check.
+	Evaluate func(parameters []float32) float32
 }
 
 // Assignment is the reply to a CheckIn.
@@ -39,6 +41,8 @@ type Assignment struct {
 	// Parameters are flattened in tensor name order. Waiting clients share and keep the slice,
 	// so the backend must never modify it afterwards.
 	Parameters []float32
+	// TrainingParameters, unless nil, replace Parameters as the model to train from. They are shared in the same way.
+	TrainingParameters []float32
 	// Ticket is the backend's own state, handed back in the Upload.
 	Ticket any
 }
@@ -52,7 +56,7 @@ type Upload struct {
 	// Order is the update's index among all uploads of the trace. A backend that sorts an epoch's
 	// updates by it is deterministic.
 	Order int
-	// Delta is trained minus served. Its memory is reused after the next Flush returns.
+	// Delta is the change that training made. Its memory is reused after the next Flush returns.
 	Delta        []float32
 	ExampleCount int
 	// ServedLoss and LocalLoss are measured on the held-out part of the client's training data.

@@ -23,7 +23,7 @@ type ClusterBackend struct {
 	admin    *client.Admin
 	cluster  *client.Cluster
 	clients  []*client.Client
-	// flattened maps each *client.Model of the current epoch to its func() []float32.
+	// flattened maps the first element of each shared model of the current epoch to its func() []float32.
 	flattened sync.Map
 	// flushes map versions to simulated time. The cluster's task time also counts wall time.
 	flushes []flush
@@ -101,18 +101,30 @@ func (b *ClusterBackend) Close() {
 
 // CheckIn implements Backend.
 func (b *ClusterBackend) CheckIn(ctx context.Context, checkIn CheckIn) (Assignment, error) {
-	assignment, err := b.clients[checkIn.Client].CheckIn(ctx, checkIn.Signature)
+	var evaluate client.EvaluateFunc
+	if checkIn.Evaluate != nil {
+		evaluate = func(parameters client.Parameters) (float32, error) {
+			return checkIn.Evaluate(b.flattenParameters(parameters)), nil
+		}
+	}
+	assignment, err := b.clients[checkIn.Client].CheckInAndEvaluate(ctx, checkIn.Signature, evaluate)
 	if err != nil {
 		return Assignment{}, err
 	}
-	flatten, _ := b.flattened.LoadOrStore(assignment.Model, sync.OnceValue(func() []float32 {
+	return Assignment{
+		Group: assignment.Group, Parameters: b.flattenParameters(assignment.Parameters), TrainingParameters: b.flattenParameters(assignment.TrainingParameters), Ticket: assignment,
+	}, nil
+}
+
+func (b *ClusterBackend) flattenParameters(parameters client.Parameters) []float32 {
+	flatten, _ := b.flattened.LoadOrStore(&parameters[b.workload.Tensors[0].Name][0], sync.OnceValue(func() []float32 {
 		values := make([]float32, 0, len(b.workload.InitialParameters))
 		for _, t := range b.workload.Tensors {
-			values = append(values, assignment.Parameters[t.Name]...)
+			values = append(values, parameters[t.Name]...)
 		}
 		return values
 	}))
-	return Assignment{Group: assignment.Group, Parameters: flatten.(func() []float32)(), Ticket: assignment}, nil
+	return flatten.(func() []float32)()
 }
 
 // Upload implements Backend.

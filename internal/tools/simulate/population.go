@@ -85,6 +85,19 @@ func (p *Population) NewCheckIn(client int, atSeconds float64) CheckIn {
 	return CheckIn{Client: client, AtSeconds: atSeconds, Signature: p.getDevice(client, atSeconds).getSignature()}
 }
 
+// newEvaluator returns the CheckIn.Evaluate of a client, or nil if it has no held-out data. A faulty client's losses are as false as its deltas.
+func (p *Population) newEvaluator(client int, atSeconds float64) func([]float32) float32 {
+	d := p.getDevice(client, atSeconds)
+	if d.validation == nil {
+		return nil
+	}
+	return func(parameters []float32) float32 {
+		loss := []float32{float32(d.validation.ComputeLoss(parameters))}
+		d.corruptValues(loss, uint64(math.Float32bits(loss[0])))
+		return loss[0]
+	}
+}
+
 // trainUpdate fills in the delta, whose memory upload provides, the example count and the losses.
 func (p *Population) trainUpdate(upload *Upload) {
 	d := p.getDevice(upload.Client, upload.AtSeconds)
@@ -92,16 +105,25 @@ func (p *Population) trainUpdate(upload *Upload) {
 	if d.validation != nil {
 		upload.ServedLoss, upload.LocalLoss = new(float32(d.validation.ComputeLoss(upload.Parameters))), new(d.getLocalLoss())
 	}
-	copy(upload.Delta, upload.Parameters)
+	base := upload.TrainingParameters
+	if base == nil {
+		base = upload.Parameters
+	}
+	copy(upload.Delta, base)
 	p.Workload.Schedule.Train(upload.Delta, d.training)
-	tensor.Axpy(-1, upload.Parameters, upload.Delta)
+	tensor.Axpy(-1, base, upload.Delta)
+	d.corruptValues(upload.Delta, uint64(upload.Order))
+}
+
+// corruptValues does nothing unless the device is faulty.
+func (d *device) corruptValues(values []float32, seed uint64) {
 	switch d.behavior {
 	case workload.SignFlip:
-		tensor.Scale(-1, upload.Delta)
+		tensor.Scale(-1, values)
 	case workload.Scale:
-		tensor.Scale(faultyScaleFactor, upload.Delta)
+		tensor.Scale(faultyScaleFactor, values)
 	case workload.Noise:
-		replaceWithNoise(upload.Delta, uint64(upload.Order))
+		replaceWithNoise(values, seed)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,10 @@ type ReplayOptions struct {
 	EpochSeconds float64
 	// ExcludeFaulty leaves out the check-ins of faulty clients, as the oracle does.
 	ExcludeFaulty bool
+	// UncheckedShare is the share of clients that report no paired losses.
+	UncheckedShare float64
+	// HasLossHistories selects Run.LossHistories.
+	HasLossHistories bool
 	// OnEpoch, if set, is called after each flush. It may call the backend.
 	OnEpoch func(Progress) error
 }
@@ -46,6 +51,8 @@ type Run struct {
 	FinalGroups []uint64
 	Scores      []Score
 	Events      []api.Event
+	// LossHistories, if selected, are in the order of the report's communities.
+	LossHistories []*LossHistory
 	// LiveGroupCount includes groups that serve no client.
 	LiveGroupCount                  int
 	AcknowledgedCount, AppliedCount uint64
@@ -67,8 +74,11 @@ type action struct {
 }
 
 type replay struct {
-	population *Population
-	backend    Backend
+	population     *Population
+	backend        Backend
+	uncheckedShare float64
+	// probe is nil without ReplayOptions.HasLossHistories.
+	probe *lossProbe
 	// pending holds each row's assignment between its fetch and its upload. Training is deferred to
 	// the upload, so a waiting client costs only a reference to its shared base model.
 	pending      []Assignment
@@ -82,8 +92,11 @@ type replay struct {
 func Replay(ctx context.Context, population *Population, backend Backend, options ReplayOptions) (*Run, error) {
 	w := population.Workload
 	r := &replay{
-		population: population, backend: backend,
+		population: population, backend: backend, uncheckedShare: options.UncheckedShare,
 		pending: make([]Assignment, len(w.Trace)), servedGroups: make([]uint64, len(w.Trace)),
+	}
+	if options.HasLossHistories {
+		r.probe = newLossProbe(population)
 	}
 	initialGroups, err := backend.ListGroups(ctx)
 	if err != nil {
@@ -96,6 +109,9 @@ func Replay(ctx context.Context, population *Population, backend Backend, option
 	run := &Run{
 		ServedGroups: r.servedGroups, ReplayTime: time.Since(start), PriorUpdateCount: sumApplied(initialGroups),
 		AcknowledgedCount: r.acknowledgedCount.Load(), DivergedCount: r.divergedCount.Load(),
+	}
+	if r.probe != nil {
+		run.LossHistories = r.probe.histories
 	}
 	if err := r.evaluateClients(ctx, run); err != nil {
 		return nil, err
@@ -158,6 +174,11 @@ func (r *replay) runEpochs(ctx context.Context, options ReplayOptions) error {
 			return fmt.Errorf("flush at %.0f s: %w", end, err)
 		}
 		actions, progress.AtSeconds, progress.AcknowledgedCount = actions[count:], end, r.acknowledgedCount.Load()
+		if r.probe != nil {
+			if err := r.probe.measureLosses(ctx, r.backend, progress); err != nil {
+				return err
+			}
+		}
 		if options.OnEpoch != nil {
 			if err := options.OnEpoch(progress); err != nil {
 				return err
@@ -200,6 +221,10 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 	row := r.population.Workload.Trace[a.row]
 	checkIn := r.population.NewCheckIn(row.Client, row.FetchSeconds)
 	if !a.isUpload {
+		// Multiples of the golden ratio spread the unchecked clients evenly over any range of indexes.
+		if math.Mod(float64(row.Client)*math.Phi, 1) >= r.uncheckedShare {
+			checkIn.Evaluate = r.population.newEvaluator(row.Client, row.FetchSeconds)
+		}
 		assignment, err := r.backend.CheckIn(ctx, checkIn)
 		r.servedGroups[a.row] = assignment.Group
 		if !row.IsDropOut {

@@ -40,6 +40,8 @@ type Report struct {
 	*Verdicts
 	// GapSummary is nil without central losses.
 	*GapSummary
+	// RiseSummary is nil without loss histories.
+	*RiseSummary
 	Comparison  []MethodReport    `json:"comparison,omitempty"`
 	Communities []CommunityReport `json:"communities"`
 	Events      []EventReport     `json:"events"`
@@ -87,6 +89,7 @@ type CommunityReport struct {
 	*BaselineLosses
 	// CentralGap is nil without central losses.
 	*CentralGap
+	*LossHistory
 }
 
 // BaselineLosses are a community's losses under the baselines, and its own verdicts.
@@ -123,6 +126,9 @@ func NewReport(w *workload.Workload, run *Run, baselines *Baselines) *Report {
 	communities := listCommunities(w)
 	report.scoreGroups(w, run, communities)
 	report.scoreModels(communities, run.Scores, baselines)
+	if run.LossHistories != nil {
+		report.scoreHistories(run.LossHistories)
+	}
 	if w.CentralLosses != nil {
 		report.scoreGaps(w.CentralLosses)
 	}

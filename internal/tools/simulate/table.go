@@ -16,6 +16,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	if r.GapSummary != nil {
 		fmt.Fprint(table, "\tCENTRAL\tGAP")
 	}
+	if r.RiseSummary != nil {
+		fmt.Fprint(table, "\tWORST RISE")
+	}
 	for _, c := range r.Communities {
 		recovery := "no"
 		if c.IsRecovered {
@@ -27,6 +30,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 		}
 		if c.CentralGap != nil {
 			fmt.Fprintf(table, "\t%.3f\t%+.3f", c.CentralLoss, c.Gap)
+		}
+		if c.LossHistory != nil {
+			fmt.Fprintf(table, "\t%.3f", c.WorstRise)
 		}
 	}
 	fmt.Fprintf(table, "\n\nLosses are test cross-entropy in nats; lower is better.\n")
@@ -47,6 +53,10 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}
 	if r.GapSummary != nil {
 		fmt.Fprintf(table, "Gap to centralized training: mean %+.3f, worst %+.3f (%s).\n", r.MeanGap, r.WorstGap, escapeName(r.WorstGapCommunity))
+	}
+	if r.RiseSummary != nil {
+		fmt.Fprintf(table, "Worst served loss at any hour: %.3f above the community's earlier best (%s), %.3f above the initial model's.\n",
+			r.WorstRise, escapeName(r.WorstRiseCommunity), r.WorstExcess)
 	}
 	r.writeComparison(table)
 	return table.Flush()

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -87,6 +87,7 @@ type Command struct {
 	//	*Command_ChangeClient
 	//	*Command_Import
 	//	*Command_AbortImport
+	//	*Command_Report
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +209,15 @@ func (x *Command) GetAbortImport() *AbortImport {
 	return nil
 }
 
+func (x *Command) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -244,6 +254,10 @@ type Command_AbortImport struct {
 	AbortImport *AbortImport `protobuf:"bytes,20,opt,name=abort_import,json=abortImport,proto3,oneof"`
 }
 
+type Command_Report struct {
+	Report *Report `protobuf:"bytes,70,opt,name=report,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -259,6 +273,8 @@ func (*Command_ChangeClient) isCommand_Kind() {}
 func (*Command_Import) isCommand_Kind() {}
 
 func (*Command_AbortImport) isCommand_Kind() {}
+
+func (*Command_Report) isCommand_Kind() {}
 
 // CreateTask installs the first catalog, of a new task or of a restored backup.
 type CreateTask struct {
@@ -595,7 +611,10 @@ type Update struct {
 	// Opaque to the ledger: grouping.Update.Alignment.
 	Alignment *int32 `protobuf:"zigzag32,15,opt,name=alignment,proto3,oneof" json:"alignment,omitempty"`
 	// Opaque to the ledger: grouping.Update.BaseVersion.
-	BaseVersion   uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseVersion uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Opaque to the ledger: grouping.Update.IsBaseLagging and IsEvaluator.
+	BaseLagging   bool `protobuf:"varint,13,opt,name=base_lagging,json=baseLagging,proto3" json:"base_lagging,omitempty"`
+	Evaluator     bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +719,20 @@ func (x *Update) GetBaseVersion() uint64 {
 	return 0
 }
 
+func (x *Update) GetBaseLagging() bool {
+	if x != nil {
+		return x.BaseLagging
+	}
+	return false
+}
+
+func (x *Update) GetEvaluator() bool {
+	if x != nil {
+		return x.Evaluator
+	}
+	return false
+}
+
 // UpdateBatch stores the updates that one AcceptBatch added to an epoch.
 type UpdateBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +786,100 @@ func (x *UpdateBatch) GetUpdates() []*Update {
 	return nil
 }
 
-// Seal fixes the set of updates in the open epoch.
+// Report adds a client's held-out losses to the open epoch. The ledger only copies the fields after client; see check.Report.
+type Report struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Trial         uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
+	Neighbor      uint64                 `protobuf:"varint,4,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	ServedLoss    float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
+	Losses        []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	TaskTime      float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Report) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *Report) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Report) GetTrial() uint64 {
+	if x != nil {
+		return x.Trial
+	}
+	return 0
+}
+
+func (x *Report) GetNeighbor() uint64 {
+	if x != nil {
+		return x.Neighbor
+	}
+	return 0
+}
+
+func (x *Report) GetServedLoss() float32 {
+	if x != nil {
+		return x.ServedLoss
+	}
+	return 0
+}
+
+func (x *Report) GetLosses() []float32 {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Report) GetTaskTime() float64 {
+	if x != nil {
+		return x.TaskTime
+	}
+	return 0
+}
+
+// Seal fixes the set of updates and reports in the open epoch.
 type Seal struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Epoch               uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -764,7 +890,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +902,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +915,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -827,7 +953,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +965,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +978,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -932,7 +1058,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1070,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1083,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1002,7 +1128,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1140,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1153,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1063,7 +1189,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1201,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1214,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1123,7 +1249,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1261,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1274,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1185,7 +1311,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1323,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1336,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1251,7 +1377,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1389,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1402,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -1296,7 +1422,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1434,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1447,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1348,6 +1474,8 @@ type Client struct {
 	Epoch      uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Index      uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	Balance    uint32                 `protobuf:"varint,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	// Set by a Report, and cleared by the next accepted update.
+	HasReported bool `protobuf:"varint,15,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
 	// The open epoch at the client's last erasure, or 0. It outlasts later updates.
 	ErasedEpoch   uint64 `protobuf:"varint,30,opt,name=erased_epoch,json=erasedEpoch,proto3" json:"erased_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1356,7 +1484,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1496,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1509,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -1433,6 +1561,13 @@ func (x *Client) GetBalance() uint32 {
 	return 0
 }
 
+func (x *Client) GetHasReported() bool {
+	if x != nil {
+		return x.HasReported
+	}
+	return false
+}
+
 func (x *Client) GetErasedEpoch() uint64 {
 	if x != nil {
 		return x.ErasedEpoch
@@ -1451,7 +1586,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1598,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1611,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -1511,7 +1646,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1658,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1671,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -1600,7 +1735,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1747,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1760,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -1674,7 +1809,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1821,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1834,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1770,14 +1905,16 @@ type Seed struct {
 	// The group's vectors other than its working and served model, in order of name.
 	Vectors []*NamedVector `protobuf:"bytes,11,rep,name=vectors,proto3" json:"vectors,omitempty"`
 	// Set by the ledger. Release 0.1.x did not count its releases.
-	ReleaseCount  uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	ReleaseCount uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// Opaque to the ledger: check.MarshalState. Releases before 0.3.0 did not store it.
+	Check         []byte `protobuf:"bytes,70,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1926,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1939,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -1889,6 +2026,13 @@ func (x *Seed) GetReleaseCount() uint64 {
 	return 0
 }
 
+func (x *Seed) GetCheck() []byte {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // NamedVector refers to a blob whose meaning only the engine knows.
 type NamedVector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1900,7 +2044,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2056,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2069,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamedVector) GetName() string {
@@ -1957,7 +2101,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2113,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2126,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -2044,7 +2188,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2200,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2213,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2171,7 +2315,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2327,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2340,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -2280,7 +2424,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\x83\x04\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xb2\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -2291,7 +2435,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10submit_operation\x18\x06 \x01(\v2\x16.acfl.ledger.OperationH\x00R\x0fsubmitOperation\x12@\n" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
-	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImportB\x06\n" +
+	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImport\x12-\n" +
+	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06reportB\x06\n" +
 	"\x04kind\"\xe2\x01\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
@@ -2320,7 +2465,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xaf\x02\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xf0\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2334,12 +2479,23 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"statistics\x12\x18\n" +
 	"\abalance\x18\b \x01(\rR\abalance\x12!\n" +
 	"\talignment\x18\x0f \x01(\x11H\x00R\talignment\x88\x01\x01\x12!\n" +
-	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersionB\f\n" +
+	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12!\n" +
+	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
+	"\tevaluator\x18\x0e \x01(\bR\tevaluatorB\f\n" +
 	"\n" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"O\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xbe\x01\n" +
+	"\x06Report\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
+	"\x05trial\x18\x03 \x01(\x04R\x05trial\x12\x1a\n" +
+	"\bneighbor\x18\x04 \x01(\x04R\bneighbor\x12\x1f\n" +
+	"\vserved_loss\x18\x05 \x01(\x02R\n" +
+	"servedLoss\x12\x16\n" +
+	"\x06losses\x18\x06 \x03(\x02R\x06losses\x12\x1b\n" +
+	"\ttask_time\x18\a \x01(\x01R\btaskTime\"O\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +
@@ -2387,7 +2543,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xde\x01\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\x81\x02\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -2397,6 +2553,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
 	"\abalance\x18\a \x01(\rR\abalance\x12!\n" +
+	"\fhas_reported\x18\x0f \x01(\bR\vhasReported\x12!\n" +
 	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
@@ -2425,7 +2582,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vevent_count\x18\x06 \x01(\x04R\n" +
 	"eventCount\x124\n" +
-	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xc0\x03\n" +
+	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xd6\x03\n" +
 	"\x04Seed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x14\n" +
@@ -2439,7 +2596,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14applied_update_count\x18\n" +
 	" \x01(\x04R\x12appliedUpdateCount\x122\n" +
 	"\avectors\x18\v \x03(\v2\x18.acfl.ledger.NamedVectorR\avectors\x12#\n" +
-	"\rrelease_count\x18< \x01(\x04R\freleaseCount\"9\n" +
+	"\rrelease_count\x18< \x01(\x04R\freleaseCount\x12\x14\n" +
+	"\x05check\x18F \x01(\fR\x05check\"9\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xdb\x01\n" +
@@ -2495,7 +2653,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -2506,68 +2664,70 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Observation)(nil),      // 6: acfl.ledger.Observation
 	(*Update)(nil),           // 7: acfl.ledger.Update
 	(*UpdateBatch)(nil),      // 8: acfl.ledger.UpdateBatch
-	(*Seal)(nil),             // 9: acfl.ledger.Seal
-	(*Publish)(nil),          // 10: acfl.ledger.Publish
-	(*Tally)(nil),            // 11: acfl.ledger.Tally
-	(*Operation)(nil),        // 12: acfl.ledger.Operation
-	(*Outcome)(nil),          // 13: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 14: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 15: acfl.ledger.Import
-	(*AbortImport)(nil),      // 16: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 17: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 18: acfl.ledger.Client
-	(*Erasure)(nil),          // 19: acfl.ledger.Erasure
-	(*Control)(nil),          // 20: acfl.ledger.Control
-	(*Counters)(nil),         // 21: acfl.ledger.Counters
-	(*Catalog)(nil),          // 22: acfl.ledger.Catalog
-	(*Seed)(nil),             // 23: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 24: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 25: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 26: acfl.ledger.Event
-	(*GroupSample)(nil),      // 27: acfl.ledger.GroupSample
+	(*Report)(nil),           // 9: acfl.ledger.Report
+	(*Seal)(nil),             // 10: acfl.ledger.Seal
+	(*Publish)(nil),          // 11: acfl.ledger.Publish
+	(*Tally)(nil),            // 12: acfl.ledger.Tally
+	(*Operation)(nil),        // 13: acfl.ledger.Operation
+	(*Outcome)(nil),          // 14: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 15: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 16: acfl.ledger.Import
+	(*AbortImport)(nil),      // 17: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 18: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 19: acfl.ledger.Client
+	(*Erasure)(nil),          // 20: acfl.ledger.Erasure
+	(*Control)(nil),          // 21: acfl.ledger.Control
+	(*Counters)(nil),         // 22: acfl.ledger.Counters
+	(*Catalog)(nil),          // 23: acfl.ledger.Catalog
+	(*Seed)(nil),             // 24: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 25: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 26: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 27: acfl.ledger.Event
+	(*GroupSample)(nil),      // 28: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
 	4,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	9,  // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	10, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	12, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	14, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	15, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	16, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	3,  // 8: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	22, // 9: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	21, // 10: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	26, // 11: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	5,  // 12: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	7,  // 13: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	6,  // 14: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	18, // 15: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	7,  // 16: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	23, // 17: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	11, // 18: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	26, // 19: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	13, // 20: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	27, // 21: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 22: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	17, // 23: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	26, // 24: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	27, // 25: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	18, // 26: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	3,  // 27: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	9,  // 28: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	12, // 29: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	19, // 30: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	23, // 31: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	25, // 32: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	24, // 33: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	23, // 34: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	23, // 35: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	11, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	13, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	15, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	16, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	17, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	9,  // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	3,  // 9: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	23, // 10: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	22, // 11: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	27, // 12: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	5,  // 13: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	7,  // 14: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	6,  // 15: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	19, // 16: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	7,  // 17: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	24, // 18: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	12, // 19: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	27, // 20: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	14, // 21: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	28, // 22: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 23: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	18, // 24: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	27, // 25: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	28, // 26: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	19, // 27: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	3,  // 28: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	10, // 29: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	13, // 30: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	20, // 31: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	24, // 32: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	26, // 33: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	25, // 34: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	24, // 35: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	24, // 36: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -2584,16 +2744,17 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_ChangeClient)(nil),
 		(*Command_Import)(nil),
 		(*Command_AbortImport)(nil),
+		(*Command_Report)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

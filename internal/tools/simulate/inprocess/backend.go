@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
@@ -43,8 +44,11 @@ type Backend struct {
 	// appliedCounts holds the number of updates in each live group and in its predecessors.
 	appliedCounts map[uint64]uint64
 
-	mutex   sync.Mutex
-	pending []pendingUpload // guarded by mutex
+	mutex sync.Mutex
+	// These are guarded by mutex. reportedIndexes holds each client's element of lastIndexes at its last report.
+	pending         []pendingUpload
+	reports         map[int]check.Report
+	reportedIndexes map[int]uint64
 }
 
 type pendingUpload struct {
@@ -60,6 +64,7 @@ func New(options Options) *Backend {
 	return &Backend{
 		options: options, state: engine.NewState(options.Config, options.Layout, engine.Values(options.InitialParameters), options.Seed),
 		reviewer: review.New(options.Seed), lastIndexes: map[int]uint64{}, appliedCounts: map[uint64]uint64{},
+		reports: map[int]check.Report{}, reportedIndexes: map[int]uint64{},
 	}
 }
 
@@ -87,9 +92,13 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 }
 
 // CheckIn returns the served model of the client's group. The ticket is an engine.Base.
-func (b *Backend) CheckIn(_ context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
+func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (assignment simulate.Assignment, err error) {
 	group := b.computeOutcome(checkIn).Group
-	return simulate.Assignment{Group: group, Parameters: b.getServedValues(group), Ticket: b.state.GetBase(group)}, nil
+	assignment = simulate.Assignment{Group: group, Parameters: b.getServedValues(group), Ticket: b.state.GetBase(group)}
+	if checkIn.Evaluate != nil {
+		err = b.evaluateModels(ctx, checkIn, &assignment)
+	}
+	return assignment, err
 }
 
 // Upload queues the update for the next Flush.
@@ -169,7 +178,7 @@ func (b *Backend) acceptUpdates() []grouping.Update {
 }
 
 func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, taskTime float64) error {
-	epoch, sums := b.state.PlanEpoch(updates, taskTime), map[uint64]engine.Sums{}
+	epoch, sums := b.state.PlanEpoch(updates, b.takeReports(), taskTime), map[uint64]engine.Sums{}
 	for _, seed := range b.state.Pool.ListSeeds() {
 		sums[seed.ID] = engine.Sums{}
 	}

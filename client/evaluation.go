@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+
+	"github.com/acfl/acfl/api"
+)
+
+// EvaluateFunc returns the mean loss of a model on the client's held-out data, which it never trains on.
+// Equal parameters must give an equal loss. It must not modify parameters.
+type EvaluateFunc func(parameters Parameters) (float32, error)
+
+// CheckInAndEvaluate is CheckIn for a client that takes part in the release check. If the cluster asks, it also
+// downloads a few candidate models, and reports their losses under evaluate. Train from Assignment.TrainingParameters.
+//
+// The report is best effort: only an error of evaluate, or the end of ctx, fails the call after the check-in.
+func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	assignment, header, err := c.checkIn(ctx, signature, evaluate != nil && len(signature) > 0)
+	if err != nil || evaluate == nil || header.Get(api.HeaderEvaluationTicket) == "" {
+		return assignment, err
+	}
+	if err := c.reportLosses(ctx, assignment, header, evaluate); err != nil {
+		return nil, err
+	}
+	return assignment, nil
+}
+
+func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, header http.Header, evaluate EvaluateFunc) (err error) {
+	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), Losses: []*float64{}}
+	if report.ServedLoss, err = computeFiniteLoss(evaluate, assignment.Model); report.ServedLoss == nil {
+		return err
+	}
+	for path := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
+		model, err := c.getNamedModel(ctx, assignment.Group, path)
+		if err != nil {
+			return ctx.Err()
+		}
+		loss, err := computeFiniteLoss(evaluate, model)
+		if err != nil {
+			return err
+		}
+		report.Losses = append(report.Losses, loss)
+	}
+	r := c.newRequest(http.MethodPost, c.path+"/evaluations")
+	r.header.Set("Content-Type", jsonContentType)
+	if r.body, err = json.Marshal(report); err != nil {
+		return err
+	}
+	if c.cluster.sender.send(ctx, r) != nil {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// computeFiniteLoss returns nil for a loss that is not finite.
+func computeFiniteLoss(evaluate EvaluateFunc, model *Model) (*float64, error) {
+	loss, err := evaluate(model.Parameters)
+	if err != nil {
+		return nil, fmt.Errorf("evaluate: %w", err)
+	}
+	if math.IsNaN(float64(loss)) || math.IsInf(float64(loss), 0) {
+		return nil, nil
+	}
+	return new(float64(loss)), nil
+}
+
+// getNamedModel returns the shared model at a path that a check-in of group named.
+func (c *Client) getNamedModel(ctx context.Context, group uint64, path string) (*Model, error) {
+	if !strings.HasPrefix(path, api.ModelsPath) {
+		return nil, fmt.Errorf("model URL %.200q does not start with %s", path, api.ModelsPath)
+	}
+	model := c.cluster.models.findNamedModel(path)
+	if model != nil {
+		return model, nil
+	}
+	err := c.download(ctx, path, partialBody{}, func(body []byte) (err error) {
+		model, err = c.decodeModel(ctx, group, body)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.cluster.models.addNamedModel(path, model)
+	return model, nil
+}

@@ -1,0 +1,166 @@
+// Package check decides each release from the paired held-out losses that clients report. It does no I/O and reads no model.
+//
+// The optimizer steps a group's candidate, and clients deploy its served model. A trial freezes the candidate, and
+// asks clients for their loss at the served model and at a few points between the two. One client's loss is too
+// noisy to judge a model, but the difference between two models on the same examples is not. The best point that is
+// significantly better is released, and a candidate that is far worse is reset. docs/releases.md has the rules,
+// and journal/release-check.md what each of them gains.
+package check
+
+//go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/check/state.proto
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Fractions are the points of a trial, as shares of the way from the served model to the frozen candidate.
+var Fractions = [...]float64{0.25, 0.5, 1}
+
+const (
+	// maxLoss replaces a loss that is NaN or larger, so that the squares of differences stay finite.
+	maxLoss = 1e15
+	// Each report moves State.MedianLatency toward its own latency by latencyStepShare, or by a second.
+	latencyStepShare, maxLatencySeconds = 0.1, 300
+)
+
+// Request is what a check-in asks of one client. It travels in a signed ticket.
+// With neither a trial nor a neighbor, the report shows only that the client can evaluate.
+type Request struct {
+	Group uint64
+	// Trial is the version of the trial whose points the client evaluates, or 0.
+	Trial uint64
+	// Neighbor is the group whose served model the client evaluates after those, or 0.
+	Neighbor uint64
+	// TaskTime is that of the check-in.
+	TaskTime float64
+}
+
+// CountModels returns the number of models that the client evaluates, apart from the served one.
+func (r Request) CountModels() (count int) {
+	if r.Trial != 0 {
+		count = len(Fractions)
+	}
+	if r.Neighbor != 0 {
+		count++
+	}
+	return count
+}
+
+// Report is a client's answer to a Request. Any loss may be false or not finite.
+type Report struct {
+	Request
+	Client     uint64
+	ServedLoss float32
+	// Losses has Request.CountModels elements.
+	Losses []float32
+}
+
+// AddReport counts the report, at task time now, in the trial and the comparison that it belongs to.
+// It ignores a second report of one client, and a report that arrives after their end.
+func (s *State) AddReport(report Report, now float64) {
+	step := math.Copysign(max(s.MedianLatency*latencyStepShare, 1), now-report.TaskTime-s.MedianLatency)
+	if now-report.TaskTime != s.MedianLatency {
+		s.MedianLatency = min(max(s.MedianLatency+step, 0), maxLatencySeconds)
+	}
+	if s.ReportedAt = &now; len(report.Losses) != report.CountModels() {
+		return
+	}
+	if report.Trial != 0 && report.Trial == s.Trial.GetVersion() {
+		s.Trial.Votes = addVote(s.Trial.Votes, report, report.Losses[:len(Fractions)])
+	}
+	if report.Neighbor != 0 && report.Neighbor == s.Comparison.GetNeighbor() {
+		s.Comparison.Votes = addVote(s.Comparison.Votes, report, report.Losses[len(report.Losses)-1:])
+	}
+}
+
+// BuildRequest returns the evaluations of the state's group that lack a report of client.
+func (s *State) BuildRequest(group, client uint64, now float64) Request {
+	request := Request{Group: group, TaskTime: now}
+	if !hasVote(s.Trial.GetVotes(), client) {
+		request.Trial = s.Trial.GetVersion()
+	}
+	if !hasVote(s.Comparison.GetVotes(), client) {
+		request.Neighbor = s.Comparison.GetNeighbor()
+	}
+	return request
+}
+
+func hasVote(votes []*Vote, client uint64) bool {
+	return slices.ContainsFunc(votes, func(vote *Vote) bool { return vote.Client == client })
+}
+
+func addVote(votes []*Vote, report Report, losses []float32) []*Vote {
+	if hasVote(votes, report.Client) {
+		return votes
+	}
+	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(report.ServedLoss), RequestedAt: report.TaskTime}
+	for _, loss := range losses {
+		vote.Differences = append(vote.Differences, clampLoss(loss)-vote.ServedLoss)
+	}
+	return append(votes, vote)
+}
+
+func clampLoss(loss float32) float32 {
+	if math.Abs(float64(loss)) <= maxLoss {
+		return loss
+	}
+	return maxLoss
+}
+
+// EraseClient removes the reports of client.
+func (s *State) EraseClient(client uint64) {
+	isErased := func(vote *Vote) bool { return vote.Client == client }
+	if s.Trial != nil {
+		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
+	}
+	if s.Comparison != nil {
+		s.Comparison.Votes = slices.DeleteFunc(s.Comparison.Votes, isErased)
+	}
+}
+
+// MarshalState returns the stored form of state.
+func MarshalState(state *State) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(state)
+	if err != nil {
+		panic(fmt.Sprintf("marshal a release check, whose state holds only numbers: %v", err))
+	}
+	return data
+}
+
+// UnmarshalState is the inverse of MarshalState. A group that was stored without a check has served
+// its candidate since releasedVersion.
+func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
+	state := &State{}
+	if err := proto.Unmarshal(data, state); err != nil {
+		return nil, fmt.Errorf("decode the release check: %w", err)
+	}
+	if len(data) == 0 {
+		state.CandidateVersion = releasedVersion
+	}
+	return state, nil
+}
+
+// NewChild returns the check of a group that is split off with the same models. The reports so far describe other clients.
+func (s *State) NewChild() *State {
+	child := s.Restart(s.CandidateVersion)
+	child.Lag, child.LaggingSnapshots = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots)
+	child.DivergedVersion, child.ResetVersion = s.DivergedVersion, s.ResetVersion
+	return child
+}
+
+// Restart returns the check of a group that serves its candidate from version on. It keeps the pause, and what describes the clients.
+func (s *State) Restart(version uint64) *State {
+	return &State{
+		CandidateVersion: version, Paused: s.Paused,
+		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
+	}
+}
+
+// IsDiverged reports whether the last reset discarded the candidate of version.
+func (s *State) IsDiverged(version uint64) bool {
+	return s.DivergedVersion <= version && version < s.ResetVersion
+}

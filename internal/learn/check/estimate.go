@@ -1,0 +1,78 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// falseReportShare is the share of reports that may be false.
+	falseReportShare = 0.2
+	// outlierDeviations is the distance from the median, in median absolute deviations, beyond which a difference is
+	// excluded. It is 4 standard deviations of a normal distribution.
+	outlierDeviations = 6
+	// maxOutlierShare bounds the excluded differences, so that a large minority of a group is not ignored as false.
+	maxOutlierShare = 1.0 / 3
+)
+
+// Estimate summarizes the clients' loss differences for one model.
+type Estimate struct {
+	// Mean and StandardError exclude the outliers.
+	Mean, StandardError float64
+	// BetterCount and WorseCount are the numbers of negative and of positive differences among ClientCount.
+	ClientCount, BetterCount, WorseCount int
+}
+
+// estimateDifference summarizes the differences at index of at least one vote.
+func estimateDifference(votes []*Vote, index int) Estimate {
+	estimate, differences := Estimate{ClientCount: len(votes)}, make([]float64, len(votes))
+	for position, vote := range votes {
+		if differences[position] = float64(vote.Differences[index]); differences[position] < 0 {
+			estimate.BetterCount++
+		} else if differences[position] > 0 {
+			estimate.WorseCount++
+		}
+	}
+	differences = excludeOutliers(differences)
+	count, squareSum := float64(len(differences)), 0.0
+	for _, difference := range differences {
+		estimate.Mean += difference / count
+	}
+	for _, difference := range differences {
+		squareSum += (difference - estimate.Mean) * (difference - estimate.Mean)
+	}
+	estimate.StandardError = math.Sqrt(squareSum / max(count-1, 1) / count)
+	return estimate
+}
+
+// excludeOutliers reorders values, and returns a prefix of them.
+func excludeOutliers(values []float64) []float64 {
+	median := computeMedian(values)
+	measureDeviation := func(value float64) float64 { return math.Abs(value - median) }
+	slices.SortStableFunc(values, func(left, right float64) int { return cmp.Compare(measureDeviation(left), measureDeviation(right)) })
+	limit, minCount := outlierDeviations*measureDeviation(values[len(values)/2]), len(values)-int(maxOutlierShare*float64(len(values)))
+	for len(values) > minCount && measureDeviation(values[len(values)-1]) > limit {
+		values = values[:len(values)-1]
+	}
+	return values
+}
+
+// computeMedian sorts values, which must not be empty.
+func computeMedian(values []float64) float64 {
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// computeFalseProbability returns the probability that at least count of total reports are false.
+func computeFalseProbability(count, total int) (probability float64) {
+	computeLogFactorial := func(n int) float64 {
+		value, _ := math.Lgamma(float64(n + 1))
+		return value
+	}
+	for ; count <= total; count++ {
+		probability += math.Exp(computeLogFactorial(total) - computeLogFactorial(count) - computeLogFactorial(total-count) +
+			float64(count)*math.Log(falseReportShare) + float64(total-count)*math.Log(1-falseReportShare))
+	}
+	return probability
+}

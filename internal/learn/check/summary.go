@@ -1,0 +1,41 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/acfl/acfl/api"
+)
+
+var verdictNames = map[Result_Verdict]string{Result_VERDICT_INCONCLUSIVE: "inconclusive", Result_VERDICT_PASSED: "passed", Result_VERDICT_WORSE: "worse"}
+
+// Summarize returns the check as operators see it. isChecked is false if the group's candidates are served without a trial.
+func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
+	release := api.Release{
+		IsApprovable: isApprovable, HeldCount: s.HeldCount, ResetCount: s.ResetCount, ResetVersion: s.ResetVersion,
+		ReportCount: len(s.Trial.GetVotes()), EvaluatorShare: s.EvaluatorShare,
+	}
+	result := s.LastResult
+	if result != nil {
+		release.LastTrial = &api.Trial{
+			Version: result.Version, Verdict: verdictNames[result.Verdict], Fraction: result.Fraction, IsDiverged: result.Diverged,
+			ClientCount: result.ClientCount, LossChange: result.LossChange, StandardError: result.StandardError,
+		}
+	}
+	switch {
+	case s.Paused && isApprovable:
+		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and a model awaits approval."
+	case s.Paused:
+		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and no model has passed since the last one."
+	case !isChecked:
+		release.State, release.Reason = api.ReleaseUnchecked, "Too few clients report held-out losses, so each candidate is served without a check."
+	case s.HeldCount > 0:
+		release.State = api.ReleaseHeld
+		release.Reason = fmt.Sprintf("The last candidate changed the held-out loss of %d clients by %+.3g (standard error %.2g); worse candidates since the last release: %d, of which diverged and reset: %d.",
+			result.GetClientCount(), result.GetLossChange(), result.GetStandardError(), s.HeldCount, s.ResetCount)
+	case s.Lag != nil:
+		release.State, release.Reason = api.ReleaseEvaluating, fmt.Sprintf("Clients are evaluating a candidate; reports so far: %d.", release.ReportCount)
+	default:
+		release.State, release.Reason = api.ReleaseCurrent, "The served model is the latest candidate."
+	}
+	return release
+}

@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// reportTimeoutSeconds is the time without any report after which a task counts as one whose clients cannot evaluate.
+const reportTimeoutSeconds = 7 * secondsPerDay
+
+// Point is the Vector at Fraction of the way from From to To. It is computed on demand, identically on every processor.
+type Point struct {
+	From, To Vector
+	Fraction float32
+}
+
+// ReadValues implements Vector.
+func (p Point) ReadValues(ctx context.Context) ([]float32, error) {
+	reader := vectorReader{ctx: ctx}
+	values := reader.readVector(p.From)
+	for index, target := range reader.readVector(p.To) {
+		// The conversion prevents a fused multiply-add.
+		values[index] += float32(p.Fraction * (target - values[index]))
+	}
+	return values, reader.err
+}
+
+// ListTrialPoints returns the model at each of check.Fractions, or nil if the group has no open trial.
+func (g *Group) ListTrialPoints() (points []Vector) {
+	if g.Check.Trial != nil {
+		for _, fraction := range check.Fractions {
+			points = append(points, g.getTrialPoint(fraction))
+		}
+	}
+	return points
+}
+
+func (g *Group) getTrialPoint(fraction float64) Vector {
+	if fraction == 1 {
+		return g.Vectors[frozenModel]
+	}
+	return Point{From: g.Vectors[ServedModel], To: g.Vectors[frozenModel], Fraction: float32(fraction)}
+}
+
+// hasReports reports whether a client of any group has recently reported losses.
+func (s *State) hasReports() bool {
+	for _, group := range s.Groups {
+		if s.hasGroupReports(group) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) hasGroupReports(group *Group) bool {
+	return group.Check.ReportedAt != nil && s.TaskTime-*group.Check.ReportedAt <= reportTimeoutSeconds
+}
+
+// isChecked reports whether the group's candidates need a trial. Clients that offer to evaluate may still lack held-out data.
+func (s *State) isChecked(group *Group) bool {
+	return group.Check.HasEvaluators() && (s.hasGroupReports(group) || s.hasReports())
+}
+
+// stepCheck follows the step of the candidate. It counts the epoch's reports, releases what has passed, and opens the next trial.
+func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group) error {
+	state := group.Check
+	for index := range e.updates {
+		if update := &e.updates[index]; update.Group == seed.ID {
+			state.RecordUpdate(update.IsEvaluator, update.GetWeight())
+		}
+	}
+	for _, report := range e.reports {
+		if report.Group == seed.ID {
+			state.AddReport(report, e.previous.TaskTime)
+		}
+	}
+	if state.CandidateVersion == e.version {
+		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
+	}
+	if trial := state.Trial; trial != nil {
+		if result := state.DecideTrial(seed.GetState().Support, e.version, e.taskTime); result != nil {
+			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
+				return err
+			}
+		}
+	}
+	group.submitCandidate(e.previous.isChecked(group), seed.GetReleasedMass(), e.version, e.taskTime)
+	if group.ReleasedVersion == e.version {
+		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
+	}
+	return nil
+}
+
+// beginLag records that the candidate has changed at version. servedMass is the released mass before that change.
+func (g *Group) beginLag(version uint64, servedMass float64) {
+	if g.Check.Lag == nil {
+		g.Check.Lag = &check.Lag{FirstVersion: version, ServedMass: servedMass}
+	}
+}
+
+// submitCandidate opens a trial of a candidate that is not served, unless one is open. It passes an unchecked candidate at once.
+func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version uint64, taskTime float64) {
+	switch {
+	case g.Check.Lag == nil:
+	case !isChecked:
+		g.closeTrial()
+		g.Check.HeldCount, g.Check.ResetCount = 0, 0
+		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {
+			g.Check.Lag = nil
+		}
+	case g.Check.Trial == nil || g.Check.Trial.Version == version:
+		g.Check.Trial, g.Vectors[frozenModel] = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass}, g.Vectors[CandidateModel]
+	}
+}
+
+func (g *Group) closeTrial() {
+	g.Check.Trial = nil
+	delete(g.Vectors, frozenModel)
+}
+
+// applyResult releases the winning point of a trial that has ended, and resets a diverged candidate.
+func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Group, trial *check.Trial, result *check.Result) error {
+	state := group.Check
+	if result.Verdict == check.Result_VERDICT_PASSED {
+		model := group.getTrialPoint(result.Fraction)
+		if point, isComputed := model.(Point); isComputed {
+			values, err := point.ReadValues(ctx)
+			if err != nil {
+				return err
+			}
+			model = Values(values)
+		}
+		if group.passModel(model, e.version, e.taskTime); !state.Paused {
+			state.Lag.FirstVersion, state.Lag.ServedMass = trial.Version, state.Lag.ServedMass+result.Fraction*(trial.Mass-state.Lag.ServedMass)
+			if result.Fraction == 1 && state.CandidateVersion <= trial.Version {
+				state.Lag = nil
+			}
+		}
+	}
+	if group.closeTrial(); result.Diverged {
+		group.resetCandidate(seed, e.version)
+	}
+	return nil
+}
+
+// passModel serves model from version on, or keeps it for an operator's approval if the group is paused.
+func (g *Group) passModel(model Vector, version uint64, taskTime float64) {
+	if g.Check.Paused {
+		g.Vectors[passedModel] = model
+	} else {
+		g.serveModel(model, version, taskTime)
+	}
+}
+
+// serveModel replaces the served model from version on.
+func (g *Group) serveModel(model Vector, version uint64, taskTime float64) {
+	// No client has seen a lag that began at this version.
+	if lag := g.Check.Lag; lag != nil && lag.FirstVersion < version {
+		g.Check.LaggingSnapshots = g.addSnapshot(g.getLaggingHistory(), version, taskTime)
+	}
+	g.Vectors[ServedModel], g.ReleasedVersion = model, version
+	delete(g.Vectors, passedModel)
+}
+
+// resetCandidate returns the candidate to the last model that passed. It drops the former candidates and the
+// momentum, since an update moves the candidate toward the model that it was trained from.
+func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
+	state := seed.GetState().Optimizer
+	state.Snapshots = nil
+	g.dropUnlistedSnapshots(g.getCandidateHistory(state))
+	delete(g.Vectors, trailingModel)
+	delete(g.Vectors, statisticsSum)
+	g.Check.CandidateVersion, g.Check.DivergedVersion, g.Check.ResetVersion = version, g.Check.Lag.FirstVersion, version
+	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
+		g.Vectors[CandidateModel], g.Check.Lag = g.Vectors[ServedModel], nil
+	}
+}
+
+// isBaseDiverged reports whether update was trained from a candidate that has since been reset.
+func (s *State) isBaseDiverged(update *grouping.Update) bool {
+	group := s.Groups[update.BaseGroup]
+	return group != nil && !update.IsBaseLagging && group.Check.IsDiverged(update.BaseVersion)
+}
+
+// DescribeRelease returns the release check of the live group id, as operators see it.
+func (s *State) DescribeRelease(id uint64) api.Release {
+	group := s.Groups[id]
+	return group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil)
+}

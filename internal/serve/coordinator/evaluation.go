@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/serve/ticket"
+	"github.com/acfl/acfl/internal/storage/catalog"
+)
+
+func (c *Coordinator) newApplicant(state *catalog.State, clientID string, client *ledgerpb.Client) check.Applicant {
+	return check.Applicant{
+		Client:      grouping.ComputeClientKey(clientID).GetContributorID(),
+		Draw:        c.TicketKeys.ComputeDraw(client.Sequence, state.Task.ID, clientID),
+		Balance:     float64(c.Ledger.GetView().ComputeBalance(client)) / grouping.BalanceOne,
+		HasReported: client.HasReported,
+	}
+}
+
+// buildEvaluationRequest names the models of assignment. Packed ones are relative to baseName, which the client holds for the served model.
+func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment engine.Assignment, checkIn api.CheckInRequest, baseName string) (request api.EvaluationRequest, err error) {
+	formatURL := func(model engine.Vector) string {
+		return api.FormatModelURL(state.FormatModelName(model, checkIn.Encoding), baseName)
+	}
+	if assignment.TrainingModel != nil {
+		request.TrainingURL = formatURL(assignment.TrainingModel)
+	}
+	for _, model := range assignment.Models {
+		request.URLs = append(request.URLs, formatURL(model))
+	}
+	if assignment.Request != nil {
+		request.Ticket, err = c.TicketKeys.SignEvaluation(ticket.Evaluation{Request: *assignment.Request, IssueTimeUnixSeconds: c.Now().Unix()}, state.Task.ID, checkIn.ClientID)
+	}
+	return request, err
+}
+
+// ReportEvaluation returns once the ledger holds a client's losses. The next epoch decides whether they still count.
+func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, report api.EvaluationReport) error {
+	ctx, end := c.beginRequest(ctx, nil)
+	defer end()
+	state, err := c.getLocalState(ctx, 0)
+	if err != nil {
+		return err
+	}
+	evaluation, err := c.TicketKeys.VerifyEvaluation(report.Ticket, state.Task.ID, clientID)
+	if err != nil {
+		return api.NewProblem(api.CodeInvalidTicket, "ticket must be the value of %s: %v", api.HeaderEvaluationTicket, err)
+	}
+	if err := c.checkTicketAge(evaluation.IssueTimeUnixSeconds); err != nil {
+		return err
+	}
+	if report.ServedLoss == nil {
+		return api.NewProblem(api.CodeInvalidRequest, "served_loss must be a number")
+	}
+	if len(report.Losses) != evaluation.CountModels() {
+		return api.NewProblem(api.CodeInvalidRequest, "losses has %d elements, expected one for each of the %d models of %s",
+			len(report.Losses), evaluation.CountModels(), api.HeaderEvaluationURLs)
+	}
+	record := &ledgerpb.Report{
+		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Neighbor: evaluation.Neighbor,
+		TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
+	}
+	for _, loss := range report.Losses {
+		record.Losses = append(record.Losses, convertLoss(loss))
+	}
+	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: record}})
+	if errors.Is(err, ledger.ErrRejected) {
+		return newBlockedProblem()
+	}
+	return err
+}
+
+// convertLoss maps a loss that is nil or beyond the range of float32 to the largest value.
+func convertLoss(loss *float64) float32 {
+	if loss == nil || math.Abs(*loss) > math.MaxFloat32 {
+		return math.MaxFloat32
+	}
+	return float32(*loss)
+}

@@ -1,0 +1,55 @@
+package inprocess
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/tools/simulate"
+)
+
+// evaluateModels completes the assignment of a client that evaluates, and queues its report for the next Flush.
+func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, served *simulate.Assignment) error {
+	assignment := b.state.AssignApplicant(served.Group, b.newApplicant(checkIn.Client))
+	if served.Ticket = assignment.Base; assignment.TrainingModel != nil {
+		served.TrainingParameters = assignment.TrainingModel.(engine.Values)
+	}
+	if assignment.Request == nil {
+		return nil
+	}
+	report := check.Report{Request: *assignment.Request, Client: uint64(checkIn.Client), ServedLoss: checkIn.Evaluate(served.Parameters)}
+	for _, model := range assignment.Models {
+		parameters, err := model.ReadValues(ctx)
+		if err != nil {
+			return err
+		}
+		report.Losses = append(report.Losses, checkIn.Evaluate(parameters))
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reports[checkIn.Client], b.reportedIndexes[checkIn.Client] = report, b.lastIndexes[checkIn.Client]
+	return nil
+}
+
+func (b *Backend) newApplicant(client int) check.Applicant {
+	lastIndex, isKnown := b.lastIndexes[client]
+	balance := grouping.ComputeBalance(b.acceptedCount-lastIndex+1, uint64(len(b.lastIndexes)), !isKnown)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	reportedIndex, hasReported := b.reportedIndexes[client]
+	return check.Applicant{
+		Client: uint64(client), Draw: rand.New(rand.NewPCG(uint64(client), lastIndex)).Float64(),
+		Balance: float64(balance) / grouping.BalanceOne, HasReported: hasReported && reportedIndex == lastIndex,
+	}
+}
+
+// takeReports empties the queue of reports, and returns them in order of client, as the ledger does.
+func (b *Backend) takeReports() []check.Report {
+	defer clear(b.reports)
+	return slices.SortedFunc(maps.Values(b.reports), func(left, right check.Report) int { return cmp.Compare(left.Client, right.Client) })
+}
