@@ -14,8 +14,8 @@ import (
 const (
 	// maxSlowDiskScore is in heartbeat intervals; see checkLeaderDisk.
 	maxSlowDiskScore = 30
-	// contestedTickCount divides the election timeout after a split vote.
-	contestedTickCount = 4
+	// acceleratedTickCount divides the election timeout; see tickRaft.
+	acceleratedTickCount = 4
 )
 
 // leadership times elections, and decides when this node stops leading. It belongs to the loop.
@@ -108,10 +108,15 @@ func (l *leadership) beginTransfer() bool {
 // tickRaft advances Raft's clock, faster in a leaderless term in which this node
 // was refused a vote. After a split vote Raft would wait a whole election timeout,
 // as a follower if it has lost, or as a candidate for the stopped voters' answers.
+//
+// The clock is also faster while the leader is unreachable, which is known at once if its process has exited.
+// A node that alone cannot reach the leader disturbs nobody, because the others refuse its pre-vote.
 func (l *leadership) tickRaft() {
 	tickCount := 1
-	if status := l.raft.BasicStatus(); status.Lead == raft.None && status.RaftState != raft.StatePreCandidate && status.GetTerm() == l.contestedTerm {
-		tickCount = contestedTickCount
+	status := l.raft.BasicStatus()
+	isContested := status.Lead == raft.None && status.RaftState != raft.StatePreCandidate && status.GetTerm() == l.contestedTerm
+	if isContested || status.Lead != raft.None && !l.options.Transport.IsReachable(extractNodeID(status.Lead)) {
+		tickCount = acceleratedTickCount
 	}
 	for range tickCount {
 		l.raft.Tick()

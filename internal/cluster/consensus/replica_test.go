@@ -72,6 +72,25 @@ func TestWritesResumeAfterLeaderLoss(t *testing.T) {
 	}
 }
 
+func TestExitedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
+	runClusterTest(t, 12, 2, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.crashNodes(leader)
+		require.NoError(t, c.tryWrite(c.nodes[followers[0]].Replica, electionTimeout-heartbeatInterval))
+	})
+}
+
+func TestFollowerThatCannotReachTheLeaderCausesNoElection(t *testing.T) {
+	runClusterTest(t, 3, 2, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		leadership, err := c.nodes[leader].WaitForLeadership(c.newContext(time.Second))
+		require.NoError(t, err)
+		c.network.Partition(c.listAddresses(leader), c.listAddresses(followers[0]))
+		time.Sleep(10 * electionTimeout)
+		require.NoError(t, leadership.Err())
+	})
+}
+
 func TestMinorityNeitherReadsNorWrites(t *testing.T) {
 	runClusterTest(t, 4, 3, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
