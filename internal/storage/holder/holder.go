@@ -50,7 +50,8 @@ type penalty struct {
 	// latency is the evidence for unhealthyEnd, and counts only while it exceeds the
 	// hedge delay. Avoiding a node adds load to the others; if that or an overload
 	// makes them about as slow, the node is used again.
-	latency time.Duration
+	latency   time.Duration
+	isLagging bool
 }
 
 // Ranking orders nodes by preference: this node, the other responsive ones in a
@@ -59,6 +60,8 @@ type Ranking struct {
 	Nodes []uint64
 	// The first HealthyCount nodes are responsive, slow or busy, and the first ReachableCount are reachable.
 	HealthyCount, ReachableCount int
+	// LaggingCount of the slow nodes have answered no call in time since they were marked.
+	LaggingCount int
 }
 
 // NewSelector returns a Selector for the calls of method from the node nodeID.
@@ -71,6 +74,7 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 	responsive := make([]uint64, 0, len(nodes))
 	var local, slow, busy, unhealthy, unreachable []uint64
 	var busyNode uint64
+	laggingCount := 0
 	if s.GetBusyNode != nil {
 		busyNode = s.GetBusyNode()
 	}
@@ -87,6 +91,9 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 			busy = append(busy, node)
 		case now.Before(s.penalties[node].slowEnd):
 			slow = append(slow, node)
+			if s.penalties[node].isLagging {
+				laggingCount++
+			}
 		case node == s.nodeID:
 			local = append(local, node)
 		default:
@@ -100,6 +107,7 @@ func (s *Selector) RankNodes(nodes []uint64) Ranking {
 		Nodes:          slices.Concat(local, responsive[start:], responsive[:start], slow, busy, unhealthy, unreachable),
 		HealthyCount:   len(nodes) - len(unreachable) - len(unhealthy),
 		ReachableCount: len(nodes) - len(unreachable),
+		LaggingCount:   laggingCount,
 	}
 }
 
@@ -108,7 +116,7 @@ func (s *Selector) MarkSlow(node uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	updated := s.penalties[node]
-	updated.slowEnd = time.Now().Add(penaltyDuration)
+	updated.slowEnd, updated.isLagging = time.Now().Add(penaltyDuration), true
 	s.penalties[node] = updated
 }
 
@@ -132,6 +140,9 @@ func (s *Selector) observeSuccess(node uint64, latency time.Duration) {
 	defer s.mutex.Unlock()
 	updated := s.penalties[node]
 	updated.latency = latency
+	if updated.isLagging = updated.isLagging && latency > s.medianLatency*hedgeMultiplier; updated.isLagging {
+		updated.slowEnd = time.Now().Add(penaltyDuration)
+	}
 	if end := time.Now().Add(recoveryMultiplier * latency); end.Before(updated.unhealthyEnd) {
 		updated.unhealthyEnd = end
 	}

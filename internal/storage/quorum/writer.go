@@ -142,7 +142,8 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	ranking := w.selector.RankNodes(w.voters)
 	rule := newRule(len(w.voters), ranking.ReachableCount)
 	dataShardCount := w.chooseDataShardCount(rule, ranking, maxDataShardCount)
-	askedCount := rule.countHolders(dataShardCount)
+	// A lagging holder is hedged at once. It is still asked, which shows when it has recovered.
+	askedCount := max(rule.countHolders(dataShardCount), min(rule.countHolders(dataShardCount)+ranking.LaggingCount, ranking.HealthyCount))
 	switch {
 	case w.request.Fanout == FanoutAll:
 		askedCount = len(w.voters)
