@@ -22,7 +22,7 @@ const (
 	// load that delays requests more than a longer interval does.
 	heavyLoadIntervalFactor = 2
 
-	// A node is lightly loaded below lightRequestRate proposals and read batches a second, averaged over about
+	// Unless its transport is heavily loaded, a node is lightly loaded below lightRequestRate proposals and read batches a second, averaged over about
 	// requestMeterBurst requests. The leader answers each of those separately, so all its peers share lightClusterRequestRate.
 	lightRequestRate        = 300
 	lightClusterRequestRate = 3300
@@ -74,7 +74,9 @@ func (o *outbox) setPeerCount(peerCount int) {
 	o.requestMeter.SetLimit(rate.Limit(min(lightRequestRate, lightClusterRequestRate/max(peerCount, 1))))
 }
 
-func (o *outbox) isLightlyLoaded() bool { return o.requestMeter.Tokens() >= requestMeterBurst/2 }
+func (o *outbox) isLightlyLoaded() bool {
+	return o.requestMeter.Tokens() >= requestMeterBurst/2 && !o.options.Transport.IsHeavilyLoaded()
+}
 
 // reserveFlush returns the time until the next flush.
 func (o *outbox) reserveFlush() time.Duration {

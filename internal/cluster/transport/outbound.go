@@ -90,6 +90,7 @@ func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]
 
 	if m.Bulk {
 		o.transport.pacer.recordForegroundCall()
+		o.transport.load.addBytes(SumLengths(parts))
 	}
 	waiter := make(chan frame, 1)
 	callID := o.addCall(waiter, m.Background)

@@ -77,6 +77,7 @@ type Transport struct {
 	options        Options
 	metrics        metrics
 	pacer          *pacer
+	load           loadMeter
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup

@@ -93,6 +93,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("start node: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
+	serverOptions.RecordReplyBytes = running.RecordReplyBytes
 	httpServer, err := server.New(running.Coordinator, serverOptions)
 	if err != nil {
 		return err

@@ -205,6 +205,11 @@ func (n *Node) Drain(ctx context.Context) error {
 	return err
 }
 
+// RecordReplyBytes counts a reply to a client towards the load that decides how the node batches its peer traffic.
+func (n *Node) RecordReplyBytes(byteCount int) {
+	n.transport.RecordClientBytes(byteCount)
+}
+
 // Failed delivers the error after which the node must stop.
 func (n *Node) Failed() <-chan error {
 	return n.ledger.Replica.Failed()

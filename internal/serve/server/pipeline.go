@@ -43,6 +43,9 @@ func (s *Server) newHandler(r route) http.Handler {
 				duration.Observe(e.processingTime.Seconds())
 				s.metrics.requests.WithLabelValues(r.name, strconv.Itoa(e.status)).Inc()
 			}
+			if s.options.RecordReplyBytes != nil {
+				s.options.RecordReplyBytes(e.writtenBytes)
+			}
 			if e.status/100 == 2 {
 				requestBytes.Add(float64(e.readBytes))
 				replyBytes.Add(float64(e.writtenBytes))

@@ -90,6 +90,8 @@ type Options struct {
 	Logger          *slog.Logger
 	// Registry receives the server's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
+	// RecordReplyBytes, if set, receives the size of each reply's body.
+	RecordReplyBytes func(byteCount int)
 }
 
 // Server serves the API over HTTP/1.1 and HTTP/2.

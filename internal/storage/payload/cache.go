@@ -2,7 +2,7 @@ package payload
 
 import "sync"
 
-// A cache holds the payloads that this node received as their ingress, until it
+// A cache holds the payloads that this node received as their ingress or rebuilt, until it
 // has summed them. When full it rejects new payloads: the oldest are read first.
 type cache struct {
 	mutex     sync.Mutex

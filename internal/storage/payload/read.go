@@ -48,6 +48,9 @@ func (s *Store) Read(ctx context.Context, keys []Key, voters []uint64, visit fun
 			index := uncached[startedCount]
 			fetches.Go(func() {
 				data, err := s.fetchPayload(ctx, keys[index], voters)
+				if err == nil {
+					s.cache.addPayload(keys[index], data) // A substitute for the ingress reads a payload twice, too.
+				}
 				outcomes <- fetched{index, data, err}
 			})
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/storage/erasure"
@@ -15,11 +14,8 @@ const (
 	// MaxPayloadBytes is the limit on one payload.
 	MaxPayloadBytes = 128 << 20
 
-	// Below lightBytesPerSecond of payloads, averaged over about loadMeterBytes, the link has bandwidth to spare.
-	// The same holders then get larger shards, so that the slowest are not waited for. That would only
+	// Under light load the link has bandwidth to spare for quorum.FanoutRedundant. That would only
 	// delay a payload above maxLightPayloadBytes, whose time is spent on the link. See journal/tail-latency.md.
-	lightBytesPerSecond  = 16 << 20
-	loadMeterBytes       = 4 << 20
 	maxLightPayloadBytes = 512 << 10
 )
 
@@ -39,7 +35,7 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 		t.shards, t.scratch, err = round.EncodeShards(data)
 		return t, err
 	}
-	if s.meterPayload(len(data)) {
+	if len(data) <= maxLightPayloadBytes && !s.sender.isHeavilyLoaded() {
 		request.Fanout = quorum.FanoutRedundant
 	}
 	result, err := s.writer.Write(ctx, request)
@@ -51,12 +47,6 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	s.metrics.dataShards.Observe(float64(result.DataShardCount))
 	s.cache.addPayload(key, data)
 	return nil
-}
-
-// meterPayload counts a payload towards the node's load, and reports whether that load is light.
-func (s *Store) meterPayload(size int) (isLight bool) {
-	s.loadMeter.AllowN(time.Now(), size)
-	return size <= maxLightPayloadBytes && s.loadMeter.Tokens() >= loadMeterBytes/2
 }
 
 // A transfer holds the shards of one encoding of a payload until the sender has delivered them.

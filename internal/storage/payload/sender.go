@@ -24,10 +24,10 @@ const (
 
 	// A request costs its packets, system calls and a sync, however few fragments
 	// it carries. So after a flush the sender pauses, in proportion to the number
-	// of holders and of concurrent payloads. An idle node adds no latency.
+	// of holders and, under light load, of concurrent payloads. An idle node adds no latency.
 	pausePerFragment  = 350 * time.Microsecond
-	maxPausePerHolder = 2 * time.Millisecond
-	maxPause          = 30 * time.Millisecond
+	maxPausePerHolder = 4 * time.Millisecond
+	maxPause          = 60 * time.Millisecond
 	// The pause ends once each holder has flushBytes to receive. A larger request saves little more.
 	flushBytes = 112 << 10
 )
@@ -41,7 +41,8 @@ type holderQueue struct {
 // A sender batches the fragments of concurrent payloads into one request for
 // each holder. It flushes all holders together, so a payload waits only once.
 type sender struct {
-	selector *holder.Selector
+	selector        *holder.Selector
+	isHeavilyLoaded func() bool
 	// payloadCount is the number of calls of Replicate in progress.
 	payloadCount atomic.Int64
 	// pause is the latest pause, in nanoseconds.
@@ -54,8 +55,11 @@ type sender struct {
 	unflushedBytes int
 }
 
-func newSender(selector *holder.Selector) *sender {
-	return &sender{selector: selector, hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{}}
+func newSender(selector *holder.Selector, isHeavilyLoaded func() bool) *sender {
+	return &sender{
+		selector: selector, isHeavilyLoaded: isHeavilyLoaded,
+		hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{},
+	}
 }
 
 // enqueueTransfer leads to one call of t.finishDelivery for each of nodes, unless runFlushes has returned.
@@ -127,7 +131,10 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 		}
 	}
 	// One holder is this node, and one payload has just been sent.
-	perHolder := min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, maxPausePerHolder)
+	perHolder := maxPausePerHolder
+	if !s.isHeavilyLoaded() {
+		perHolder = min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, perHolder)
+	}
 	s.pause.Store(int64(min(time.Duration(max(holderCount-1, 0))*perHolder, maxPause)))
 }
 

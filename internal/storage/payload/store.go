@@ -20,7 +20,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -75,7 +74,6 @@ type Store struct {
 	cache          *cache
 	dataShardLimit int
 	writer         *quorum.Writer
-	loadMeter      *rate.Limiter
 	sender         *sender
 	fetchSelector  *holder.Selector
 	metrics        metrics
@@ -101,8 +99,7 @@ func Open(options Options) (*Store, error) {
 		records:        records,
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
-		loadMeter:      rate.NewLimiter(lightBytesPerSecond, loadMeterBytes),
-		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod)),
+		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport.IsHeavilyLoaded),
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}

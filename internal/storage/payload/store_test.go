@@ -8,12 +8,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/segment"
@@ -42,7 +44,7 @@ func runWithOptions(t *testing.T, nodeCount uint64, options Options, test func(t
 func runUnderHeavyLoad(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
 	runWithOptions(t, nodeCount, Options{}, func(t *testing.T, c *testCluster) {
 		for _, id := range c.Voters {
-			c.Nodes[id].Store.loadMeter.SetBurst(0)
+			c.Nodes[id].Store.sender.isHeavilyLoaded = func() bool { return true }
 		}
 		test(t, c)
 	})
@@ -189,6 +191,65 @@ func TestLightLoadDoesNotWaitForTwoSlowHolders(t *testing.T) {
 	})
 }
 
+func TestOnlyHeavyLoadBatchesSparsePayloads(t *testing.T) {
+	const payloadCount = 100
+	for _, isHeavy := range []bool{false, true} {
+		runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+			var syncCount atomic.Int64
+			c.Nodes[1].Disk.SetFault(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData {
+					syncCount.Add(1)
+				}
+				return nil
+			})
+			var uploads errgroup.Group
+			for index := range payloadCount {
+				if isHeavy {
+					c.Nodes[1].Transport.RecordClientBytes(100 << 20)
+				}
+				uploads.Go(func() error {
+					return c.Nodes[1].Store.Replicate(t.Context(), Key{Stamp: 1, Attempt: [16]byte{byte(index)}}, generatePayload(index), c.Voters)
+				})
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.NoError(t, uploads.Wait())
+			if count := syncCount.Load(); isHeavy && count > payloadCount/3 || !isHeavy && count < payloadCount {
+				t.Fatalf("with isHeavy %t, %d payloads took %d syncs", isHeavy, payloadCount, count)
+			}
+		})
+	}
+}
+
+func TestLaggingHolderIsHedgedAtOnceUntilItRecovers(t *testing.T) {
+	const slowNode, leader = 5, 12
+	runWithOptions(t, 12, Options{GetLeader: func() uint64 { return leader }}, func(t *testing.T, c *testCluster) {
+		sender := c.Nodes[1].Store.sender
+		sender.isHeavilyLoaded = func() bool { return true }
+		for _, syncDelay := range []time.Duration{50 * time.Millisecond, 0} {
+			delaySyncs(c.Nodes[slowNode].Disk, syncDelay)
+			c.replicatePayloads(1, 1)
+			for range 30 {
+				time.Sleep(100 * time.Millisecond)
+				startTime := time.Now()
+				c.replicatePayloads(1, 1)
+				elapsed, isLeaderAsked := time.Since(startTime), c.fetchLocal(c.keys[len(c.keys)-1])[leader-1] != nil
+				if elapsed >= sender.selector.GetHedgeDelay() || isLeaderAsked != (syncDelay > 0) {
+					t.Fatalf("with a sync delay of %v, a payload took %v of simulated time, and isLeaderAsked is %t", syncDelay, elapsed, isLeaderAsked)
+				}
+			}
+		}
+	})
+}
+
+func TestRebuiltPayloadIsFetchedOnce(t *testing.T) {
+	runUnderHeavyLoad(t, 5, func(_ *testing.T, c *testCluster) {
+		c.replicatePayloads(1, 3)
+		c.expectAllPayloads(2)
+		c.CrashNodes(1, 3, 4, 5)
+		c.expectAllPayloads(2)
+	})
+}
+
 func TestSyncDurationFollowsDisk(t *testing.T) {
 	runWithOptions(t, 1, Options{}, func(t *testing.T, c *testCluster) {
 		for _, delay := range []time.Duration{10 * time.Millisecond, time.Millisecond} {
@@ -196,21 +257,6 @@ func TestSyncDurationFollowsDisk(t *testing.T) {
 			c.replicatePayloads(1, 200)
 			if duration := c.Nodes[1].Store.GetSyncDuration(); (duration - delay).Abs() > delay/10 {
 				t.Fatalf("GetSyncDuration returned %v, expected about %v", duration, delay)
-			}
-		}
-	})
-}
-
-func TestLoadMeterFollowsPayloadRate(t *testing.T) {
-	runWithOptions(t, 1, Options{}, func(t *testing.T, c *testCluster) {
-		for _, bytesPerSecond := range []int{lightBytesPerSecond / 2, 2 * lightBytesPerSecond, lightBytesPerSecond / 2} {
-			var isLight bool
-			for range 1000 {
-				time.Sleep(time.Millisecond)
-				isLight = c.Nodes[1].Store.meterPayload(bytesPerSecond / 1000)
-			}
-			if isLight != (bytesPerSecond < lightBytesPerSecond) {
-				t.Fatalf("at %d bytes a second isLight is %t", bytesPerSecond, isLight)
 			}
 		}
 	})
