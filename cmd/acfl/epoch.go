@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,10 +21,14 @@ the alarm in "acfl status" names the epoch.`,
 		epoch, err := parseID("EPOCH", call.arguments[0])
 		return api.Operation{Type: api.EventDiscard, Version: epoch}, err
 	})
+	var advance time.Duration
 	flush := defineOperatorCommand(&cobra.Command{Use: "flush", Short: "Wait until every acknowledged update is published"},
-		func(call operatorCall) (api.FlushReply, error) { return call.admin.Flush(call.ctx, api.FlushRequest{}) },
+		func(call operatorCall) (api.FlushReply, error) {
+			return call.admin.Flush(call.ctx, api.FlushRequest{AdvanceSeconds: advance.Seconds()})
+		},
 		func(output io.Writer, reply api.FlushReply) {
 			fmt.Fprintf(output, "Published version %d\n", reply.Version)
 		})
+	flush.Flags().DurationVar(&advance, "advance", 0, "add this to the task time, to replay a trace in compressed time; idle groups can retire")
 	return newParentCommand("epoch", "Flush or discard an epoch", flush, discard)
 }

@@ -1,5 +1,6 @@
 """The cluster: its nodes, its task and the operator's calls."""
 
+import json
 import os
 from collections.abc import Sequence
 from typing import Any, TypeVar
@@ -65,9 +66,15 @@ class Cluster:
         self._request_json("PUT", "/v1/task", task_file)
         return self.get_task()
 
-    def flush(self) -> None:
-        """Wait until every acknowledged update is applied. Needs the admin token."""
-        self._request_json("POST", "/v1/flush", b"{}")
+    def flush(self, advance_seconds: float = 0) -> None:
+        """Wait until every acknowledged update is applied. Needs the admin token.
+
+        Args:
+            advance_seconds: Added to the task time, to replay a trace in compressed time. A retry
+                after a lost reply adds it again.
+        """
+        request = json.dumps({"advance_s": float(advance_seconds)}, allow_nan=False)
+        self._request_json("POST", "/v1/flush", request.encode())
 
     def get_status(self) -> dict[str, Any]:
         """Return the reply to GET /v1/status. Needs a viewer or admin token."""
