@@ -1,1 +1,1 @@
-"""A benchmark of acfl and its rivals on a subword LSTM and real dialects."""
+"""A benchmark of acfl and its rivals on neural language models and real text."""

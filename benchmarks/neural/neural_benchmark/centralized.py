@@ -4,12 +4,12 @@ import numpy as np
 import torch
 
 from neural_benchmark.model import (
+    Architecture,
     Sequences,
     Vector,
     compute_losses,
     compute_mean_loss,
     export_vector,
-    load_model,
     split_batches,
 )
 
@@ -21,7 +21,12 @@ _WEIGHT_DECAY = 0.05
 
 
 def train_centrally(
-    vector: Vector, training: Sequences, validation: Sequences, rate: float, seed: int
+    architecture: Architecture,
+    vector: Vector,
+    training: Sequences,
+    validation: Sequences,
+    rate: float,
+    seed: int,
 ) -> Vector:
     """Train with AdamW, and return the parameters of the epoch with the lowest validation loss.
 
@@ -29,9 +34,9 @@ def train_centrally(
     parameters at the next lower rate.
     """
     generator = np.random.default_rng(seed)
-    best_loss = compute_mean_loss(load_model(vector), validation)
+    best_loss = compute_mean_loss(architecture.load_model(vector), validation)
     for divisor in _RATE_DIVISORS:
-        model = load_model(vector)
+        model = architecture.load_model(vector)
         optimizer = torch.optim.AdamW(
             model.parameters(), rate / divisor, weight_decay=_WEIGHT_DECAY, fused=True
         )

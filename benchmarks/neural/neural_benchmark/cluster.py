@@ -12,7 +12,7 @@ import httpx
 import acfl
 import acfl.torch
 from neural_benchmark.dataset import Dataset
-from neural_benchmark.model import compute_losses, load_model, split_batches
+from neural_benchmark.model import compute_losses, split_batches
 
 _BODY_BYTES = re.compile(
     r'acfl_http_body_bytes_total{body="(\w+)",route="(check_in|upload|get_model)"} (\S+)'
@@ -22,12 +22,12 @@ _PUBLIC_BATCH_COUNT = 128
 
 
 @contextmanager
-def run_cluster(
-    executable: str, node_count: int, dataset: Dataset, *flags: str
-) -> Iterator[list[str]]:
-    """Run `acfl cluster up` with flags, create the task, and yield the nodes' URLs."""
+def run_cluster(executable: str, node_count: int, dataset: Dataset) -> Iterator[list[str]]:
+    """Run a cluster that publishes only on a flush, create the task, and yield the nodes' URLs."""
     command = [executable, "cluster", "up", "--json", "--base-port=0", f"--nodes={node_count}"]
-    with subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(
+        [*command, "--epoch-interval=1h"], stdout=subprocess.PIPE, text=True
+    ) as process:
         try:
             endpoints = _read_endpoints(process)
             with acfl.Cluster(endpoints) as cluster:
@@ -59,4 +59,4 @@ def _read_endpoints(process: "subprocess.Popen[str]") -> list[str]:
 def _encode_task(dataset: Dataset) -> bytes:
     batches = split_batches(dataset.public, _PUBLIC_BATCH_SIZE)
     sample = batches[:: max(1, len(batches) // _PUBLIC_BATCH_COUNT)]
-    return acfl.torch.encode_task(load_model(dataset.base), compute_losses, sample)
+    return acfl.torch.encode_task(dataset.load_base(), compute_losses, sample)

@@ -2,8 +2,8 @@
 
 import json
 import math
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import astuple, dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +11,8 @@ import torch
 
 from neural_benchmark.centralized import train_centrally
 from neural_benchmark.corpora import Speaker
-from neural_benchmark.model import SEQUENCE_LENGTH, LanguageModel, Sequences, Vector, export_vector
+from neural_benchmark.languages import Page
+from neural_benchmark.model import SEQUENCE_LENGTH, Architecture, Sequences, Vector, export_vector
 from neural_benchmark.subwords import Tokenizer
 
 _FILE_NAME = "dataset.npz"
@@ -20,7 +21,10 @@ _STANDARD_SPEAKER_SHARE = 0.1
 _PUBLIC_UTTERANCE_SHARE = 0.2
 _MIN_TRAINING_TOKENS, _MAX_TRAINING_TOKENS = 100, 1500
 _TEST_SEQUENCE_COUNT = 8
-_PRETRAINING_RATE = 0.01
+_PRETRAINING_RATES = {"lstm": 0.01, "transformer": 0.003}
+_LANGUAGE_CLIENT_COUNT = 2000
+_MAIN_PUBLIC_TOKENS, _OTHER_PUBLIC_TOKENS = 200_000, 10_000
+_PUBLIC_PAGE_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -40,7 +44,22 @@ class Dataset:
 
     clients: list[ClientData]
     public: Sequences
+    architecture: Architecture
     base: Vector
+
+    def load_base(self) -> torch.nn.Module:
+        """Return this process's one model, with the parameters of base."""
+        return self.architecture.load_model(self.base)
+
+    def select_clients(self, region: str | None, client_count: int | None) -> "Dataset":
+        """Return a fixed random subset of the clients of region. None selects all."""
+        clients = [client for client in self.clients if region in (None, client.region)]
+        if len(clients) < (client_count or 1):
+            raise ValueError(
+                f"--region {region} has {len(clients)} clients, expected {client_count or 'some'}"
+            )
+        indexes = np.random.default_rng(0).permutation(len(clients))[:client_count]
+        return replace(self, clients=[clients[index] for index in sorted(indexes)])
 
 
 def split_corpus(
@@ -75,12 +94,41 @@ def split_corpus(
     return clients, _cut_sequences(tokenizer.encode_words(standard_words))
 
 
-def pretrain_base(public: Sequences, vocabulary_size: int) -> Vector:
+def split_languages(
+    languages: Mapping[str, Sequence[Page]], vocabulary_size: int
+) -> tuple[list[ClientData], Sequences]:
+    """Return the clients and the public text, which share no page of a language.
+
+    The languages' client counts follow Zipf's law, and most public text is in the first language.
+    """
+    generator = np.random.default_rng(0)
+    public_words, private_words = {}, {}
+    for language, pages in languages.items():
+        shuffled = [pages[index] for index in generator.permutation(len(pages))]
+        boundary = math.ceil(_PUBLIC_PAGE_SHARE * len(pages))
+        public_words[language] = _join_pages(shuffled[:boundary])
+        private_words[language] = _join_pages(shuffled[boundary:])
+    tokenizer = Tokenizer(_join_pages(public_words.values()), vocabulary_size)
+
+    clients, public = [], []
+    harmonic_sum = sum(1 / rank for rank in range(1, len(languages) + 1))
+    for rank, language in enumerate(languages, start=1):
+        token_count = _MAIN_PUBLIC_TOKENS if rank == 1 else _OTHER_PUBLIC_TOKENS
+        public.append(_cut_sequences(tokenizer.encode_words(public_words[language])[:token_count]))
+        sequences = _cut_sequences(tokenizer.encode_words(private_words[language]))
+        client_count = round(_LANGUAGE_CLIENT_COUNT / rank / harmonic_sum)
+        for parts in _cut_clients(sequences, client_count, generator):
+            clients.append(ClientData(language, language, *parts))
+    return clients, np.concatenate(public)
+
+
+def pretrain_base(public: Sequences, architecture: Architecture) -> Vector:
     """Train a model on public, of which every twentieth sequence is validation data."""
     torch.manual_seed(0)
-    vector = export_vector(LanguageModel(vocabulary_size))
+    vector = export_vector(architecture.create_model())
     training = np.delete(public, np.s_[::20], axis=0)
-    return train_centrally(vector, training, public[::20], _PRETRAINING_RATE, seed=0)
+    rate = _PRETRAINING_RATES[architecture.name]
+    return train_centrally(architecture, vector, training, public[::20], rate, seed=0)
 
 
 def write_dataset(dataset: Dataset, directory: Path) -> None:
@@ -97,6 +145,7 @@ def write_dataset(dataset: Dataset, directory: Path) -> None:
         sequences=np.concatenate(parts),
         offsets=np.cumsum([len(part) for part in parts]),
         public=dataset.public,
+        architecture=json.dumps(astuple(dataset.architecture)),
         base=dataset.base,
     )
 
@@ -109,7 +158,12 @@ def read_dataset(directory: Path) -> Dataset:
             ClientData(speaker, region, *parts[3 * index : 3 * index + 3])
             for index, (speaker, region) in enumerate(json.loads(arrays["labels"].item()))
         ]
-        return Dataset(clients, arrays["public"], arrays["base"])
+        architecture = Architecture(*json.loads(arrays["architecture"].item()))
+        return Dataset(clients, arrays["public"], architecture, arrays["base"])
+
+
+def _join_pages(pages: Iterable[Page]) -> list[str]:
+    return [word for page in pages for word in page]
 
 
 def _cut_sequences(tokens: list[int]) -> Sequences:

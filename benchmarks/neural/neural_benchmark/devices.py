@@ -1,54 +1,61 @@
 """The devices of one worker process, which reach the cluster through the public client."""
 
 import functools
-from collections.abc import Callable
-from typing import Any
+from collections import Counter
+from dataclasses import replace
 
 import acfl
 from neural_benchmark.experiment import Experiment
-
-
-class _DelayedClient(acfl.Client):
-    """A client that holds the upload of run_round until send_upload is called."""
-
-    send_upload: Callable[[], acfl.Receipt]
-
-    def upload(self, *arguments: Any, **options: Any) -> Any:
-        self.send_upload = functools.partial(super().upload, *arguments, **options)
+from neural_benchmark.traffic import Round
 
 
 class Devices:
-    """A client must always use the same process, which has its signature and its delayed upload."""
+    """A client must always use the same process, which has its signature and delayed uploads.
+
+    A round is acfl.run_round without its local model, which would double the cost and has no
+    effect on the cluster's models.
+    """
 
     def __init__(self, experiment: Experiment, endpoints: tuple[str, ...]) -> None:
-        self._cluster = acfl.Cluster(endpoints)
+        cluster = acfl.Cluster(endpoints)
         upload, download = experiment.encodings
-        self._options: dict[str, Any] = {"upload_encoding": upload, "download_encoding": download}
-        self._learners = experiment.create_learners()
-        self._delayed_clients: dict[int, _DelayedClient] = {}
-
-    def run_round(self, index: int) -> None:
-        """Check in, train and upload."""
-        with acfl.Client(self._cluster, str(index), None, **self._options) as client:
-            acfl.run_round(client, self._learners[index])
-
-    def start_round(self, index: int) -> None:
-        """Check in and train."""
-        self._delayed_clients[index] = _DelayedClient(
-            self._cluster, str(index), None, **self._options
+        self._create_client = functools.partial(
+            acfl.Client,
+            cluster,
+            state_file=None,
+            upload_encoding=upload,
+            download_encoding=download,
         )
-        acfl.run_round(self._delayed_clients[index], self._learners[index])
+        self._reference = cluster.get_reference()
+        self._learners = experiment.create_learners()
+        self._probe_client = self._create_client("probe")
+        self._updates: dict[Round, tuple[acfl.Assignment, acfl.Parameters, int]] = {}
+        self._last_sequences: Counter[int] = Counter()
 
-    def finish_round(self, index: int) -> None:
-        """Upload the update of start_round."""
-        with self._delayed_clients.pop(index) as client:
-            client.send_upload()
-            del client.send_upload  # It forms a reference cycle that holds two models.
+    def run_rounds(self, fetches: list[Round], uploads: list[Round]) -> None:
+        """Check in and train for each of fetches, then send the update of each of uploads."""
+        for item in fetches:
+            learner = self._learners[item.client]
+            signature = learner.compute_signature(self._reference, {})
+            with self._create_client(str(item.client)) as client:
+                assignment = client.check_in(signature)
+            self._updates[item] = (assignment, *learner.train(assignment.parameters, {}))
+        for item in uploads:
+            assignment, trained, example_count = self._updates.pop(item)
+            # Unlike a real device, a busy client of a trace can have overlapping rounds.
+            assignment = replace(assignment, last_sequence=self._last_sequences[item.client])
+            with self._create_client(str(item.client)) as client:
+                receipt = client.upload(assignment, trained, example_count)
+            self._last_sequences[item.client] = receipt.sequence
 
-    def evaluate_client(self, index: int, should_fine_tune: bool) -> tuple[int, float]:
-        """Check in without an upload. Return the group and the test loss."""
-        learner = self._learners[index]
-        signature = learner.compute_signature(self._cluster.get_reference(), {})
-        with acfl.Client(self._cluster, str(index), None, **self._options) as client:
-            assignment = client.check_in(signature)
-        return assignment.group, learner.compute_test_loss(assignment.parameters, should_fine_tune)
+    def evaluate_clients(
+        self, indexes: list[int], should_fine_tune: bool
+    ) -> dict[int, tuple[int, float]]:
+        """Check in without an upload. Return each client's group and test loss."""
+        results = {}
+        for index in indexes:
+            learner = self._learners[index]
+            model = self._probe_client.check_in(learner.compute_signature(self._reference, {}))
+            loss = learner.compute_test_loss(model.parameters, should_fine_tune)
+            results[index] = (model.group, loss)
+        return results

@@ -14,7 +14,7 @@ import torch
 import acfl
 from neural_benchmark.cluster import read_body_bytes, run_cluster
 from neural_benchmark.experiment import Experiment
-from neural_benchmark.model import compute_mean_loss, load_model
+from neural_benchmark.model import compute_mean_loss
 from neural_benchmark.training import ClientLearner
 
 _EPOCHS_PER_HOUR = 20
@@ -25,16 +25,14 @@ def measure_encodings(experiment: Experiment, executable: str) -> None:
     """Replay the uploads of the trace without staleness, and print one line for each hour."""
     epochs = list(itertools.chain.from_iterable(experiment.generate_trace()))
     if len(epochs) < _EPOCHS_PER_HOUR:
-        raise ValueError(
-            f"--passes gives {len(epochs)} epochs, expected at least {_EPOCHS_PER_HOUR}"
-        )
+        raise ValueError(f"--days gives {len(epochs)} epochs, expected at least {_EPOCHS_PER_HOUR}")
     dataset, (upload_encoding, download_encoding) = experiment.get_dataset(), experiment.encodings
     torch.set_flush_denormal(True)
-    model = load_model(dataset.base)
+    model = dataset.load_base()
     learners = [ClientLearner(model, data, experiment.training) for data in dataset.clients]
     test_sequences = np.concatenate([data.test[:1] for data in dataset.clients])
     with (
-        run_cluster(executable, 1, dataset, "--epoch-interval=1h") as (url,),
+        run_cluster(executable, 1, dataset) as (url,),
         acfl.Cluster(url) as cluster,
         httpx.Client(timeout=None, trust_env=False) as http,
     ):
@@ -53,14 +51,12 @@ def measure_encodings(experiment: Experiment, executable: str) -> None:
         phone, phone_bytes, losses = create_client("phone"), Counter[str](), []
         update_count = 0
         for epoch_number, epoch in enumerate(epochs, start=1):
-            for index in epoch.uploads:
+            for index in (item.client for item in epoch.uploads):
                 with create_client(str(index)) as client:
                     assignment = client.check_in(signature)
                     client.upload(assignment, *learners[index].train(assignment.parameters, {}))
             update_count += len(epoch.uploads)
-            http.post(
-                f"{url}/v1/flush", json={"advance_s": 3600 / _EPOCHS_PER_HOUR}
-            ).raise_for_status()
+            cluster.flush(3600 / _EPOCHS_PER_HOUR)
             earlier_bytes = read_body_bytes(http, [url])
             learners[0].load_model(phone.check_in(signature).parameters)
             phone_bytes += read_body_bytes(http, [url]) - earlier_bytes

@@ -10,11 +10,13 @@ import torch
 
 import acfl
 from neural_benchmark.dataset import Dataset, read_dataset
-from neural_benchmark.model import load_model
 from neural_benchmark.traffic import Trace, generate_trace
 from neural_benchmark.training import ClientLearner, ClientTraining
 
-_read_dataset_once = functools.cache(read_dataset)
+
+@functools.cache
+def _read_subset(directory: Path, region: str | None, client_count: int | None) -> Dataset:
+    return read_dataset(directory).select_clients(region, client_count)
 
 
 @dataclass(frozen=True)
@@ -24,14 +26,16 @@ class Experiment:
     output_directory: Path
     training: ClientTraining
     traffic: str
-    pass_count: int
+    day_count: int
     seed: int
+    region: str | None = None
+    client_count: int | None = None
     encodings: tuple[acfl.Encoding | None, acfl.Encoding | None] = (None, None)
     """The encodings of acfl's uploads and downloads. None is the client's default."""
 
     def get_dataset(self) -> Dataset:
         """Return the dataset, which each process reads once."""
-        return _read_dataset_once(self.output_directory)
+        return _read_subset(self.output_directory, self.region, self.client_count)
 
     def list_regions(self) -> list[str]:
         """Return each client's region."""
@@ -40,17 +44,18 @@ class Experiment:
     def create_learners(self) -> list[ClientLearner]:
         """Return each client's learner."""
         dataset = self.get_dataset()
-        model = load_model(dataset.base)
+        model = dataset.load_base()
         return [ClientLearner(model, data, self.training) for data in dataset.clients]
 
     def generate_trace(self) -> Trace:
         """Return the trace."""
-        return generate_trace(self.traffic, self.list_regions(), self.pass_count, self.seed)
+        return generate_trace(self.traffic, self.list_regions(), self.day_count, self.seed)
 
     def get_report_directory(self) -> Path:
         """Return the directory of the reports that are comparable with this experiment's."""
-        name = f"{self.traffic}-{self.pass_count}-{self.training.optimizer}-{self.training.rate:g}"
-        return self.output_directory / name
+        training = f"{self.training.optimizer}-{self.training.rate:g}"
+        parts = (self.traffic, self.day_count, training, self.region, self.client_count)
+        return self.output_directory / "-".join(str(part) for part in parts if part)
 
 
 def start_workers(worker_count: int) -> ProcessPoolExecutor:

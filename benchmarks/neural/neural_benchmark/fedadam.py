@@ -8,7 +8,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from neural_benchmark.experiment import Experiment
-from neural_benchmark.model import Vector, export_vector, load_model
+from neural_benchmark.model import Vector, export_vector
+from neural_benchmark.timeline import compute_probe_losses, split_hours
+from neural_benchmark.traffic import Epoch, Round
 
 _SECOND_MOMENT_DECAY = 0.99
 
@@ -63,10 +65,11 @@ class Federation:
         dataset = experiment.get_dataset()
         self.experiment = experiment
         self.groups = [0] * len(dataset.clients)
-        self.remaining_passes = experiment.generate_trace()
+        self.remaining_days = experiment.generate_trace()
+        self.probe_losses: list[list[float]] = []
         self.update_count = 0
         self._servers = {0: Server(dataset.base, settings)}
-        self._fetched_models: dict[int, tuple[Vector, int]] = {}
+        self._fetched_models: dict[Round, tuple[Vector, int]] = {}
 
     def split_groups(self, groups: Sequence[int], settings: Settings) -> "Federation":
         """Return a copy in which each group continues from the one model and optimizer state."""
@@ -77,20 +80,28 @@ class Federation:
         result._servers = {group: copy.deepcopy(server) for group in set(groups)}
         return result
 
-    def replay_pass(self) -> None:
-        """Run the fetches and uploads of the next pass."""
-        clients = self.experiment.get_dataset().clients
-        for epoch in self.remaining_passes.pop(0):
-            for index in epoch.fetches:
-                server = self._servers[self.groups[index]]
-                self._fetched_models[index] = (server.vector, server.step_count)
-            for index in epoch.uploads:
-                vector, step_count = self._fetched_models.pop(index)
-                model, sequences = load_model(vector), clients[index].training
-                self.experiment.training.train_epoch(model, sequences)
-                server = self._servers[self.groups[index]]
-                server.add_update(export_vector(model) - vector, len(sequences), step_count)
-            self.update_count += len(epoch.uploads)
+    def replay_day(self, should_probe: bool) -> None:
+        """Run the next day. With should_probe, extend probe_losses after each hour."""
+        dataset = self.experiment.get_dataset()
+        for hour in split_hours(self.remaining_days.pop(0)):
+            for epoch in hour:
+                self._replay_epoch(epoch)
+            if should_probe:
+                self.probe_losses.append(compute_probe_losses(dataset, self.list_served_vectors()))
+
+    def _replay_epoch(self, epoch: Epoch) -> None:
+        dataset = self.experiment.get_dataset()
+        for item in epoch.fetches:
+            server = self._servers[self.groups[item.client]]
+            self._fetched_models[item] = (server.vector, server.step_count)
+        for item in epoch.uploads:
+            vector, step_count = self._fetched_models.pop(item)
+            model = dataset.architecture.load_model(vector)
+            sequences = dataset.clients[item.client].training
+            self.experiment.training.train_epoch(model, sequences)
+            server = self._servers[self.groups[item.client]]
+            server.add_update(export_vector(model) - vector, len(sequences), step_count)
+        self.update_count += len(epoch.uploads)
 
     def list_served_vectors(self) -> list[Vector]:
         """Return the model of each client."""

@@ -9,6 +9,12 @@ from statistics import fmean
 from typing import TypedDict
 
 from neural_benchmark.experiment import Experiment
+from neural_benchmark.timeline import (
+    RegionTimeline,
+    compute_probe_losses,
+    select_probes,
+    summarize_losses,
+)
 
 _MIN_GROUP_CLIENT_COUNT = 3
 
@@ -28,13 +34,14 @@ class Evaluation(TypedDict):
 
 
 class Report(TypedDict):
-    """curve scores the served models after each pass, and fine_tuned the final personal models."""
+    """curve scores the served models after each day, and fine_tuned the final personal models."""
 
     method: str
     seed: int
     settings: dict[str, object]
     curve: list[Evaluation]
     fine_tuned: Evaluation
+    timelines: dict[str, RegionTimeline]
 
 
 def average_regions(regions: Sequence[str], losses: Iterable[float]) -> dict[str, float]:
@@ -84,14 +91,20 @@ def write_report(
     settings: Mapping[str, object],
     curve: list[Evaluation],
     fine_tuned: Evaluation,
+    probe_losses: Iterable[Sequence[float]],
 ) -> None:
-    """Write METHOD-SEED.json in the experiment's report directory."""
+    """Write METHOD-SEED.json in the report directory. probe_losses has a row an hour."""
+    dataset, regions = experiment.get_dataset(), experiment.list_regions()
+    base_losses = compute_probe_losses(dataset, [dataset.base] * len(regions))
+    probe_regions = [regions[index] for index in select_probes(regions)]
+    hours = [average_regions(probe_regions, losses) for losses in (base_losses, *probe_losses)]
     report = Report(
         method=method,
         seed=experiment.seed,
         settings=dict(settings),
         curve=curve,
         fine_tuned=fine_tuned,
+        timelines={name: summarize_losses([hour[name] for hour in hours]) for name in hours[0]},
     )
     write_json(experiment.get_report_directory() / f"{method}-{experiment.seed}.json", report)
 

@@ -4,6 +4,8 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from statistics import fmean
 
+import numpy as np
+
 from neural_benchmark.report import Evaluation, Report
 
 
@@ -30,17 +32,19 @@ def format_summary(reports: Sequence[Report]) -> str:
     losses = [["Test loss", "Mean", "Range of seeds", *regions]]
     curves = [["Mean loss after updates", *(str(point["update_count"]) for point in longest_curve)]]
     comparisons = [["Method", "Groups", "ARI", "Updates to FedAdam's loss", "Regions ahead"]]
+    excesses = [["Worst served loss", "Any region, each seed", *regions]]
     for method, runs in methods.items():
         served = [run["curve"][-1] for run in runs]
         losses.append([method, *_format_losses(served)])
         losses.append([f"{method}, fine-tuned", *_format_losses([r["fine_tuned"] for r in runs])])
         if served[0]["update_count"] == 0:
             continue
-        passes = zip(*(run["curve"] for run in runs), strict=True)
-        curves.append([method, *(_format_losses(evaluations)[0] for evaluations in passes)])
+        excesses += _format_excesses(method, runs)
+        days = zip(*(run["curve"] for run in runs), strict=True)
+        curves.append([method, *(_format_losses(evaluations)[0] for evaluations in days)])
         cells = [_compare_run(run, fedadam_reports.get(run["seed"])) for run in runs]
         comparisons.append([method, *(", ".join(column) for column in zip(*cells, strict=True))])
-    return "\n\n".join(map(_format_table, (losses, curves, comparisons)))
+    return "\n\n".join(map(_format_table, (losses, excesses, curves, comparisons)))
 
 
 def _format_losses(evaluations: Sequence[Evaluation]) -> list[str]:
@@ -50,6 +54,21 @@ def _format_losses(evaluations: Sequence[Evaluation]) -> list[str]:
         for region in evaluations[0]["region_losses"]
     )
     return [f"{value:.3f}" for value in (fmean(means), max(means) - min(means), *region_means)]
+
+
+def _format_excesses(method: str, runs: Sequence[Report]) -> list[list[str]]:
+    """Return two rows, in which each region has its maximum over runs."""
+    timelines = [run["timelines"].values() for run in runs]
+    rows = []
+    for label, values in (
+        ("above its best", np.array([[item["above_best"] for item in run] for run in timelines])),
+        ("above the base", np.array([[item["above_base"] for item in run] for run in timelines])),
+    ):
+        seeds = ", ".join(f"{value:.3f}" for value in values.max(axis=1))
+        rows.append(
+            [f"{method}, {label}", seeds, *(f"{value:.3f}" for value in values.max(axis=0))]
+        )
+    return rows
 
 
 def _compare_run(run: Report, fedadam: Report | None) -> list[str]:

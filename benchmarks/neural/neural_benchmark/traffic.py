@@ -9,65 +9,81 @@ import numpy as np
 _SECONDS_PER_HOUR = 3600
 _SECONDS_PER_DAY = 24 * _SECONDS_PER_HOUR
 _EPOCH_SECONDS = 1200
-_FRESH_CHECK_INS_PER_EPOCH = 32
-_CheckIn = tuple[int, float, float]
-"""A client's index, and the simulated seconds of its fetch and its upload."""
+_NIGHT_SECONDS = _STALE_SECONDS = 6 * _SECONDS_PER_HOUR
+_STALE_UPDATE_SHARE = 1 / 3
+_BUSY_CLIENT_SHARE, _BUSY_UPDATE_SHARE = 0.2, 0.7
+
+
+@dataclass(frozen=True)
+class Round:
+    """A client's index, and the simulated times of one fetch and its upload."""
+
+    client: int
+    fetch_seconds: float
+    upload_seconds: float
 
 
 @dataclass(frozen=True)
 class Epoch:
-    """The clients that fetch, and then those that upload, between two publications of models."""
+    """The rounds that fetch, and then those that upload, between two publications of models.
 
+    hour is the simulated hour that it belongs to. duration_seconds includes idle time before it.
+    """
+
+    hour: int
     duration_seconds: int
-    fetches: list[int]
-    uploads: list[int]
+    fetches: list[Round]
+    uploads: list[Round]
 
 
 Trace = list[list[Epoch]]
-"""The epochs of each pass. A pass has about one upload a client, and ends with an evaluation."""
+"""The epochs of each day. A day has as many uploads as there are clients."""
 
 
-def _generate_fresh_check_ins(
-    regions: Sequence[str], pass_count: int, generator: np.random.Generator
-) -> Iterator[_CheckIn]:
-    seconds = 0
-    for _ in range(pass_count):
-        epoch_count = max(1, round(len(regions) / _FRESH_CHECK_INS_PER_EPOCH))
-        for clients in np.array_split(generator.permutation(len(regions)), epoch_count):
-            yield from ((int(client), seconds, seconds) for client in clients)
-            seconds += _EPOCH_SECONDS
+def _generate_even_rounds(
+    regions: Sequence[str], day_count: int, generator: np.random.Generator
+) -> Iterator[Round]:
+    for day in range(day_count):
+        for rank, client in enumerate(generator.permutation(len(regions))):
+            seconds = (day + rank / len(regions)) * _SECONDS_PER_DAY
+            yield Round(int(client), seconds, seconds)
 
 
-def _generate_nightly_check_ins(
-    regions: Sequence[str], pass_count: int, generator: np.random.Generator
-) -> Iterator[_CheckIn]:
-    """Each region has a time zone. Every third one uploads within 3 hours, 3 to 6 hours stale."""
-    names = generator.permutation(sorted(set(regions))).tolist()
-    start_hours = generator.uniform(6, 16, len(names))
-    for day in range(pass_count):
-        for client in generator.permutation(len(regions)):
-            rank = names.index(regions[client])
-            is_stale = rank % 3 == 2
-            hour = start_hours[rank] + generator.uniform(0, 3 if is_stale else 8)
-            upload_seconds = day * _SECONDS_PER_DAY + hour * _SECONDS_PER_HOUR
-            delay_seconds = generator.uniform(3, 6) * _SECONDS_PER_HOUR if is_stale else 0
-            yield int(client), upload_seconds - delay_seconds, upload_seconds
+def _generate_nightly_rounds(
+    regions: Sequence[str], day_count: int, generator: np.random.Generator
+) -> Iterator[Round]:
+    night_starts = {
+        region: generator.uniform(_STALE_SECONDS, _SECONDS_PER_DAY - _NIGHT_SECONDS)
+        for region in sorted(set(regions))
+    }
+    is_busy = generator.permutation(len(regions)) < _BUSY_CLIENT_SHARE * len(regions)
+    rates = np.where(
+        is_busy,
+        _BUSY_UPDATE_SHARE / _BUSY_CLIENT_SHARE,
+        (1 - _BUSY_UPDATE_SHARE) / (1 - _BUSY_CLIENT_SHARE),
+    )
+    for day in range(day_count):
+        for client in generator.choice(len(regions), len(regions), p=rates / rates.sum()):
+            night_start = day * _SECONDS_PER_DAY + night_starts[regions[client]]
+            upload_seconds = night_start + generator.uniform(0, _NIGHT_SECONDS)
+            delay_seconds = _STALE_SECONDS if generator.random() < _STALE_UPDATE_SHARE else 0
+            yield Round(int(client), upload_seconds - delay_seconds, upload_seconds)
 
 
-TRAFFIC_GENERATORS = {"fresh": _generate_fresh_check_ins, "nightly": _generate_nightly_check_ins}
+TRAFFIC_GENERATORS = {"even": _generate_even_rounds, "nightly": _generate_nightly_rounds}
 
 
-def generate_trace(traffic: str, regions: Sequence[str], pass_count: int, seed: int) -> Trace:
-    """Return a trace with pass_count uploads of each client. regions has each client's region."""
+def generate_trace(traffic: str, regions: Sequence[str], day_count: int, seed: int) -> Trace:
+    """Return a trace of day_count days. regions has each client's region."""
     fetches, uploads = defaultdict(list), defaultdict(list)
-    check_ins = TRAFFIC_GENERATORS[traffic](regions, pass_count, np.random.default_rng(seed))
-    for client, fetch_seconds, upload_seconds in check_ins:
-        fetches[int(fetch_seconds // _EPOCH_SECONDS)].append(client)
-        uploads[int(upload_seconds // _EPOCH_SECONDS)].append(client)
-    trace: Trace = [[] for _ in range(pass_count)]
-    upload_count, previous_index = 0, -1
+    for item in TRAFFIC_GENERATORS[traffic](regions, day_count, np.random.default_rng(seed)):
+        fetches[int(item.fetch_seconds // _EPOCH_SECONDS)].append(item)
+        uploads[int(item.upload_seconds // _EPOCH_SECONDS)].append(item)
+    trace: Trace = [[] for _ in range(day_count)]
+    previous_index = -1
     for index in sorted(fetches.keys() | uploads.keys()):
-        epoch = Epoch((index - previous_index) * _EPOCH_SECONDS, fetches[index], uploads[index])
-        trace[upload_count // len(regions)].append(epoch)
-        upload_count, previous_index = upload_count + len(epoch.uploads), index
+        start_seconds, duration = index * _EPOCH_SECONDS, (index - previous_index) * _EPOCH_SECONDS
+        epoch = Epoch(start_seconds // _SECONDS_PER_HOUR, duration, fetches[index], uploads[index])
+        trace[start_seconds // _SECONDS_PER_DAY].append(epoch)
+        previous_index = index
     return trace

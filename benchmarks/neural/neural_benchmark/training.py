@@ -9,7 +9,6 @@ import acfl
 import acfl.torch
 from neural_benchmark.dataset import ClientData
 from neural_benchmark.model import (
-    LanguageModel,
     Sequences,
     compute_losses,
     compute_mean_loss,
@@ -17,7 +16,7 @@ from neural_benchmark.model import (
 )
 
 BATCH_SIZE = 8
-OPTIMIZERS = {"sgd": torch.optim.SGD, "adam": torch.optim.Adam}
+OPTIMIZERS = {"sgd": torch.optim.SGD, "adam": torch.optim.Adam, "adamw": torch.optim.AdamW}
 
 
 @dataclass(frozen=True)
@@ -27,7 +26,7 @@ class ClientTraining:
     optimizer: str
     rate: float
 
-    def train_epoch(self, model: LanguageModel, sequences: Sequences) -> None:
+    def train_epoch(self, model: torch.nn.Module, sequences: Sequences) -> None:
         """Train model in place with a new optimizer, as acfl.torch.TorchLearner does."""
         optimizer = OPTIMIZERS[self.optimizer](model.parameters(), lr=self.rate)
         for batch in split_batches(sequences, BATCH_SIZE):
@@ -39,7 +38,7 @@ class ClientTraining:
 class ClientLearner(acfl.torch.TorchLearner):
     """One client's learner. Clients can share model, whose values every method overwrites."""
 
-    def __init__(self, model: LanguageModel, data: ClientData, training: ClientTraining) -> None:
+    def __init__(self, model: torch.nn.Module, data: ClientData, training: ClientTraining) -> None:
         super().__init__(
             model,
             compute_losses,
@@ -50,13 +49,16 @@ class ClientLearner(acfl.torch.TorchLearner):
         )
         self._language_model = model
         self._test_sequences = data.test
-        self._last_signature: tuple[acfl.Reference, acfl.Signature | None] | None = None
+        self._signature: acfl.Signature | None = None
+
+    def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> None:
+        """Skip the fingerprint, since compute_signature has its own cache."""
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
-        """Compute the signature once for each reference, since the data never changes."""
-        if self._last_signature is None or self._last_signature[0] is not reference:
-            self._last_signature = (reference, super().compute_signature(reference, config))
-        return self._last_signature[1]
+        """Compute the signature once, since neither the data nor the task changes."""
+        if self._signature is None:
+            self._signature = super().compute_signature(reference, config)
+        return self._signature
 
     def compute_test_loss(self, parameters: acfl.Parameters, should_fine_tune: bool) -> float:
         """Return the test loss of parameters, or of the personal model trained from them."""

@@ -12,7 +12,7 @@ import torch
 from neural_benchmark.__main__ import run_command
 from neural_benchmark.corpora import Speaker, Utterance
 from neural_benchmark.dataset import Dataset, pretrain_base, split_corpus, write_dataset
-from neural_benchmark.model import compute_mean_loss, export_vector, load_model, name_parameters
+from neural_benchmark.model import MODEL_CLASSES, Architecture, compute_mean_loss, export_vector
 from neural_benchmark.report import read_reports
 from neural_benchmark.training import ClientLearner, ClientTraining
 
@@ -34,7 +34,8 @@ def dataset():
         ]
         speakers.append(Speaker(str(index), vowel, utterances))
     clients, public = split_corpus(speakers, VOCABULARY_SIZE, max_clients_per_speaker=4)
-    return Dataset(clients, public, pretrain_base(public, VOCABULARY_SIZE))
+    architecture = Architecture("lstm", VOCABULARY_SIZE)
+    return Dataset(clients, public, architecture, pretrain_base(public, architecture))
 
 
 @pytest.fixture(scope="module")
@@ -47,11 +48,11 @@ def executable(tmp_path_factory):
 
 @pytest.fixture
 def run_method(dataset, executable, tmp_path):
-    """A function that runs a subcommand for two passes, and returns the reports by method."""
+    """A function that runs a subcommand for two days, and returns the reports by method."""
     write_dataset(dataset, tmp_path)
 
     def run_subcommand(name, *flags):
-        options = ["--seeds=1", "--passes=2", "--workers=2", f"--executable={executable}"]
+        options = ["--seeds=1", "--days=2", "--workers=2", f"--executable={executable}"]
         run_command([name, str(tmp_path), *options, *flags])
         (directory,) = tmp_path.glob("*-2-sgd-1")
         return {report["method"]: report for report in read_reports(directory)}
@@ -59,13 +60,22 @@ def run_method(dataset, executable, tmp_path):
     return run_subcommand
 
 
+@pytest.mark.parametrize("name", MODEL_CLASSES)
+def test_prediction_depends_on_earlier_tokens_only(name):
+    model, tokens = Architecture(name, 50).create_model(), torch.arange(25).reshape(1, 25)
+    is_changed = (model(tokens) != model(tokens.where(tokens != 22, 49))).any(dim=1)
+    assert is_changed.nonzero().flatten().tolist() == [22, 23, 24]
+
+
 @pytest.mark.parametrize("training", [ClientTraining("sgd", 1), ClientTraining("adam", 0.003)])
 def test_rivals_and_acfl_train_clients_identically(dataset, training):
     data = dataclasses.replace(dataset.clients[0], training=dataset.public[:20])
-    model = load_model(dataset.base)
+    model = dataset.load_base()
     training.train_epoch(model, data.training)
-    expected = name_parameters(export_vector(model))
-    actual, _ = ClientLearner(model, data, training).train(name_parameters(dataset.base), {})
+    expected = dataset.architecture.name_parameters(export_vector(model))
+    actual, _ = ClientLearner(model, data, training).train(
+        dataset.architecture.name_parameters(dataset.base), {}
+    )
     for name, values in expected.items():
         np.testing.assert_allclose(actual[name], values, atol=1e-4)
 
@@ -73,7 +83,7 @@ def test_rivals_and_acfl_train_clients_identically(dataset, training):
 def test_grouped_rivals_beat_one_model(run_method, tmp_path, capsys):
     finals = {method: report["curve"][-1] for method, report in run_method("rivals").items()}
     assert finals["k-means"]["adjusted_rand_index"] == 1
-    for method in ("k-means", "oracle", "centralized"):
+    for method in ("regional", "k-means", "oracle", "centralized"):
         assert finals[method]["mean_loss"] < finals["fedadam"]["mean_loss"]
     run_command(["summarize", str(tmp_path)])
     assert f"| oracle | {finals['oracle']['mean_loss']:.3f} | 0.000 |" in capsys.readouterr().out
@@ -84,16 +94,22 @@ def test_acfl_learns_from_fresh_and_stale_updates(run_method, dataset):
     final = report["curve"][-1]
     assert final["update_count"] == 2 * len(dataset.clients)
     data = next(client for client in dataset.clients if client.region == "a")
-    learner = ClientLearner(load_model(dataset.base), data, ClientTraining("sgd", 1))
-    base_loss = learner.compute_test_loss(name_parameters(dataset.base), should_fine_tune=False)
+    learner = ClientLearner(dataset.load_base(), data, ClientTraining("sgd", 1))
+    base_loss = learner.compute_test_loss(
+        dataset.architecture.name_parameters(dataset.base), should_fine_tune=False
+    )
     assert report["fine_tuned"]["region_losses"]["a"] < final["region_losses"]["a"] < base_loss - 1
+    hourly_losses = report["timelines"]["a"]["losses"]
+    assert len(hourly_losses) > 24
+    assert hourly_losses[0] == pytest.approx(base_loss, rel=0.1)
+    assert hourly_losses[-1] == pytest.approx(final["region_losses"]["a"], rel=0.1)
 
 
 def test_packed_encoding_learns_with_fewer_bytes_than_parameters(
     dataset, executable, tmp_path, capsys
 ):
     write_dataset(dataset, tmp_path)
-    options = ["--seeds=1", "--passes=20", f"--executable={executable}"]
+    options = ["--seeds=1", "--days=20", f"--executable={executable}"]
     run_command(["encodings", str(tmp_path), *options, "--encodings", "packed", "packed"])
     _, loss, upload_bytes, model_bytes, *_ = map(
         float, re.findall(r"[\d.]+", capsys.readouterr().out)
@@ -101,7 +117,7 @@ def test_packed_encoding_learns_with_fewer_bytes_than_parameters(
     assert (
         loss
         < compute_mean_loss(
-            load_model(dataset.base), np.concatenate([data.test for data in dataset.clients])
+            dataset.load_base(), np.concatenate([data.test for data in dataset.clients])
         )
         - 1
     )

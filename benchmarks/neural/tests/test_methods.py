@@ -10,6 +10,7 @@ import torch
 from neural_benchmark.fedadam import Server, Settings
 from neural_benchmark.report import score_clients
 from neural_benchmark.summary import find_update_count
+from neural_benchmark.timeline import summarize_losses
 from neural_benchmark.tuning import tune_settings
 
 
@@ -56,3 +57,8 @@ def test_scores_weigh_regions_equally():
 def test_update_count_is_interpolated(target_loss, expected):
     curve = [{"update_count": 100, "mean_loss": 6}, {"update_count": 200, "mean_loss": 4}]
     assert find_update_count(curve, target_loss) == expected
+
+
+def test_worst_losses_are_relative_to_the_base_and_to_the_earlier_best():
+    timeline = summarize_losses([5, 6, 2, 4, 1, 2])
+    assert (timeline["above_base"], timeline["above_best"]) == (1, 2)
