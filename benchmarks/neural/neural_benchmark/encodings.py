@@ -17,13 +17,16 @@ from neural_benchmark.experiment import Experiment
 from neural_benchmark.model import compute_mean_loss
 from neural_benchmark.training import ClientLearner
 
+_UPLOADS_PER_EPOCH = 32
 _EPOCHS_PER_HOUR = 20
 _EPOCHS_PER_EVALUATION = 5
 
 
 def measure_encodings(experiment: Experiment, executable: str) -> None:
     """Replay the uploads of the trace without staleness, and print one line for each hour."""
-    epochs = list(itertools.chain.from_iterable(experiment.generate_trace()))
+    trace = itertools.chain.from_iterable(experiment.generate_trace())
+    uploads = [item.client for epoch in trace for item in epoch.uploads]
+    epochs = np.array_split(uploads, max(1, len(uploads) // _UPLOADS_PER_EPOCH))
     if len(epochs) < _EPOCHS_PER_HOUR:
         raise ValueError(f"--days gives {len(epochs)} epochs, expected at least {_EPOCHS_PER_HOUR}")
     dataset, (upload_encoding, download_encoding) = experiment.get_dataset(), experiment.encodings
@@ -51,11 +54,11 @@ def measure_encodings(experiment: Experiment, executable: str) -> None:
         phone, phone_bytes, losses = create_client("phone"), Counter[str](), []
         update_count = 0
         for epoch_number, epoch in enumerate(epochs, start=1):
-            for index in (item.client for item in epoch.uploads):
+            for index in epoch:
                 with create_client(str(index)) as client:
                     assignment = client.check_in(signature)
                     client.upload(assignment, *learners[index].train(assignment.parameters, {}))
-            update_count += len(epoch.uploads)
+            update_count += len(epoch)
             cluster.flush(3600 / _EPOCHS_PER_HOUR)
             earlier_bytes = read_body_bytes(http, [url])
             learners[0].load_model(phone.check_in(signature).parameters)
