@@ -31,18 +31,20 @@ type Aggregate struct {
 
 // Release implements Aggregator.
 func (r Robust) Release(state *State, vectors Sums) *Aggregate {
-	buffer := state.Buffer
-	state.Buffer, state.ReleasedUpdateCount = &Buffer{}, state.ReleasedUpdateCount+buffer.UpdateCount
+	aggregate := state.Buffer.newAggregate(vectors)
+	// A segment that several slots share has about 1/maxSegmentCount of the squared norm.
+	aggregate.geometry, aggregate.slotSums, aggregate.maxShare = r.Geometry, vectors[SlotSums], max(r.getMaxShare(), 4.0/maxSegmentCount)
+	state.Buffer, state.ReleasedUpdateCount = &Buffer{}, state.ReleasedUpdateCount+state.Buffer.UpdateCount
+	return aggregate
+}
+
+func (b *Buffer) newAggregate(vectors Sums) *Aggregate {
 	deltaSum := vectors[DeltaSum]
-	if buffer.Scale != 1 {
+	if b.Scale != 1 {
 		deltaSum = slices.Clone(deltaSum)
-		tensor.Scale(float32(buffer.Scale), deltaSum)
+		tensor.Scale(float32(b.Scale), deltaSum)
 	}
-	return &Aggregate{
-		DeltaSum: deltaSum, SquareSums: vectors[SquareSums], Mass: buffer.Mass, CoefficientSum: buffer.CoefficientSum, Bases: buffer.Bases,
-		// A segment that several slots share has about 1/maxSegmentCount of the squared norm.
-		geometry: r.Geometry, slotSums: vectors[SlotSums], maxShare: max(r.getMaxShare(), 4.0/maxSegmentCount),
-	}
+	return &Aggregate{DeltaSum: deltaSum, SquareSums: vectors[SquareSums], Mass: b.Mass, CoefficientSum: b.CoefficientSum, Bases: b.Bases}
 }
 
 // LimitDominance takes the factors by which a step multiplies each row of DeltaSum, and lowers some until no client supplies more

@@ -36,9 +36,14 @@ type Batch interface {
 	IsContributor(index int) bool
 	// IsReleasable reports whether the buffer is releasable once every update is committed.
 	IsReleasable() bool
+	// LacksClients reports whether the batch has updates, and the buffer then has twice as many as a release needs, but from too few clients.
+	LacksClients() bool
 	AddDelta(sums Sums, index int, delta Delta)
 	// Commit adds sums to the buffer's vectors, and returns the next state. Only the updates that are in sums count.
 	Commit(vectors, sums Sums) *State
+	// BuildEvidence returns the aggregate of sums alone, or nil if they have no contributor. It fails the release
+	// condition, so it must not enter a model: it may only select among models that were already released.
+	BuildEvidence(sums Sums) *Aggregate
 }
 
 // Update is an accepted update, without its delta.

@@ -77,10 +77,10 @@ type plannedUpdate struct {
 type robustBatch struct {
 	geometry *tensor.Geometry
 	// state is the next state, but for the updates, which its buffer lacks.
-	state        *State
-	updates      []plannedUpdate
-	rowSumFactor float64
-	isReleasable bool
+	state                      *State
+	updates                    []plannedUpdate
+	rowSumFactor               float64
+	isReleasable, lacksClients bool
 }
 
 // PlanBatch implements Aggregator.
@@ -105,6 +105,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
+	batch.lacksClients = len(updates) > 0 && committed.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && len(committed.Buffer.Slots) < r.MinReleaseClients
 	return batch
 }
 
@@ -150,6 +151,8 @@ func (b *robustBatch) IsContributor(index int) bool { return b.updates[index].is
 
 func (b *robustBatch) IsReleasable() bool { return b.isReleasable }
 
+func (b *robustBatch) LacksClients() bool { return b.lacksClients }
+
 func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	update, rowCount := &b.updates[index], b.geometry.CountRows()
 	coefficient := float32(min(max(update.coefficient*update.normFactor/cmp.Or(b.state.Buffer.Scale, 1), minCoefficient), maxCoefficient))
@@ -186,4 +189,18 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 		vectors.addValues(SlotSums, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(segment)])
 	}
 	return state
+}
+
+func (b *robustBatch) BuildEvidence(sums Sums) *Aggregate {
+	buffer := &Buffer{}
+	for index, update := range b.updates {
+		if sums.HasUpdate(index) {
+			buffer.addUpdate(update)
+		}
+	}
+	if buffer.Mass == 0 {
+		return nil
+	}
+	buffer.Scale = cmp.Or(b.state.Buffer.Scale, computeQuantile(b.state.RecentUpdates, (*RecentUpdate).GetNorm, 2))
+	return buffer.newAggregate(sums)
 }

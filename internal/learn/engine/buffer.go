@@ -75,6 +75,9 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 	if !e.isReleasePlanned[seed.ID] || !rule.IsReleasable(state.Aggregator) {
 		state.Aggregator.Buffer.Bases = group.interpolateBases(state.Optimizer, state.Aggregator.Buffer.Bases)
 		group.writeBuffer(buffer)
+		if e.isReleasePlanned[seed.ID] && e.batches[seed.ID].LacksClients() {
+			return e.followPrediction(ctx, seed, group, e.batches[seed.ID].BuildEvidence(sums))
+		}
 		return nil
 	}
 	for name := range buffer {

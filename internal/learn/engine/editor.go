@@ -195,3 +195,12 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	delete(e.state.Groups, change.Group)
 	return nil
 }
+
+// EraseClient removes the key of client from every seed and group. No checkpoint holds one.
+func (e *Editor) EraseClient(client grouping.ClientKey) {
+	e.replacePool(e.state.Pool.EraseClient(client))
+	for id, group := range e.state.Groups {
+		e.state.Groups[id] = group.clone()
+		e.state.Groups[id].Check.EraseClient(client.GetContributorID())
+	}
+}

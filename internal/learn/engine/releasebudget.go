@@ -24,7 +24,7 @@ func (e *Epoch) planReleases() {
 	maxCount := int(math.Ceil(budgetBytes / float64(4*s.Layout.ParameterCount)))
 	e.isReleasePlanned = map[uint64]bool{}
 	for _, id := range ids {
-		if e.batches[id].IsReleasable() && len(e.isReleasePlanned) < maxCount {
+		if batch := e.batches[id]; (batch.IsReleasable() || batch.LacksClients()) && len(e.isReleasePlanned) < maxCount {
 			e.isReleasePlanned[id] = true
 		}
 	}

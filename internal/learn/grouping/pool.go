@@ -95,3 +95,13 @@ func (p *Pool) FindNearestGroup(point []float32, isEligible func(*Seed) bool) *S
 	}
 	return nearest
 }
+
+// EraseClient returns the pool in which no seed refers to client.
+func (p *Pool) EraseClient(client ClientKey) *Pool {
+	seeds, id := make([]*Seed, len(p.seeds)), client.GetContributorID()
+	for index, seed := range p.seeds {
+		seeds[index] = seed.clone()
+		seeds[index].state.Aggregator.EraseClient(id)
+	}
+	return NewPool(p.config, seeds)
+}

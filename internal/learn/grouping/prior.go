@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/acfl/acfl/internal/learn/optimizer"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -21,6 +20,12 @@ const (
 	priorClients, maxPriorClients = 8, 20
 )
 
+// Term is a coefficient of one group's model.
+type Term struct {
+	Group       uint64
+	Coefficient float64
+}
+
 // Hierarchy predicts each group's model from those of the others.
 //
 // A centroid is a gradient at the reference model, so to first order it is linear in the group's best model.
@@ -29,7 +34,7 @@ const (
 // reference model's errors in rarely used parameters, which signatures hardly show.
 type Hierarchy struct {
 	// Trunk has coefficients that sum to 1.
-	Trunk []*optimizer.Term
+	Trunk []Term
 
 	groups []*Seed
 	// offsets holds each group's centroid minus the trunk's.
@@ -48,7 +53,7 @@ func (p *Pool) NewHierarchy(clientCount uint64) *Hierarchy {
 	}
 	for rank, group := range h.groups {
 		if totalSupport += group.state.Support; rank < maxTrunkGroups {
-			h.Trunk = append(h.Trunk, &optimizer.Term{Group: group.ID, Coefficient: max(group.state.Support-excludedSupport, minDivisor)})
+			h.Trunk = append(h.Trunk, Term{Group: group.ID, Coefficient: max(group.state.Support-excludedSupport, minDivisor)})
 			trunkSupport += h.Trunk[rank].Coefficient
 		}
 	}
@@ -72,8 +77,10 @@ func (h *Hierarchy) estimateClientCount(group *Seed) float64 {
 
 // Prior is a prediction of one group's model.
 type Prior struct {
-	// Relatives have positive coefficients that sum to at most 1. The trunk has the remainder.
-	Relatives []*optimizer.Term
+	// Relatives have positive coefficients that sum to at most 1.
+	Relatives []Term
+	// TrunkShare is the remainder, and OwnShare the part of it that is the group's own model.
+	TrunkShare, OwnShare float64
 	// Precision is the weight of the prediction relative to that of all the group's clients.
 	Precision float64
 }
@@ -81,11 +88,11 @@ type Prior struct {
 // FitPrior selects, by matching pursuit, the other groups whose offsets from the trunk predict that of a live group.
 // releasedMass is the mass of the release that the prior is for.
 func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
-	var relatives []*optimizer.Term
+	var relatives []Term
 	residual, remainingCoefficient := slices.Clone(h.offsets[seed.ID]), 1.0
 	squaredNorm := clampStatistic(tensor.Dot(residual, residual), minDivisor)
 	for len(relatives) < maxRelatives && remainingCoefficient > 0 {
-		best, bestCosine := &optimizer.Term{}, minRelativeCosine
+		best, bestCosine := Term{}, minRelativeCosine
 		for _, group := range h.groups {
 			if group.ID == seed.ID || group.GetReleasedMass() == 0 {
 				continue
@@ -94,7 +101,7 @@ func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 			variance := clampStatistic(tensor.Dot(offset, offset), minDivisor) * (1 + relativeNoiseClients/h.estimateClientCount(group))
 			product := float64(tensor.Dot(residual, offset))
 			if cosine := product / math.Sqrt(variance*squaredNorm); cosine > bestCosine {
-				best, bestCosine = &optimizer.Term{Group: group.ID, Coefficient: min(product/variance, remainingCoefficient)}, cosine
+				best, bestCosine = Term{Group: group.ID, Coefficient: min(product/variance, remainingCoefficient)}, cosine
 			}
 		}
 		if best.Group == 0 {
@@ -106,5 +113,9 @@ func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 	closeness := math.Sqrt(seed.state.SquaredRadius.GetValue() / clampStatistic(tensor.Dot(residual, residual), minDivisor))
 	// A new group's support understates its clients.
 	clientCount := max(h.estimateClientCount(seed), releasedMass) + 1
-	return Prior{Relatives: relatives, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
+	prior := Prior{Relatives: relatives, TrunkShare: remainingCoefficient, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
+	if index := slices.IndexFunc(h.Trunk, func(term Term) bool { return term.Group == seed.ID }); index >= 0 {
+		prior.OwnShare = remainingCoefficient * h.Trunk[index].Coefficient
+	}
+	return prior
 }

@@ -12,34 +12,96 @@ const (
 	followedShare = 0.8
 	// plausibleDistance is the distance of the prior, in standard deviations of the clients' targets, beyond which it loses weight.
 	plausibleDistance = 2.5
+	// A direction counts only by its cosine beyond chanceMultiple times that of a random direction, or beyond maxChanceCosine if that is less.
+	chanceMultiple, maxChanceCosine = 3, 0.5
+	// maxProjectionMultiple is the multiple of a target's projection at which a model is again as far from that target as it started.
+	maxProjectionMultiple = 2
+	// minPredictionShare is the smallest step of FollowPrediction.
+	minPredictionShare = 1.0 / 128
 )
 
-// Prior is what a release takes from the other groups.
+// Prior is what a release takes from the other groups. Their models can be arbitrarily wrong, so the group
+// moves toward them only as far as its own clients' targets lie in that direction.
 type Prior struct {
-	// Model is the model that they predict for this group, and Movement is how their models have changed it since the last release.
-	Model, Movement []float32
-	// OwnShare is the coefficient of the group's own model in Model.
-	OwnShare float32
+	// Prediction is the model that the other groups predict for this one, and Share is their part of the task, from 0 to 1.
+	Prediction []float32
+	Share      float64
+	// Model is the model that the group is pulled toward: what it has accepted of the predictions. A release modifies it in place.
+	Model []float32
 	// Precision is the weight of Model relative to that of the group's data, for a row of mean curvature.
 	Precision float64
 }
 
-// advancePrior returns the weight of the prior's model in this release, and the movement that the group copies.
+// advancePrior moves the prior's model toward the prediction. It returns that model's weight in this release, and the movement that the group copies.
 func (r *Release) advancePrior(stepSize float64) (precision float64, movement []float32) {
+	prior := r.Prior
+	movement = slices.Clone(prior.Prediction)
+	tensor.Axpy(-1, prior.Model, movement)
+	acceptedShare, _ := r.projectTarget(stepSize, prior.Model, movement)
+	acceptedShare = min(maxProjectionMultiple*acceptedShare, 1)
 	plausibility := r.measurePlausibility(stepSize)
-	tensor.Scale(float32(plausibility*followedShare), r.Prior.Movement)
-	return plausibility * r.Prior.Precision, r.Prior.Movement
+	copiedShare := min(maxProjectionMultiple*r.projectStep(stepSize, movement), plausibility*followedShare*prior.Share*acceptedShare)
+	tensor.Axpy(float32(acceptedShare), movement, prior.Model)
+	tensor.Scale(float32(copiedShare), movement)
+	return plausibility * prior.Share * prior.Precision, movement
 }
 
-// measurePlausibility is 1, unless Prior was beyond plausibleDistance from Base before its latest movement.
+// projectTarget returns the multiples of direction that take origin, and Base, nearest to the clients' mean target,
+// in the metric of the moments. Each is less the part that chance explains, and at least 0.
+func (r *Release) projectTarget(stepSize float64, origin, direction []float32) (fromOrigin, fromBase float64) {
+	sumFactor := stepSize / r.measureMeanScaling() / r.CoefficientSum
+	// The squares of a faulty group's values can exceed the range of float32.
+	var offsetProduct, squaredOffset, stepProduct, squaredStep, squaredDirection float64
+	for rowIndex, row := range r.Geometry.ListRows() {
+		curvature := float64(r.Moments[rowIndex]) + momentFloor
+		stepFactor := sumFactor / curvature
+		for index := row.Begin; index < row.End; index++ {
+			step, value := stepFactor*float64(r.DeltaSum[index]), float64(direction[index])
+			offset := float64(r.Base[index]-origin[index]) + step
+			offsetProduct, squaredOffset = offsetProduct+curvature*offset*value, squaredOffset+curvature*offset*offset
+			stepProduct, squaredStep = stepProduct+curvature*step*value, squaredStep+curvature*step*step
+			squaredDirection += curvature * value * value
+		}
+	}
+	if squaredDirection == 0 {
+		return 0, 0
+	}
+	chanceCosine := min(chanceMultiple/math.Sqrt(float64(r.Geometry.CountParameters())), maxChanceCosine)
+	computeMultiple := func(product, squaredNorm float64) float64 {
+		return max(product/squaredDirection-chanceCosine*math.Sqrt(squaredNorm/squaredDirection), 0)
+	}
+	return computeMultiple(offsetProduct, squaredOffset), computeMultiple(stepProduct, squaredStep)
+}
+
+// projectStep returns the multiple of direction that the updates support for Served.
+// The deltas themselves must point that way: the target of stale updates can merely lie behind Served.
+func (r *Release) projectStep(stepSize float64, direction []float32) float64 {
+	fromServed, fromBase := r.projectTarget(stepSize, r.Served, direction)
+	return min(fromServed, fromBase)
+}
+
+// FollowPrediction moves Served toward the prior's prediction, for a group that has too few clients to release, and reports whether it did.
+// The result is a mix of models that were already released. The updates select only its share, a power of 2.
+func (r *Release) FollowPrediction(settings Settings) bool {
+	if NewState().updateMoments(r) == 0 {
+		return false
+	}
+	movement := slices.Clone(r.Prior.Prediction)
+	tensor.Axpy(-1, r.Served, movement)
+	share := min(r.projectStep(settings.InitialStepSize, movement), 1)
+	if share < minPredictionShare {
+		return false
+	}
+	tensor.Axpy(float32(math.Exp2(math.Floor(math.Log2(share)))), movement, r.Served)
+	return true
+}
+
+// measurePlausibility is 1, unless the prior's model is beyond plausibleDistance from Base.
 func (r *Release) measurePlausibility(stepSize float64) float64 {
 	var variance, squaredDistance float64
-	prior := slices.Clone(r.Prior.Model)
-	tensor.Axpy(-1, r.Prior.Movement, prior)
 	for index, row := range r.Geometry.ListRows() {
-		deltaSum := r.DeltaSum[row.Begin:row.End]
-		variance += (float64(r.SquareSums[index]) - float64(tensor.Dot(deltaSum, deltaSum))/r.CoefficientSum) / r.CoefficientSum
-		squaredDistance += float64(r.Moments[index]) * float64(tensor.SquaredDistance(prior[row.Begin:row.End], r.Base[row.Begin:row.End]))
+		variance += (float64(r.SquareSums[index]) - row.ComputeDot(r.DeltaSum, r.DeltaSum)/r.CoefficientSum) / r.CoefficientSum
+		squaredDistance += float64(r.Moments[index]) * float64(tensor.SquaredDistance(r.Prior.Model[row.Begin:row.End], r.Base[row.Begin:row.End]))
 	}
 	if variance = plausibleDistance * plausibleDistance * stepSize * stepSize * max(variance, 0); variance < squaredDistance {
 		return (variance / squaredDistance) * (variance / squaredDistance)
@@ -47,18 +109,21 @@ func (r *Release) measurePlausibility(stepSize float64) float64 {
 	return 1
 }
 
-// PoolStepSizes returns the geometric mean of the groups' step sizes, or 0 if there is none. The right step size mostly
+// PoolStepSizes returns the geometric mean of the groups' step sizes, or 0 if fewer than two have one. The right step size mostly
 // depends on the model and the clients' learning rate, so a group with few releases can use what the others have found.
+// No single group sets the result: it is at most the second largest step size, and otherwise at least the second smallest.
 func PoolStepSizes(states []*State) float64 {
 	var logarithmSum, evidence float64
+	var stepSizes []float64
 	for _, state := range states {
-		if state.StepSize > 0 {
+		if state.StepSize > 0 && state.StepSizeEvidence > 0 {
 			logarithmSum += state.StepSizeEvidence * math.Log(state.StepSize)
-			evidence += state.StepSizeEvidence
+			evidence, stepSizes = evidence+state.StepSizeEvidence, append(stepSizes, state.StepSize)
 		}
 	}
-	if evidence == 0 {
+	if len(stepSizes) < 2 {
 		return 0
 	}
-	return math.Exp(logarithmSum / evidence)
+	slices.Sort(stepSizes)
+	return min(max(math.Exp(logarithmSum/evidence), stepSizes[1]), stepSizes[len(stepSizes)-2])
 }

@@ -153,7 +153,7 @@ func (r *Release) moveModel(stepSize, gain float64) (cosine float64) {
 	var product, squaredStep, squaredMovement float64
 	factors := make([]float64, r.Geometry.CountRows())
 	for index, row := range r.Geometry.ListRows() {
-		curvature := float64(r.Moments[index]) + momentFloor + (1-float64(r.Prior.OwnShare))*priorPrecision
+		curvature := float64(r.Moments[index]) + momentFloor + priorPrecision
 		force, movement := force[row.Begin:row.End], movement[row.Begin:row.End]
 		squaredForce, deltaSum := float64(tensor.Dot(force, force)), r.DeltaSum[row.Begin:row.End]
 		maxNorm := max(maxRowChange*parameterScale*math.Sqrt(float64(len(force))), minRowStepSize*gain*math.Sqrt(float64(tensor.Dot(deltaSum, deltaSum)))/r.CoefficientSum)

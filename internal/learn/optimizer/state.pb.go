@@ -39,9 +39,7 @@ type State struct {
 	// The mass in the running mean of the second moments.
 	MomentMass float64 `protobuf:"fixed64,10,opt,name=moment_mass,json=momentMass,proto3" json:"moment_mass,omitempty"`
 	// The former served models that the group keeps, oldest first.
-	Snapshots []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// The relatives in the prior of the last release.
-	Relatives     []*Term `protobuf:"bytes,14,rep,name=relatives,proto3" json:"relatives,omitempty"`
+	Snapshots     []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,66 +137,6 @@ func (x *State) GetSnapshots() []*Snapshot {
 	return nil
 }
 
-func (x *State) GetRelatives() []*Term {
-	if x != nil {
-		return x.Relatives
-	}
-	return nil
-}
-
-// Term is a coefficient of one group's model.
-type Term struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Coefficient   float64                `protobuf:"fixed64,2,opt,name=coefficient,proto3" json:"coefficient,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Term) Reset() {
-	*x = Term{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Term) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Term) ProtoMessage() {}
-
-func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Term.ProtoReflect.Descriptor instead.
-func (*Term) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Term) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Term) GetCoefficient() float64 {
-	if x != nil {
-		return x.Coefficient
-	}
-	return 0
-}
-
 // Snapshot describes a model that was served from first_version to last_version.
 type Snapshot struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +150,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +162,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +175,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Snapshot) GetFirstVersion() uint64 {
@@ -265,7 +203,7 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xa2\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xf4\x02\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
@@ -279,11 +217,7 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\vmoment_mass\x18\n" +
 	" \x01(\x01R\n" +
 	"momentMass\x126\n" +
-	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshots\x122\n" +
-	"\trelatives\x18\x0e \x03(\v2\x14.acfl.optimizer.TermR\trelativesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\r\">\n" +
-	"\x04Term\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
-	"\vcoefficient\x18\x02 \x01(\x01R\vcoefficient\"s\n" +
+	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshotsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"s\n" +
 	"\bSnapshot\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
@@ -302,20 +236,18 @@ func file_internal_learn_optimizer_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_optimizer_state_proto_rawDescData
 }
 
-var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_learn_optimizer_state_proto_goTypes = []any{
 	(*State)(nil),    // 0: acfl.optimizer.State
-	(*Term)(nil),     // 1: acfl.optimizer.Term
-	(*Snapshot)(nil), // 2: acfl.optimizer.Snapshot
+	(*Snapshot)(nil), // 1: acfl.optimizer.Snapshot
 }
 var file_internal_learn_optimizer_state_proto_depIdxs = []int32{
-	2, // 0: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
-	1, // 1: acfl.optimizer.State.relatives:type_name -> acfl.optimizer.Term
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_optimizer_state_proto_init() }
@@ -329,7 +261,7 @@ func file_internal_learn_optimizer_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_optimizer_state_proto_rawDesc), len(file_internal_learn_optimizer_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// trainFixedClient returns an update of one of the 4 clients of a group that is too small to release.
+func (c *training) trainFixedClient(group uint64) []testUpdate {
+	updates := c.trainClients(1, group)
+	updates[0].Client = grouping.ClientKey{byte(c.Version % 4)}
+	return updates
+}
+
+// groupFaults alter the updates of a whole group.
+var groupFaults = map[string]func(*testUpdate){
+	"huge":     func(u *testUpdate) { u.scaleDelta(min(1e5, 1e6/u.DeltaNorm)) },
+	"tenfold":  func(u *testUpdate) { u.scaleDelta(min(10, 1e6/u.DeltaNorm)) },
+	"negated":  func(u *testUpdate) { u.scaleDelta(-min(1, 1e6/u.DeltaNorm)) },
+	"tiny":     func(u *testUpdate) { u.scaleDelta(1e-6) },
+	"drifting": func(u *testUpdate) { u.addOffset(0.002 * float32(u.BaseVersion)) },
+	"biased":   func(u *testUpdate) { u.addOffset(0.2) },
+}
+
+func (u *testUpdate) addOffset(offset float32) {
+	for index := range trainingParameterCount {
+		u.delta.(Values)[index] += offset
+	}
+	u.scaleDelta(1)
+}
+
+// The loss is half the mean squared error, which is the excess log loss of a unit Gaussian. It starts at about 0.5.
+func TestFaultyGroupDoesNotRaiseTheLossOfAnother(t *testing.T) {
+	const faulty, relative, unrelated, tiny = 1, 2, 3, 4
+	for name, alterUpdate := range groupFaults {
+		for _, firstFaultyEpoch := range []int{0, 40} {
+			t.Run(fmt.Sprint(name, firstFaultyEpoch), func(t *testing.T) {
+				c := newTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{-10, 0}, []float32{10, -1})
+				c.ClientCount, c.clientRate, c.optima[unrelated] = 100, 0.3, tensor.DrawNormal(c.random, trainingParameterCount, 0.7)
+				for _, seed := range c.Pool.ListSeeds() {
+					seed.GetState().SquaredRadius = &grouping.RunningMedian{Value: 10}
+				}
+				lowestLosses := map[uint64]float64{relative: math.Inf(1), unrelated: math.Inf(1), tiny: math.Inf(1)}
+				for epoch := range firstFaultyEpoch + 100 {
+					updates := c.trainClients(40, faulty)
+					for index := 0; epoch >= firstFaultyEpoch && index < len(updates); index++ {
+						alterUpdate(&updates[index])
+					}
+					// This honest client checked in to the faulty group, and its update goes to the relative.
+					moved := c.trainClients(1, faulty)
+					moved[0].Group = relative
+					c.runEpoch(slices.Concat(updates, moved, c.trainClients(6, relative), c.trainClients(6, unrelated), c.trainFixedClient(tiny)))
+					for group, lowestLoss := range lowestLosses {
+						loss := math.Pow(c.measureError(group), 2) / 2
+						if lowestLosses[group] = min(lowestLoss, loss); !(loss < lowestLoss+0.02) {
+							t.Fatalf("the loss of group %d rose from %.4f to %.4f in epoch %d", group, lowestLoss, loss, epoch)
+						}
+					}
+				}
+				c.expectErrorBelow(relative, 0.2)
+				c.expectErrorBelow(unrelated, 0.2)
+			})
+		}
+	}
+}
+
+func TestGroupTooSmallToReleaseIsServedOnlyWhatOthersReleased(t *testing.T) {
+	const large, tiny, privateIndex = 1, 2, 0
+	c := newTraining(t, []float32{10, 0}, []float32{10, 1})
+	c.clientRate = 0.2
+	initialModel := c.readVector(tiny, ServedModel)
+	for range 60 {
+		updates := slices.Concat(c.trainFixedClient(tiny), c.trainClients(20, large))
+		for _, update := range updates[1:] {
+			update.delta.(Values)[privateIndex] = 0
+		}
+		c.runEpoch(updates)
+	}
+	c.expectErrorBelow(tiny, 0.15)
+	if change := c.readVector(tiny, ServedModel)[privateIndex] - initialModel[privateIndex]; math.Abs(float64(change)) > 1e-5 {
+		t.Errorf("the parameter that only the 4 clients train changed by %v, expected 0", change)
+	}
+	if counts := c.Pool.GetSeed(tiny).GetState().Aggregator.CountUpdates(); counts.Buffered != 60 {
+		t.Errorf("the counts are %+v, expected 60 buffered updates", counts)
+	}
+}
