@@ -72,21 +72,19 @@ func computeFiniteLoss(evaluate EvaluateFunc, model *Model) (*float64, error) {
 }
 
 // getNamedModel returns the shared model at a path that a check-in of group named.
-func (c *Client) getNamedModel(ctx context.Context, group uint64, path string) (*Model, error) {
+func (c *Client) getNamedModel(ctx context.Context, group uint64, path string) (model *Model, err error) {
 	if !strings.HasPrefix(path, api.ModelsPath) {
 		return nil, fmt.Errorf("model URL %.200q does not start with %s", path, api.ModelsPath)
 	}
-	model := c.cluster.models.findNamedModel(path)
-	if model != nil {
-		return model, nil
-	}
-	err := c.download(ctx, path, partialBody{}, func(body []byte) (err error) {
-		model, err = c.decodeModel(ctx, group, body)
+	err = c.download(ctx, path, partialBody{}, func(body []byte) (err error) {
+		if model = c.cluster.models.findModel(path); model != nil {
+			return nil
+		}
+		if model, err = c.decodeModel(ctx, group, body); err == nil {
+			model.etag = path
+			model = c.cluster.models.addWeakReference(model)
+		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	c.cluster.models.addNamedModel(path, model)
-	return model, nil
+	return model, err
 }

@@ -100,6 +100,14 @@ groups:
           summary: Many updates of group {{ $labels.group }} do not reach its served model.
           description: They are oversized, all zeros, or from fewer than min_release_clients clients. Check the clients' training.
 
+      - alert: AcflReleaseHeld
+        expr: max by (group) (acfl_group_diverged_candidates) >= 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The candidates of group {{ $labels.group }} keep diverging, so its releases are held.
+          description: Clients still get the last checked model. Run "acfl release status", and check recent changes to client_config and the clients' training.
+
       - alert: AcflCertificateExpiring
         expr: acfl_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 5m

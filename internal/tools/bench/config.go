@@ -52,6 +52,8 @@ type Config struct {
 	Connections       ConnectionMode `json:"connections"`
 	// IsNodeChoiceRandom hides the nodes behind one address, so that the client cannot choose among them.
 	IsNodeChoiceRandom bool `json:"random_nodes"`
+	// IsUnchecked keeps the clients out of the release check.
+	IsUnchecked bool `json:"unchecked"`
 
 	// MaxInFlight bounds the check-ins of one shard, and with them its memory.
 	MaxInFlight int `json:"max_in_flight"`

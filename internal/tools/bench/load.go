@@ -101,7 +101,7 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	var assignment *client.Assignment
 	participant, err := s.newClient(id)
 	if err == nil {
-		assignment, err = participant.CheckIn(context.WithValue(downloadContext, abandonKey{}, cancel), signature)
+		assignment, err = participant.CheckInAndEvaluate(context.WithValue(downloadContext, abandonKey{}, cancel), signature, s.newEvaluator(ctx.Value(scopeKey{}).(*connectionScope)))
 	}
 	if err != nil {
 		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
@@ -119,7 +119,8 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", id, assignment.LastSequence, state.lastSequence)
 	}
 	state.versionFloor = assignment.Version
-	assignment.Model = nil // A delta needs no base model, and an upload that is being retried must not retain one.
+	// A delta needs no base model, and an upload that is being retried must not retain one.
+	assignment = &client.Assignment{GroupModel: client.GroupModel{Version: assignment.Version}, Ticket: assignment.Ticket, LastSequence: assignment.LastSequence}
 
 	receipt, err := participant.Upload(ctx, assignment, client.Update{EncodedDelta: s.deltas[rand.N(len(s.deltas))], Signature: signature, ExampleCount: exampleCount})
 	times.acknowledged = time.Now()

@@ -9,6 +9,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
+
+	"github.com/acfl/acfl/api"
 )
 
 // scopedTransport sends a request on the connections of its context's scope, or else on the shared ones.
@@ -26,6 +29,8 @@ type connectionScope struct {
 	host string
 	// byteCounts has only the bytes of the bodies.
 	byteCounts Counts
+	// requestedModelCount is the length of the last api.HeaderEvaluationURLs.
+	requestedModelCount int
 }
 
 type scopeKey struct{}
@@ -54,6 +59,9 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	}
 	if err == nil {
 		scope.byteCounts.addCounts(Counts{SentBytes: uint64(request.ContentLength), ReceivedBytes: uint64(max(0, reply.ContentLength))})
+		if urls := reply.Header.Get(api.HeaderEvaluationURLs); urls != "" {
+			scope.requestedModelCount = len(strings.Fields(urls))
+		}
 	}
 	return reply, err
 }
