@@ -23,6 +23,8 @@ type Aggregator interface {
 	// An update's coefficient is its weight over the sum of freshDivisor and its staleness.
 	PlanBatch(state *State, freshDivisor float64, updates []Update) Batch
 	IsReleasable(state *State) bool
+	// LacksClients reports whether the buffer has twice the updates that a release needs, but from too few clients.
+	LacksClients(state *State) bool
 	// Release empties the releasable buffer of state. The caller then drops the buffer's vectors.
 	Release(state *State, vectors Sums) *Aggregate
 	// FoldBuffer sets the successor's buffer to (1 - foldWeight) times itself plus foldWeight times the folded one.
@@ -36,7 +38,7 @@ type Batch interface {
 	IsContributor(index int) bool
 	// IsReleasable reports whether the buffer is releasable once every update is committed.
 	IsReleasable() bool
-	// LacksClients reports whether the batch has updates, and the buffer then has twice as many as a release needs, but from too few clients.
+	// LacksClients reports whether the batch has updates, and the buffer lacks clients once they are committed.
 	LacksClients() bool
 	AddDelta(sums Sums, index int, delta Delta)
 	// Commit adds sums to the buffer's vectors, and returns the next state. Only the updates that are in sums count.

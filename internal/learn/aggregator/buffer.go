@@ -29,6 +29,11 @@ func (r Robust) IsReleasable(state *State) bool {
 		slices.MaxFunc(buffer.Slots, compareSlots).getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()
 }
 
+// LacksClients implements Aggregator.
+func (r Robust) LacksClients(state *State) bool {
+	return state.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && len(state.Buffer.Slots) < r.MinReleaseClients
+}
+
 // isExcessive reports whether a further update of client, which adds addedNorm, gets DominantClientWeight.
 func (r Robust) isExcessive(state *State, client uint64, addedNorm float64) bool {
 	buffer := state.Buffer

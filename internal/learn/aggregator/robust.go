@@ -105,7 +105,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
-	batch.lacksClients = len(updates) > 0 && committed.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && len(committed.Buffer.Slots) < r.MinReleaseClients
+	batch.lacksClients = len(updates) > 0 && r.LacksClients(committed)
 	return batch
 }
 

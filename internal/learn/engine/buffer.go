@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
@@ -87,6 +88,16 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 		return err
 	}
 	return group.addToVector(ctx, ReleasedSum, 1, buffer[BufferedSum])
+}
+
+// describeMissingClients returns a sentence and a space if the live group id has too few clients to release, and otherwise "".
+func (s *State) describeMissingClients(id uint64) string {
+	state := s.Pool.GetSeed(id).GetState().Aggregator
+	if !s.newAggregator().LacksClients(state) {
+		return ""
+	}
+	return fmt.Sprintf("%d updates stay unreleased, because their client count is %d and min_release_clients is %d. ",
+		state.Buffer.UpdateCount, len(state.Buffer.Slots), s.Pool.GetConfig().MinReleaseClients)
 }
 
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.

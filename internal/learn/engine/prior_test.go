@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -88,4 +89,20 @@ func TestGroupTooSmallToReleaseIsServedOnlyWhatOthersReleased(t *testing.T) {
 	if counts := c.Pool.GetSeed(tiny).GetState().Aggregator.CountUpdates(); counts.Buffered != 60 {
 		t.Errorf("the counts are %+v, expected 60 buffered updates", counts)
 	}
+}
+
+func TestTaskOfFourClientsExplainsItsWaitAndReleasesOnceTheSettingAllows(t *testing.T) {
+	c := newTraining(t, []float32{1})
+	initialModel := c.readVector(1, ServedModel)
+	for range 20 {
+		c.runEpoch(c.trainFixedClient(1))
+	}
+	c.expectVector(1, ServedModel, initialModel...)
+	const expected = "20 updates stay unreleased, because their client count is 4 and min_release_clients is 5."
+	if reason := c.DescribeRelease(1).Reason; !strings.HasPrefix(reason, expected) {
+		t.Errorf("the reason is %q, expected the prefix %q", reason, expected)
+	}
+	c.setMinReleaseClients(4)
+	c.runEpoch(nil)
+	c.expectErrorBelow(1, 0.6)
 }

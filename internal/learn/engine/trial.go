@@ -188,5 +188,7 @@ func (s *State) isBaseDiverged(update *grouping.Update) bool {
 // DescribeRelease returns the release check of the live group id, as operators see it.
 func (s *State) DescribeRelease(id uint64) api.Release {
 	group := s.Groups[id]
-	return group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil)
+	release := group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil)
+	release.Reason = s.describeMissingClients(id) + release.Reason
+	return release
 }
