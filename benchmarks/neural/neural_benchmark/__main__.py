@@ -114,7 +114,11 @@ def _run_rivals(arguments: argparse.Namespace) -> None:
 def _run_acfl(arguments: argparse.Namespace) -> None:
     for experiment in _list_experiments(arguments):
         run_acfl(
-            replace(experiment, encodings=tuple(arguments.encodings)),
+            replace(
+                experiment,
+                encodings=tuple(arguments.encodings),
+                reports_losses=not arguments.no_losses,
+            ),
             arguments.name,
             arguments.executable,
             arguments.nodes,
@@ -180,6 +184,9 @@ def _build_parser() -> argparse.ArgumentParser:
     )
     subparsers.choices["rivals"].add_argument(
         "--methods", nargs="+", choices=METHODS, default=METHODS
+    )
+    subparsers.choices["acfl"].add_argument(
+        "--no-losses", action="store_true", help="clients report no held-out losses"
     )
     subparsers.choices["acfl"].add_argument("--nodes", type=int, default=3)
     subparsers.choices["acfl"].add_argument("--name", default="acfl", help="name in the reports")

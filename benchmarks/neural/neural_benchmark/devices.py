@@ -26,6 +26,7 @@ class Devices:
             upload_encoding=upload,
             download_encoding=download,
         )
+        self._reports_losses = experiment.reports_losses
         self._reference = cluster.get_reference()
         self._learners = experiment.create_learners()
         self._probe_client = self._create_client("probe")
@@ -37,9 +38,10 @@ class Devices:
         for item in fetches:
             learner = self._learners[item.client]
             signature = learner.compute_signature(self._reference, {})
+            evaluate = functools.partial(learner.evaluate, config={})
             with self._create_client(str(item.client)) as client:
-                assignment = client.check_in(signature)
-            self._updates[item] = (assignment, *learner.train(assignment.parameters, {}))
+                assignment = client.check_in(signature, evaluate if self._reports_losses else None)
+            self._updates[item] = (assignment, *learner.train(assignment.training_parameters, {}))
         for item in uploads:
             assignment, trained, example_count = self._updates.pop(item)
             # Unlike a real device, a busy client of a trace can have overlapping rounds.

@@ -30,6 +30,7 @@ class Experiment:
     seed: int
     region: str | None = None
     client_count: int | None = None
+    reports_losses: bool = True
     encodings: tuple[acfl.Encoding | None, acfl.Encoding | None] = (None, None)
     """The encodings of acfl's uploads and downloads. None is the client's default."""
 
