@@ -29,7 +29,7 @@ class Devices:
         self._reports_losses = experiment.reports_losses
         self._reference = cluster.get_reference()
         self._learners = experiment.create_learners()
-        self._probe_client = self._create_client("probe")
+        self._test_losses: dict[tuple[int, str, bool], float] = {}
         self._updates: dict[Round, tuple[acfl.Assignment, acfl.Parameters, int]] = {}
         self._last_sequences: Counter[int] = Counter()
 
@@ -57,7 +57,11 @@ class Devices:
         results = {}
         for index in indexes:
             learner = self._learners[index]
-            model = self._probe_client.check_in(learner.compute_signature(self._reference, {}))
-            loss = learner.compute_test_loss(model.parameters, should_fine_tune)
-            results[index] = (model.group, loss)
+            with self._create_client(str(index)) as client:
+                model = client.check_in(learner.compute_signature(self._reference, {}))
+            if (key := (index, model.etag, should_fine_tune)) not in self._test_losses:
+                self._test_losses[key] = learner.compute_test_loss(
+                    model.parameters, should_fine_tune
+                )
+            results[index] = (model.group, self._test_losses[key])
         return results
