@@ -121,13 +121,21 @@ func (h *harness) buildPublish(events ...*ledgerpb.Event) *ledgerpb.Publish {
 		tallies[group].AppliedCount++
 		tallies[group].Checksum += HashUpdate(update.Attempt, update.BodyDigest)
 	}
+	counts := map[uint64]uint64{}
+	for _, seed := range publish.Seeds {
+		counts[seed.Id] = seed.AppliedUpdateCount + tallies[seed.Id].GetAppliedCount()
+	}
 	for _, event := range events {
 		if event.Successor != 0 {
+			counts[event.Successor] += counts[event.Group]
 			publish.Seeds = slices.DeleteFunc(publish.Seeds, func(seed *ledgerpb.Seed) bool { return seed.Id == event.Group })
 		}
 		if event.Child != 0 {
 			publish.Seeds, publish.NextSeedId = append(publish.Seeds, &ledgerpb.Seed{Id: event.Child}), event.Child+1
 		}
+	}
+	for _, seed := range publish.Seeds {
+		seed.ReleasedUpdateCount = counts[seed.Id]
 	}
 	return publish
 }

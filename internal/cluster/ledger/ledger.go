@@ -106,7 +106,7 @@ func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
 	case *ledgerpb.Command_Seal:
 		err = l.sealEpoch(store, kind.Seal)
 	case *ledgerpb.Command_Publish:
-		err = l.publishEpoch(store, kind.Publish)
+		err = l.publishEpoch(store, kind.Publish, command.FormatVersion)
 	case *ledgerpb.Command_CreateTask:
 		err = l.createTask(store, kind.CreateTask, command.FormatVersion)
 	case *ledgerpb.Command_Import:

@@ -79,6 +79,7 @@ func TestInvalidPublishIsRejected(t *testing.T) {
 		"wrong count":        func(p *ledgerpb.Publish) { p.Tallies[0].AppliedCount++ },
 		"wrong checksum":     func(p *ledgerpb.Publish) { p.Tallies[0].Checksum++ },
 		"unapproved discard": func(p *ledgerpb.Publish) { p.Tallies[0].AppliedCount, p.Tallies[0].DiscardedCount = 0, 1 },
+	publish.Seeds[0].ReleasedUpdateCount = 0
 		"vanished group":     func(p *ledgerpb.Publish) { p.Seeds = p.Seeds[1:] },
 		"group without event": func(p *ledgerpb.Publish) {
 			p.Seeds, p.NextSeedId = append(p.Seeds, &ledgerpb.Seed{Id: 5}), 6

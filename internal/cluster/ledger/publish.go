@@ -24,11 +24,11 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	return l.loadSealedReports(store)
 }
 
-func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
+func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatVersion uint32) error {
 	if err := l.checkPublish(publish); err != nil {
 		return err
 	}
-	if err := l.assignUpdateCounts(publish); err != nil {
+	if err := l.assignUpdateCounts(publish, formatVersion); err != nil {
 		return err
 	}
 	catalog := &ledgerpb.Catalog{
@@ -117,55 +117,6 @@ func (l *Ledger) checkTallies(tallies []*ledgerpb.Tally) error {
 	}
 	if len(expected) > 0 {
 		return newRejection("%d groups with sealed updates have no tally", len(expected))
-	}
-	return nil
-}
-
-// assignUpdateCounts replays the events on the current groups, verifies that the result is exactly
-// the published groups, and sets their update counts. So no group vanishes without a successor.
-func (l *Ledger) assignUpdateCounts(publish *ledgerpb.Publish) error {
-	counts := map[uint64]uint64{}
-	for _, seed := range l.view.Catalog.Seeds {
-		if !seed.Spare {
-			counts[seed.Id] = seed.AppliedUpdateCount
-		}
-	}
-	for _, tally := range publish.Tallies {
-		counts[tally.Group] += tally.AppliedCount
-	}
-	firstUnusedID := l.view.Catalog.NextSeedId
-	for _, event := range publish.Events {
-		if event.Child != 0 {
-			if event.Child < firstUnusedID {
-				return newRejection("%s event reuses seed ID %d", event.Type, event.Child)
-			}
-			counts[event.Child], firstUnusedID = 0, event.Child+1
-		}
-		if event.Successor != 0 {
-			_, isGroupLive := counts[event.Group]
-			_, isSuccessorLive := counts[event.Successor]
-			if !isGroupLive || !isSuccessorLive || event.Group == event.Successor {
-				return newRejection("%s event needs two live groups, got %d and %d", event.Type, event.Group, event.Successor)
-			}
-			counts[event.Successor] += counts[event.Group]
-			delete(counts, event.Group)
-		}
-	}
-	if publish.NextSeedId < firstUnusedID {
-		return newRejection("next seed ID %d is below %d", publish.NextSeedId, firstUnusedID)
-	}
-	var previousID uint64
-	for _, seed := range publish.Seeds {
-		count, isGroup := counts[seed.Id]
-		isReused := seed.Spare && seed.Id < l.view.Catalog.NextSeedId && !l.view.FindSeed(seed.Id).GetSpare()
-		if seed.Id <= previousID || seed.Id >= publish.NextSeedId || isGroup == seed.Spare || isReused {
-			return newRejection("seed %d is out of order or does not follow from the events", seed.Id)
-		}
-		seed.AppliedUpdateCount, previousID = count, seed.Id
-		delete(counts, seed.Id)
-	}
-	if len(counts) > 0 {
-		return newRejection("%d groups are missing without an event", len(counts))
 	}
 	return nil
 }

@@ -91,6 +91,8 @@ func (b *Batch) AddSeed(seed *grouping.Seed, group *engine.Group, centroidDigest
 	record := encoder.encodeSavedSeed(saved)
 	if record.Spare = seed.Spare; !seed.Spare {
 		encoder.encodeGroup(record, group)
+		counts := seed.GetState().Aggregator.CountUpdates()
+		record.BufferedUpdateCount, record.ReleasedUpdateCount, record.RemovedUpdateCount = counts.Buffered, counts.Released, counts.Removed
 	}
 	if encoder.err != nil {
 		return nil, fmt.Errorf("encode seed %d: %w", seed.ID, encoder.err)

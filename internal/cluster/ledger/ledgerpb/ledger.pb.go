@@ -1907,9 +1907,13 @@ type Seed struct {
 	// Set by the ledger. Release 0.1.x did not count its releases.
 	ReleaseCount uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
 	// Opaque to the ledger: check.MarshalState. Releases before 0.3.0 did not store it.
-	Check         []byte `protobuf:"bytes,70,opt,name=check,proto3" json:"check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Check []byte `protobuf:"bytes,70,opt,name=check,proto3" json:"check,omitempty"`
+	// The engine's counts of what became of the applied updates, from format version 3. The ledger verifies them.
+	BufferedUpdateCount uint64 `protobuf:"varint,30,opt,name=buffered_update_count,json=bufferedUpdateCount,proto3" json:"buffered_update_count,omitempty"`
+	ReleasedUpdateCount uint64 `protobuf:"varint,31,opt,name=released_update_count,json=releasedUpdateCount,proto3" json:"released_update_count,omitempty"`
+	RemovedUpdateCount  uint64 `protobuf:"varint,32,opt,name=removed_update_count,json=removedUpdateCount,proto3" json:"removed_update_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Seed) Reset() {
@@ -2031,6 +2035,27 @@ func (x *Seed) GetCheck() []byte {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *Seed) GetBufferedUpdateCount() uint64 {
+	if x != nil {
+		return x.BufferedUpdateCount
+	}
+	return 0
+}
+
+func (x *Seed) GetReleasedUpdateCount() uint64 {
+	if x != nil {
+		return x.ReleasedUpdateCount
+	}
+	return 0
+}
+
+func (x *Seed) GetRemovedUpdateCount() uint64 {
+	if x != nil {
+		return x.RemovedUpdateCount
+	}
+	return 0
 }
 
 // NamedVector refers to a blob whose meaning only the engine knows.
@@ -2582,7 +2607,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vevent_count\x18\x06 \x01(\x04R\n" +
 	"eventCount\x124\n" +
-	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xd6\x03\n" +
+	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xf0\x04\n" +
 	"\x04Seed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x14\n" +
@@ -2597,7 +2622,10 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\x12appliedUpdateCount\x122\n" +
 	"\avectors\x18\v \x03(\v2\x18.acfl.ledger.NamedVectorR\avectors\x12#\n" +
 	"\rrelease_count\x18< \x01(\x04R\freleaseCount\x12\x14\n" +
-	"\x05check\x18F \x01(\fR\x05check\"9\n" +
+	"\x05check\x18F \x01(\fR\x05check\x122\n" +
+	"\x15buffered_update_count\x18\x1e \x01(\x04R\x13bufferedUpdateCount\x122\n" +
+	"\x15released_update_count\x18\x1f \x01(\x04R\x13releasedUpdateCount\x120\n" +
+	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\"9\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xdb\x01\n" +
