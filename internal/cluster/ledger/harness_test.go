@@ -144,10 +144,10 @@ func wrapPublish(publish *ledgerpb.Publish) *ledgerpb.Command {
 	return &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}}
 }
 
-func (h *harness) runEpoch(events ...*ledgerpb.Event) {
+func (h *harness) runEpoch() {
 	h.Helper()
 	h.expectApplied(h.buildSeal())
-	h.expectApplied(wrapPublish(h.buildPublish(events...)))
+	h.expectApplied(wrapPublish(h.buildPublish()))
 }
 
 func buildMerge(group, successor uint64) *ledgerpb.Event {

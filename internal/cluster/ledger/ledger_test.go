@@ -79,7 +79,6 @@ func TestInvalidPublishIsRejected(t *testing.T) {
 		"wrong count":        func(p *ledgerpb.Publish) { p.Tallies[0].AppliedCount++ },
 		"wrong checksum":     func(p *ledgerpb.Publish) { p.Tallies[0].Checksum++ },
 		"unapproved discard": func(p *ledgerpb.Publish) { p.Tallies[0].AppliedCount, p.Tallies[0].DiscardedCount = 0, 1 },
-	publish.Seeds[0].ReleasedUpdateCount = 0
 		"vanished group":     func(p *ledgerpb.Publish) { p.Seeds = p.Seeds[1:] },
 		"group without event": func(p *ledgerpb.Publish) {
 			p.Seeds, p.NextSeedId = append(p.Seeds, &ledgerpb.Seed{Id: 5}), 6
@@ -122,7 +121,7 @@ func TestDiscardNeedsAnOperationForItsEpoch(t *testing.T) {
 	h.expectDecision(h.buildAccept("a", 1, "body", 1), Accepted)
 	h.expectApplied(h.buildSeal())
 	publish := h.buildPublish()
-	publish.Tallies[0].AppliedCount, publish.Tallies[0].DiscardedCount = 0, 1
+	publish.Tallies[0].AppliedCount, publish.Tallies[0].DiscardedCount, publish.Seeds[0].ReleasedUpdateCount = 0, 1, 0
 	h.expectApplied(wrapOperation(&ledgerpb.Operation{Id: []byte("other epoch"), DiscardEpoch: 2}))
 	h.expectRejected(wrapPublish(publish))
 	h.expectApplied(wrapOperation(&ledgerpb.Operation{Id: []byte("this epoch"), DiscardEpoch: 1}))

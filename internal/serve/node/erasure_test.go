@@ -87,7 +87,7 @@ func TestLaterBackupHoldsNothingOfAnErasedOutlier(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		for id, options := range c.options {
-			options.Grouping.InitialSeeds, options.Grouping.SpareSeeds = 1, 2
+			options.Grouping.InitialSeeds, options.Grouping.SpareSeeds = 1, 0
 			c.options[id] = options
 		}
 		c.formatNodes()
@@ -96,7 +96,8 @@ func TestLaterBackupHoldsNothingOfAnErasedOutlier(t *testing.T) {
 		for marker := range testParameterCount {
 			c.contributeUpdate(1, 0, marker)
 		}
-		c.flushEpoch(1)
+		// The spares come after the group has its centroid, or one of them could win these clients instead.
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"grouping":{"spare_seeds":2}}`)})
 		c.flushEpoch(1)
 		request := c.prepareUpload(1, 0, -1)
 		signature := tensor.DrawNormal(rand.New(rand.NewPCG(1, 2)), testSignatureSize, 0.1)

@@ -61,20 +61,22 @@ func isCollectionStep(s step) bool {
 }
 
 // TestCrashAtStep cuts the power just before the n-th write of a procedure, for n = 1, 2, ... until the
-// procedure ends first. It cuts either the writing node's power or that of all nodes.
+// procedure ends first. It cuts either the writing node's power or that of all nodes. 3 nodes store whole copies, and 5 store fragments.
 func TestCrashAtStep(t *testing.T) {
 	for _, p := range listProcedures() {
-		for _, crashesAll := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/all=%t", p.name, crashesAll), func(t *testing.T) {
-				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { crashAtEachStep(t, p, crashesAll) })
-			})
+		for _, nodeCount := range []int{3, 5} {
+			for _, crashesAll := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/nodes=%d/all=%t", p.name, nodeCount, crashesAll), func(t *testing.T) {
+					t.Parallel()
+					synctest.Test(t, func(t *testing.T) { crashAtEachStep(t, p, nodeCount, crashesAll) })
+				})
+			}
 		}
 	}
 }
 
-func crashAtEachStep(t *testing.T, p procedure, crashesAll bool) {
-	c := startCluster(t, 3, verify.Options{Seed: *firstSeed, Rate: 0.5, Duration: time.Hour})
+func crashAtEachStep(t *testing.T, p procedure, nodeCount int, crashesAll bool) {
+	c := startCluster(t, nodeCount, verify.Options{Seed: *firstSeed, Rate: 0.5, Duration: time.Hour})
 	// The reviewer needs signatures before it can split a group.
 	for range 200 {
 		c.run.SendUpdate(c.injector.Random)

@@ -13,10 +13,13 @@ const (
 	CheckCounters       = "counters"
 	CheckMarks          = "marks"
 	CheckMarkWeights    = "mark_weights"
+	CheckServedMarks    = "served_marks"
+	CheckServedSteps    = "served_steps"
 	CheckEvents         = "events"
 	CheckStateHashes    = "state_hashes"
 	CheckReads          = "reads"
 	CheckRedirects      = "redirects"
+	CheckReleases       = "releases"
 	CheckCommunities    = "communities"
 	CheckRefusals       = "refusals"
 	CheckRefusedUpdates = "refused_updates"
@@ -29,7 +32,7 @@ const maxReportedViolations = 10
 type CheckResult struct {
 	Name    string `json:"name"`
 	Promise string `json:"promise"`
-	// ObservationCount counts the facts that were tested. A check with none has shown nothing.
+	// ObservationCount counts the facts that were tested. A check with none has shown nothing, and fails if it applies to the run.
 	ObservationCount int `json:"observation_count"`
 	ViolationCount   int `json:"violation_count"`
 	// Violations describes the first few.
@@ -48,24 +51,31 @@ func CheckHistory(history *History) []CheckResult {
 	checkers := []struct {
 		name, promise string
 		check         func(*History, *CheckResult)
+		isApplicable  func(*History) bool
 	}{
-		{CheckReceipts, "P1: all attempts of an update get the same receipt", checkReceipts},
-		{CheckCounters, "P1: each group counts exactly its acknowledged updates", checkCounters},
-		{CheckMarks, "P1: a marked update enters its group's parameters once, and stays", checkMarks},
-		{CheckMarkWeights, "P1: like updates of an epoch have like weights", checkMarkWeights},
-		{CheckEvents, "P2: all nodes have one event history, which explains the groups", checkEvents},
-		{CheckStateHashes, "P2: replicas have the same state at the same index", checkStateHashes},
-		{CheckReads, "P3: no reply is older than an earlier one", checkReads},
-		{CheckRedirects, "P3: every redirect ends at the live successor", checkRedirects},
-		{CheckCommunities, "no community loses its group", checkCommunities},
-		{CheckRefusals, "P4: every refusal of a valid request has a Retry-After", checkRefusals},
-		{CheckRefusedUpdates, "P4: a refused update is never applied", checkRefusedUpdates},
-		{CheckRecovery, "the cluster serves again once the faults end", checkRecovery},
+		{CheckReceipts, "P1: all attempts of an update get the same receipt", checkReceipts, isAlwaysApplicable},
+		{CheckCounters, "P1: each group counts exactly its acknowledged updates", checkCounters, isAlwaysApplicable},
+		{CheckMarks, "P1: a marked update enters its group's parameters once, and stays", checkMarks, isAlwaysApplicable},
+		{CheckMarkWeights, "P1: like updates of an epoch have like weights", checkMarkWeights, (*History).hasLikeMarks},
+		{CheckServedMarks, "P1: a marked update is released by its own group, and stays served", checkServedMarks, (*History).hasReleasableMarks},
+		{CheckServedSteps, "P1: later releases do not apply a released update again", checkServedSteps, (*History).hasManyReleases},
+		{CheckEvents, "P2: all nodes have one event history, which explains the groups", checkEvents, isAlwaysApplicable},
+		{CheckStateHashes, "P2: replicas have the same state at the same index", checkStateHashes, (*History).hasSeveralNodes},
+		{CheckReads, "P3: no reply is older than an earlier one", checkReads, isAlwaysApplicable},
+		{CheckRedirects, "P3: every redirect ends at the live successor", checkRedirects, (*History).hasEndedGroup},
+		{CheckReleases, "a checked group serves only models that its clients preferred", checkReleases, (*History).hasPreferredModels},
+		{CheckCommunities, "no community loses its group", checkCommunities, (*History).hasSettledCommunities},
+		{CheckRefusals, "P4: every refusal of a valid request has a Retry-After", checkRefusals, isOptional},
+		{CheckRefusedUpdates, "P4: a refused update is never applied", checkRefusedUpdates, isOptional},
+		{CheckRecovery, "the cluster serves again once the faults end", checkRecovery, isAlwaysApplicable},
 	}
 	results := make([]CheckResult, len(checkers))
 	for index, checker := range checkers {
 		results[index] = CheckResult{Name: checker.name, Promise: checker.promise}
 		checker.check(history, &results[index])
+		if result := &results[index]; result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(history) {
+			result.addViolation("the check applies to this run, but has no observation")
+		}
 	}
 	return results
 }
@@ -78,6 +88,9 @@ func (r Refusal) isPermitted() bool {
 	case r.Code == api.CodeOperationRejected:
 		// The reviewer may remove a group before the operation that names it is carried out.
 		return r.Request == RequestOperation
+	case r.Code == api.CodeModelNotFound:
+		// A trial may end before its models are downloaded.
+		return r.Request == RequestEvaluation
 	default:
 		// A node that was paused in mid-body finds its read deadline expired. The client resends.
 		return r.Code == api.CodeBodyTimeout

@@ -56,8 +56,8 @@ func checkReads(history *History, result *CheckResult) {
 // and a body that was replaced never returns, because the load requests no rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
-		group     uint64
-		isWorking bool
+		group uint64
+		kind  ModelKind
 	}
 	type modelBody struct {
 		model
@@ -67,7 +67,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 	isReplaced := map[modelBody]bool{}
 	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
-		key := model{read.Group, read.IsWorkingModel}
+		key := model{read.Group, read.Kind}
 		previous, found := latest[key]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:

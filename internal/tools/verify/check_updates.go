@@ -41,10 +41,9 @@ func checkCounters(history *History, result *CheckResult) {
 		result.ObservationCount++
 		return actual >= minimum && actual <= minimum+unknownCount
 	}
-	type groupEpoch struct{ group, epoch uint64 }
 	counts := map[groupEpoch]uint64{}
 	for _, update := range acknowledged {
-		counts[groupEpoch{update.Receipts[0].Group, update.Receipts[0].Epoch}]++
+		counts[getGroupAndEpoch(update.Receipts[0])]++
 	}
 	groups := history.buildLineage()
 	for _, list := range history.GroupLists {
@@ -145,12 +144,15 @@ const minRateRatio, maxRateRatio = 0.99, 1.01
 // differ only in their balance weights. Their marks are proportional to the resulting weight up to a common limit,
 // apart from one fixed factor for a client that dominates its group's buffer.
 func checkMarkWeights(history *History, result *CheckResult) {
-	type cohort struct{ epoch, group, baseGroup, baseVersion uint64 }
+	type cohort struct {
+		epoch, group, baseGroup, baseVersion uint64
+		isBaseCandidate                      bool
+	}
 	changes := history.groupMarkChanges()
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
 		if len(changes[update.Mark]) > 0 {
-			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion}
+			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion, update.IsBaseCandidate}
 			cohorts[key] = append(cohorts[key], update)
 		}
 	}

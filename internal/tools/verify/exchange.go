@@ -43,9 +43,11 @@ type request struct {
 	kind         RequestKind
 	method, path string
 	// token defaults to the admin token.
-	token  string
-	header http.Header
-	body   requestBody
+	token string
+	// encoding defaults to that of the load.
+	encoding api.Encoding
+	header   http.Header
+	body     requestBody
 	// isSuperseded reports whether the client has started a later upload. It is nil for other requests.
 	isSuperseded func() bool
 }
@@ -74,7 +76,7 @@ func (r *Run) buildRequest(ctx context.Context, endpointIndex int, q request) (*
 		httpRequest.Header = q.header.Clone()
 	}
 	if q.kind == RequestCheckIn || q.kind == RequestModel {
-		httpRequest.Header.Set(api.HeaderEncoding, string(r.options.Encoding))
+		httpRequest.Header.Set(api.HeaderEncoding, string(cmp.Or(q.encoding, r.options.Encoding)))
 	}
 	if token := cmp.Or(q.token, r.options.AdminToken); token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)

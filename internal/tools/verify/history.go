@@ -19,11 +19,15 @@ import (
 type History struct {
 	Updates []*Update
 	Reads   []Read
-	// GroupLists are in the order of observation. The first precedes the load, and the last follows it.
+	// GroupLists have increasing versions. The first precedes the load, and the last follows it.
 	GroupLists []api.GroupList
 	// MarkChanges and FinalModels come from the working models at the versions of GroupLists.
 	MarkChanges []MarkChange
 	FinalModels map[uint64][]float32
+	// ServedModels has an element for each of GroupLists, keyed by group. A candidate that awaits its trial stands in for the served model.
+	ServedModels []map[uint64]ServedModel
+	// ReportCounts holds the number of reported losses for the body digest of each evaluated model.
+	ReportCounts map[uint64]int
 
 	// Events is the longest event list that any node returned.
 	Events     []api.Event
@@ -54,7 +58,9 @@ type Update struct {
 	// Mark is the index of the parameter that only this update changes, or noMark.
 	Mark                   int
 	BaseGroup, BaseVersion uint64
-	Receipts               []api.Receipt
+	// IsBaseCandidate is set if the client was told to train from the candidate.
+	IsBaseCandidate bool
+	Receipts        []api.Receipt
 	// IsRefused is set if every attempt got a definite refusal, and the client then abandoned the update.
 	IsRefused bool
 }
@@ -70,7 +76,7 @@ type Read struct {
 	Version, Group uint64
 	// RequestedGroup is 0 for a check-in.
 	RequestedGroup uint64
-	IsWorkingModel bool
+	Kind           ModelKind
 	BodyDigest     uint64
 	// Client is set for a check-in.
 	Client int
@@ -78,6 +84,19 @@ type Read struct {
 	// and LastSequence is the one in the reply.
 	AcknowledgedSequence, LastSequence uint64
 }
+
+// ModelKind distinguishes the bodies that one group has at one version.
+type ModelKind int
+
+// The kinds of model.
+const (
+	// ModelServed is in the encoding of the load.
+	ModelServed ModelKind = iota
+	// ModelExact is the served model in F32, in which no mark is rounded to zero.
+	ModelExact
+	ModelCandidate
+	ModelWorking
+)
 
 // MarkChange records that a parameter's largest magnitude over all working models rose, or fell to zero,
 // between two observed versions.
@@ -114,11 +133,12 @@ type RequestKind string
 
 // The kinds of request.
 const (
-	RequestCheckIn   RequestKind = "check_in"
-	RequestUpload    RequestKind = "upload"
-	RequestModel     RequestKind = "model"
-	RequestOperation RequestKind = "operation"
-	RequestAdmin     RequestKind = "admin"
+	RequestCheckIn    RequestKind = "check_in"
+	RequestUpload     RequestKind = "upload"
+	RequestModel      RequestKind = "model"
+	RequestEvaluation RequestKind = "evaluation"
+	RequestOperation  RequestKind = "operation"
+	RequestAdmin      RequestKind = "admin"
 )
 
 // listAcknowledged returns the updates that have a receipt.

@@ -110,6 +110,10 @@ func (r *Run) runArrival(a arrival) {
 		r.recordSecond(func(second *secondSamples) { second.abandonedCount++ })
 		return
 	}
+	if base.header.Get(api.HeaderEvaluationTicket) != "" {
+		endpointIndex := r.chooseReadyEndpoint()
+		r.startAttempt(endpointIndex, func() { _ = r.reportLosses(endpointIndex, a.client, base.header) })
+	}
 	syncutil.Sleep(r.runContext, a.trainingDelay)
 	update := &Update{
 		Client:      a.client.index,
@@ -118,6 +122,8 @@ func (r *Run) runArrival(a arrival) {
 		Mark:        a.mark,
 		BaseGroup:   base.parseHeader(api.HeaderGroup),
 		BaseVersion: base.parseHeader(api.HeaderVersion),
+
+		IsBaseCandidate: base.header.Get(api.HeaderTrainingURL) != "",
 	}
 	r.recordHistory(func(history *History) { history.Updates = append(history.Updates, update) })
 	q := request{
@@ -150,6 +156,9 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 		token:  client.token,
 		header: http.Header{api.HeaderTask: {r.taskID}},
 		body:   r.workload.encodeCheckIn(signature),
+	}
+	if slices.Contains(evaluatingCommunities, client.community) {
+		q.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
 	}
 	acknowledgedSequence := client.acknowledgedSequence.Load()
 	return retryUntilSuccess(ctx, r, countNoCopies, func(endpointIndex int) (reply, error) {

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -19,8 +16,6 @@ import (
 const (
 	operatorSource = "operator"
 	probeTimeout   = time.Second
-	// markRiseTolerance is above the rounding error of a merge.
-	markRiseTolerance = 1.001
 )
 
 // startObservers starts the goroutines that read from the cluster until ctx ends.
@@ -36,11 +31,11 @@ func (r *Run) startObservers(ctx context.Context) {
 	}
 	for endpointIndex := range r.options.Endpoints {
 		repeat(200*time.Millisecond, func() { r.probeReadiness(ctx, endpointIndex) })
-		repeat(400*time.Millisecond, func() { _, _, _ = r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), false) })
+		repeat(400*time.Millisecond, func() { _, _, _ = r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), ModelServed) })
 		repeat(2*time.Second, func() { _ = r.readEvents(ctx, endpointIndex) })
 		repeat(time.Second, func() { _, _ = r.readStatus(ctx, endpointIndex) })
 	}
-	repeat(time.Second, func() { _, _ = r.readWorkingModels(ctx, r.chooseReadyEndpoint()) })
+	repeat(time.Second, func() { _, _ = r.readAllModels(ctx, r.chooseReadyEndpoint()) })
 	if r.options.OperationInterval > 0 {
 		repeat(r.options.OperationInterval, func() { _ = r.Operate(ctx, r.ChooseOperation()) })
 	}
@@ -69,21 +64,6 @@ func (r *Run) chooseKnownGroup() (group uint64) {
 		group = groups[rand.N(len(groups))].ID
 	})
 	return group
-}
-
-func (r *Run) readModel(ctx context.Context, endpointIndex int, group uint64, isWorking bool) (Read, []byte, error) {
-	path := fmt.Sprintf("/v1/groups/%d/model", group)
-	if isWorking {
-		path = fmt.Sprintf("/v1/groups/%d/working-model", group)
-	}
-	received, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestModel, method: http.MethodGet, path: path})
-	if err != nil {
-		return Read{}, nil, err
-	}
-	read := received.describeModel()
-	read.RequestedGroup, read.IsWorkingModel = group, isWorking
-	r.recordRead(read)
-	return read, received.body, nil
 }
 
 func (r *Run) readEvents(ctx context.Context, endpointIndex int) error {
@@ -118,74 +98,6 @@ func (r *Run) readStatus(ctx context.Context, endpointIndex int) (api.Status, er
 		})
 	}
 	return status, err
-}
-
-// readWorkingModels reads every group's working model at one version, and records how the marks changed.
-// Calls must not overlap.
-func (r *Run) readWorkingModels(ctx context.Context, endpointIndex int) (map[uint64][]float32, error) {
-	const maxParallelReads = 8
-	var list api.GroupList
-	received, err := r.sendJSON(ctx, endpointIndex, "/v1/groups", nil, &list)
-	if err != nil {
-		return nil, err
-	}
-	r.recordRead(Read{Interval: received.Interval, EndpointIndex: endpointIndex, Version: list.Version})
-	if len(list.Groups) == 0 {
-		return nil, errors.New("the group list is empty")
-	}
-	parameters := make([][]float32, len(list.Groups))
-	var reads errgroup.Group
-	reads.SetLimit(maxParallelReads)
-	for index, group := range list.Groups {
-		reads.Go(func() error {
-			read, body, err := r.readModel(ctx, endpointIndex, group.ID, true)
-			if err != nil {
-				return err
-			}
-			if read.Version != list.Version {
-				return fmt.Errorf("version changed from %d to %d between reads", list.Version, read.Version)
-			}
-			parameters[index], err = r.workload.decodeModel(body)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	models := map[uint64][]float32{}
-	for index, group := range list.Groups {
-		models[group.ID] = parameters[index]
-	}
-	r.recordHistory(func(history *History) { r.markValues = history.addWorkingModels(list, models, r.markValues) })
-	return models, nil
-}
-
-// addWorkingModels records list and the changes since previousValues, and returns the next previousValues:
-// each parameter's largest magnitude over the models. Only changes are kept, which bounds memory.
-func (h *History) addWorkingModels(list api.GroupList, models map[uint64][]float32, previousValues []float32) []float32 {
-	var previousVersion uint64
-	if len(h.GroupLists) > 0 {
-		previousVersion = h.GroupLists[len(h.GroupLists)-1].Version
-	}
-	if list.Version < previousVersion {
-		// checkReads reports the stale reply.
-		return previousValues
-	}
-	h.GroupLists = append(h.GroupLists, list)
-	values := make([]float32, len(previousValues))
-	for _, model := range models {
-		for mark, value := range model {
-			values[mark] = max(values[mark], float32(math.Abs(float64(value))))
-		}
-	}
-	for mark, value := range values {
-		previous := previousValues[mark]
-		// The comparison is negated so that a NaN counts as a rise.
-		if mark != noMark && (!(value <= previous*markRiseTolerance) || value == 0 && previous > 0) {
-			h.MarkChanges = append(h.MarkChanges, MarkChange{mark, previousVersion, list.Version, previous, value})
-		}
-	}
-	return values
 }
 
 // ChooseOperation picks the two close dialects 1 and 2, or the unrelated communities 3 and 4. It returns a merge

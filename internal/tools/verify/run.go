@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,11 +76,13 @@ type Run struct {
 	endpoints    []endpointState
 	// latestGroups holds the group of each community's last check-in.
 	latestGroups [communityCount]atomic.Uint64
+	// modelDigests maps the URL of each evaluated model to the digest of its body.
+	modelDigests sync.Map
 
-	mutex      sync.Mutex // Guards the fields below.
-	history    History
-	markValues []float32
-	timeline   timeline
+	mutex        sync.Mutex // Guards the fields below.
+	history      History
+	latestModels groupModels
+	timeline     timeline
 }
 
 // Start creates the task and starts the load. The caller injects its faults, ends them, and calls Finish.
@@ -91,13 +94,12 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		return nil, fmt.Errorf("lost node count %d is not below the endpoint count %d", options.LostNodeCount, len(options.Endpoints))
 	}
 	r := &Run{
-		options:    options,
-		workload:   newWorkload(options),
-		startTime:  time.Now(),
-		loadDone:   make(chan struct{}),
-		endpoints:  make([]endpointState, len(options.Endpoints)),
-		history:    History{Refusals: map[Refusal]int{}},
-		markValues: make([]float32, options.ParameterCount),
+		options:   options,
+		workload:  newWorkload(options),
+		startTime: time.Now(),
+		loadDone:  make(chan struct{}),
+		endpoints: make([]endpointState, len(options.Endpoints)),
+		history:   History{Refusals: map[Refusal]int{}, ReportCounts: map[uint64]int{}},
 	}
 	if err := errors.Join(r.issueTokens(), r.createTask(ctx)); err != nil {
 		return nil, err
@@ -144,7 +146,7 @@ func (r *Run) createTask(ctx context.Context) error {
 			return nil
 		}
 		if err == nil {
-			_, err = r.readWorkingModels(ctx, endpointIndex)
+			_, err = r.readAllModels(ctx, endpointIndex)
 		}
 		return err
 	})
@@ -173,12 +175,16 @@ func (r *Run) Finish() *Report {
 		}
 	})
 	r.runFinalStep("publish the accepted updates", r.publishEpoch)
-	r.runFinalStep("read the working models", func(ctx context.Context) (err error) {
-		r.history.FinalModels, err = r.readWorkingModels(ctx, r.chooseReadyEndpoint())
+	r.runFinalStep("read the models", func(ctx context.Context) (err error) {
+		r.history.FinalModels, err = r.readAllModels(ctx, r.chooseReadyEndpoint())
 		return err
 	})
 	finalStatuses := make([]*api.Status, len(r.options.Endpoints))
 	r.runFinalStep("read from every node", func(ctx context.Context) error { return r.readFinalStatuses(ctx, finalStatuses) })
+	if len(r.history.RecoveryFailures) == 0 {
+		r.runFinalStep("follow a redirect", r.readEndedGroup)
+		r.runFinalStep("read two nodes at one log index", r.readStateHashes)
+	}
 	r.cancelRun()
 	<-r.loadDone
 	r.attempts.Wait()
@@ -214,7 +220,7 @@ func (r *Run) readFinalStatuses(ctx context.Context, statuses []*api.Status) err
 			continue
 		}
 		readers.Go(func() {
-			_, _, modelErr := r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), true)
+			_, _, modelErr := r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), ModelWorking)
 			eventsErr := r.readEvents(ctx, endpointIndex)
 			status, statusErr := r.readStatus(ctx, endpointIndex)
 			if err := cmp.Or(modelErr, eventsErr, statusErr); err != nil {
@@ -227,6 +233,35 @@ func (r *Run) readFinalStatuses(ctx context.Context, statuses []*api.Status) err
 	readers.Wait()
 	if len(failures) > r.options.LostNodeCount {
 		return fmt.Errorf("%d nodes fail, among them %w", len(failures), <-failures)
+	}
+	return nil
+}
+
+// readEndedGroup requests the last group that was merged or retired, if there is one.
+func (r *Run) readEndedGroup(ctx context.Context) error {
+	for _, event := range slices.Backward(r.history.Events) {
+		if event.Successor != 0 {
+			_, _, err := r.readModel(ctx, r.chooseReadyEndpoint(), event.Group, ModelServed)
+			return err
+		}
+	}
+	return nil
+}
+
+// readStateHashes reads the status of all nodes at once. It fails if several answer, each at another log index.
+func (r *Run) readStateHashes(ctx context.Context) error {
+	indexes := make([]uint64, len(r.endpoints))
+	var readers sync.WaitGroup
+	for endpointIndex := range indexes {
+		readers.Go(func() {
+			status, _ := r.readStatus(ctx, endpointIndex)
+			indexes[endpointIndex] = status.AppliedIndex
+		})
+	}
+	readers.Wait()
+	indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return index == 0 })
+	if len(indexes) > 1 && len(slices.Compact(slices.Sorted(slices.Values(indexes)))) == len(indexes) {
+		return fmt.Errorf("the applied indexes are %v", indexes)
 	}
 	return nil
 }

@@ -1,0 +1,98 @@
+package verify
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/api"
+)
+
+// evaluatingCommunities report losses, so their groups' releases are checked. The operator merges one checked pair and one unchecked pair.
+var evaluatingCommunities = []int{1, 2, 5}
+
+// lossChange is relative to the served model's loss. It is far too small to reset a candidate, which would drop marks.
+const lossChange = 1e-4
+
+// isBetterModel is every client's verdict on a model. With three models in a trial, about one trial in three releases none.
+func isBetterModel(bodyDigest uint64) bool { return bodyDigest%3 == 0 }
+
+// reportLosses answers the evaluation that the header of a check-in asks for. Like a real client, it gives up after a failure.
+func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, header http.Header) error {
+	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), ServedLoss: new(1.0)}
+	var digests []uint64
+	for url := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
+		digest, err := r.readModelDigest(endpointIndex, client, url)
+		if err != nil {
+			return err
+		}
+		loss := 1 + lossChange
+		if isBetterModel(digest) {
+			loss = 1 - lossChange
+		}
+		report.Losses, digests = append(report.Losses, &loss), append(digests, digest)
+	}
+	body, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	r.recordHistory(func(history *History) {
+		for _, digest := range digests {
+			history.ReportCounts[digest]++
+		}
+	})
+	_, err = r.sendRequest(r.runContext, endpointIndex, request{
+		kind: RequestEvaluation, method: http.MethodPost, path: "/v1/clients/" + client.id + "/evaluations", token: client.token, body: requestBody{body},
+	})
+	return err
+}
+
+// readModelDigest downloads each immutable model once for all clients.
+func (r *Run) readModelDigest(endpointIndex int, client *simulatedClient, url string) (uint64, error) {
+	if digest, found := r.modelDigests.Load(url); found {
+		return digest.(uint64), nil
+	}
+	received, err := r.sendRequest(r.runContext, endpointIndex, request{kind: RequestEvaluation, method: http.MethodGet, path: url, token: client.token})
+	if err != nil {
+		return 0, err
+	}
+	digest := xxh3.Hash(received.body)
+	r.modelDigests.Store(url, digest)
+	return digest, nil
+}
+
+// hasUnservedCandidate reports whether the optimizer's model of the group can differ from its served model.
+func hasUnservedCandidate(group api.Group) bool {
+	return slices.Contains([]api.ReleaseState{api.ReleaseEvaluating, api.ReleaseHeld, api.ReleasePaused}, group.Release.State)
+}
+
+func isChecked(group api.Group) bool {
+	return hasUnservedCandidate(group) || group.Release.State == api.ReleaseCurrent
+}
+
+// checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
+func checkReleases(history *History, result *CheckResult) {
+	servedDigests := map[groupEpoch]uint64{}
+	for _, read := range history.Reads {
+		if read.Kind == ModelServed {
+			servedDigests[groupEpoch{read.Group, read.Version}] = read.BodyDigest
+		}
+	}
+	wasChecked := map[groupEpoch]bool{}
+	for _, list := range history.GroupLists {
+		for _, group := range list.Groups {
+			wasChecked[groupEpoch{group.ID, list.Version}] = isChecked(group)
+			digest, isRead := servedDigests[groupEpoch{group.ID, list.Version}]
+			if !isRead || group.ReleasedVersion != list.Version || !isChecked(group) || !wasChecked[groupEpoch{group.ID, list.Version - 1}] {
+				continue
+			}
+			result.ObservationCount++
+			if reportCount := history.ReportCounts[digest]; reportCount == 0 || !isBetterModel(digest) {
+				result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse", group.ID, list.Version, reportCount)
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/acfl/acfl/api"
+)
+
+// markRiseTolerance is above the rounding error of a merge.
+const markRiseTolerance = 1.001
+
+var modelResources = map[ModelKind]string{ModelServed: "model", ModelExact: "model", ModelCandidate: "candidate-model", ModelWorking: "working-model"}
+
+func (r *Run) readModel(ctx context.Context, endpointIndex int, group uint64, kind ModelKind) (Read, []byte, error) {
+	q := request{kind: RequestModel, method: http.MethodGet, path: fmt.Sprintf("/v1/groups/%d/%s", group, modelResources[kind])}
+	if kind != ModelServed {
+		q.encoding = api.EncodingF32
+	}
+	received, err := r.sendRequest(ctx, endpointIndex, q)
+	if err != nil {
+		return Read{}, nil, err
+	}
+	read := received.describeModel()
+	read.RequestedGroup, read.Kind = group, kind
+	r.recordRead(read)
+	return read, received.body, nil
+}
+
+// groupModels holds the parameters of every group at one version.
+type groupModels struct {
+	working, served map[uint64][]float32
+}
+
+// readAllModels reads every group's models at one version, and records how the marks changed.
+// It returns the working models. Calls must not overlap.
+func (r *Run) readAllModels(ctx context.Context, endpointIndex int) (map[uint64][]float32, error) {
+	var list api.GroupList
+	received, err := r.sendJSON(ctx, endpointIndex, "/v1/groups", nil, &list)
+	if err != nil {
+		return nil, err
+	}
+	r.recordRead(Read{Interval: received.Interval, EndpointIndex: endpointIndex, Version: list.Version})
+	if len(list.Groups) == 0 {
+		return nil, errors.New("the group list is empty")
+	}
+	models, err := r.downloadModels(ctx, endpointIndex, list)
+	if err != nil {
+		return nil, err
+	}
+	r.recordHistory(func(history *History) { r.latestModels = history.addModels(list, models, r.latestModels) })
+	return models.working, nil
+}
+
+func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.GroupList) (groupModels, error) {
+	const maxParallelReads = 8
+	models := groupModels{map[uint64][]float32{}, map[uint64][]float32{}}
+	var modelsMutex sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(maxParallelReads)
+	for _, group := range list.Groups {
+		servedKind := ModelExact
+		if hasUnservedCandidate(group) {
+			servedKind = ModelCandidate
+		}
+		for kind, target := range map[ModelKind]map[uint64][]float32{ModelWorking: models.working, servedKind: models.served} {
+			reads.Go(func() error {
+				read, body, err := r.readModel(ctx, endpointIndex, group.ID, kind)
+				if err != nil {
+					return err
+				}
+				if read.Version != list.Version {
+					return fmt.Errorf("version changed from %d to %d between reads", list.Version, read.Version)
+				}
+				modelsMutex.Lock()
+				defer modelsMutex.Unlock()
+				target[group.ID], err = r.workload.decodeModel(body)
+				return err
+			})
+		}
+	}
+	return models, reads.Wait()
+}
+
+// addModels records list and the changes since previous, and returns the next previous. Only summaries are kept, which bounds memory.
+func (h *History) addModels(list api.GroupList, models, previous groupModels) groupModels {
+	var previousVersion uint64
+	if len(h.GroupLists) > 0 {
+		if previousVersion = h.GroupLists[len(h.GroupLists)-1].Version; list.Version <= previousVersion {
+			// checkReads reports a stale reply, and a second body of one version.
+			return previous
+		}
+	}
+	served := map[uint64]ServedModel{}
+	for group, model := range models.served {
+		served[group] = summarizeServedModel(models.working[group], model, previous.served[group])
+	}
+	h.GroupLists, h.ServedModels = append(h.GroupLists, list), append(h.ServedModels, served)
+	parameterCount := len(models.working[list.Groups[0].ID])
+	previousValues := previous.computeMaxMagnitudes(parameterCount)
+	for mark, value := range models.computeMaxMagnitudes(parameterCount) {
+		previousValue := previousValues[mark]
+		// The comparison is negated so that a NaN counts as a rise.
+		if mark != noMark && (!(value <= previousValue*markRiseTolerance) || value == 0 && previousValue > 0) {
+			h.MarkChanges = append(h.MarkChanges, MarkChange{mark, previousVersion, list.Version, previousValue, value})
+		}
+	}
+	return models
+}
+
+// computeMaxMagnitudes returns each parameter's largest magnitude over the working models.
+func (m groupModels) computeMaxMagnitudes(parameterCount int) []float32 {
+	values := make([]float32, parameterCount)
+	for _, model := range m.working {
+		for mark, value := range model {
+			values[mark] = max(values[mark], float32(math.Abs(float64(value))))
+		}
+	}
+	return values
+}
