@@ -259,7 +259,7 @@ func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
 		for content, expected := range map[string]string{
-			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":2}`: "format version 2", `{"format_`: "corrupt",
+			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":3}`: "format version 3", `{"format_`: "corrupt",
 		} {
 			require.NoError(h, os.WriteFile(store.Path, []byte(content), 0o600))
 			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {

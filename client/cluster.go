@@ -175,7 +175,7 @@ func validateValues(name string, values []float32, expectedLength int, isStatist
 }
 
 func (c *Cluster) loadTask(ctx context.Context, options Options) error {
-	schema, err := sendJSON[api.Task](ctx, c.sender, request{method: http.MethodGet, path: taskPath, token: c.token})
+	schema, err := c.downloadTask(ctx, c.token)
 	if err != nil {
 		return err
 	}
@@ -187,6 +187,17 @@ func (c *Cluster) loadTask(ctx context.Context, options Options) error {
 	c.downloadEncoding, c.packsUploads = options.DownloadEncoding, options.UploadEncoding == api.EncodingPacked
 	c.latestBase.Store(c.loadBase())
 	return c.loadReference(ctx)
+}
+
+func (c *Cluster) downloadTask(ctx context.Context, token TokenFunc) (schema api.Task, err error) {
+	err = c.sender.send(ctx, request{method: http.MethodGet, path: taskPath, token: token, readReply: func(reply *http.Response) error {
+		schema = api.Task{}
+		if err := decodeJSONInto(&schema)(reply); err != nil || schema.TaskID != "" && len(schema.Tensors) > 0 {
+			return err
+		}
+		return errors.New("the reply has no task_id or no tensors")
+	}})
+	return schema, err
 }
 
 // refreshTask downloads the task again if settingsVersion is newer. Concurrent callers share one request.
@@ -202,7 +213,7 @@ func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, token
 	if current.SettingsVersion >= settingsVersion {
 		return nil
 	}
-	next, err := sendJSON[api.Task](ctx, c.sender, request{method: http.MethodGet, path: taskPath, token: token})
+	next, err := c.downloadTask(ctx, token)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -15,7 +16,7 @@ type partialBody struct {
 }
 
 // readReply adds the body of reply to p. A reply that is not a range replaces p's content.
-func (p *partialBody) readReply(reply *http.Response) error {
+func (p *partialBody) readReply(reply *http.Response, maxBytes int64) error {
 	if reply.StatusCode != http.StatusPartialContent {
 		*p = partialBody{etag: reply.Header.Get("ETag")}
 	} else if contentRange, offset := reply.Header.Get("Content-Range"), len(p.data); !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
@@ -23,11 +24,15 @@ func (p *partialBody) readReply(reply *http.Response) error {
 		return fmt.Errorf("reply header Content-Range is %q, expected offset %d", contentRange, offset)
 	}
 	buffer := bytes.NewBuffer(p.data)
-	if reply.ContentLength > 0 && reply.ContentLength <= maxReplyBytes {
+	if reply.ContentLength > 0 && reply.ContentLength <= maxBytes {
 		buffer.Grow(int(reply.ContentLength) + bytes.MinRead)
 	}
-	_, err := buffer.ReadFrom(http.MaxBytesReader(nil, reply.Body, maxReplyBytes-int64(len(p.data))))
+	_, err := buffer.ReadFrom(http.MaxBytesReader(nil, reply.Body, maxBytes-int64(len(p.data))))
 	p.data = buffer.Bytes()
+	if _, isOversized := errors.AsType[*http.MaxBytesError](err); isOversized {
+		*p = partialBody{}
+		return fmt.Errorf("the reply body exceeds %d bytes", maxBytes)
+	}
 	return err
 }
 
@@ -43,11 +48,11 @@ func (p *partialBody) setRangeHeaders(header http.Header) {
 // download completes body from the immutable URL r.path, and passes it to decode. Each attempt continues where
 // the last one ended, on any node, and the retry timeout restarts while that makes progress.
 // An error of decode discards the body and fails the attempt.
-func (s *sender) download(ctx context.Context, r request, body partialBody, decode func([]byte) error) error {
+func (s *sender) download(ctx context.Context, r request, body partialBody, maxBytes int64, decode func([]byte) error) error {
 	r.method, r.header = http.MethodGet, http.Header{}
 	body.setRangeHeaders(r.header)
 	r.readReply = func(reply *http.Response) error {
-		err := body.readReply(reply)
+		err := body.readReply(reply, maxBytes)
 		if err == nil {
 			err = decode(body.data)
 			body = partialBody{}

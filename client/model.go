@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -104,7 +105,7 @@ func (c *Client) readModel(ctx context.Context, reply *http.Response, group uint
 		return err
 	}
 	var body partialBody
-	err = body.readReply(reply)
+	err = body.readReply(reply, c.cluster.computeMaxModelBytes())
 	if path := reply.Header.Get(api.HeaderModelURL); (err != nil || reply.StatusCode == http.StatusNoContent) && strings.HasPrefix(path, api.ModelsPath) {
 		err = c.download(ctx, path, body, decode)
 	} else if err == nil {
@@ -119,17 +120,36 @@ func (c *Client) readModel(ctx context.Context, reply *http.Response, group uint
 	return model, nil
 }
 
-func (c *Client) decodeModel(ctx context.Context, group uint64, body []byte) (*Model, error) {
+// computeMaxModelBytes returns a bound on the size of a model in any encoding.
+func (c *Cluster) computeMaxModelBytes() int64 {
+	// This fits the four header entries of a packed tensor with the longest name.
+	const maxHeaderBytesPerTensor = 8192
+	schema := c.task.Load()
+	return int64(4*schema.ParameterCount + maxHeaderBytesPerTensor*len(schema.Tensors))
+}
+
+func (c *Client) decodeModel(ctx context.Context, group uint64, body []byte) (model *Model, err error) {
 	if c.cluster.downloadEncoding == api.EncodingPacked {
-		return c.decodePackedModel(ctx, group, body)
+		model, err = c.decodePackedModel(ctx, group, body)
+	} else {
+		model = &Model{}
+		model.Parameters, err = parseParameters(body, c.cluster.task.Load().Tensors)
 	}
-	parameters, err := parseParameters(body, c.cluster.task.Load().Tensors)
-	return &Model{Parameters: parameters}, err
+	if err != nil {
+		return nil, err
+	}
+	for name := range c.cluster.reference.Parameters {
+		values, found := model.Parameters[name]
+		if magnitude := float64(tensor.Measure(values).MaxMagnitude); !found || math.IsNaN(magnitude) || math.IsInf(magnitude, 0) {
+			return nil, fmt.Errorf("invalid model: tensor %q is missing or has a value that is not finite", name)
+		}
+	}
+	return model, nil
 }
 
 // download is sender.download for a model that a reply named.
 func (c *Client) download(ctx context.Context, path string, body partialBody, decode func([]byte) error) error {
-	err := c.cluster.sender.download(ctx, c.newRequest(http.MethodGet, path), body, decode)
+	err := c.cluster.sender.download(ctx, c.newRequest(http.MethodGet, path), body, c.cluster.computeMaxModelBytes(), decode)
 	if HasCode(err, api.CodeModelNotFound) {
 		// Not wrapped, so that the request that named the model is repeated, and names a newer one.
 		return errors.New(err.Error())

@@ -39,7 +39,7 @@ func (c *Cluster) loadImmutable(ctx context.Context, fileName, path string, deco
 	if key, body := c.loadCacheFile(fileName); key == path {
 		return decodeBody(body)
 	}
-	return c.sender.download(ctx, request{path: path, token: c.token}, partialBody{}, func(body []byte) error {
+	return c.sender.download(ctx, request{path: path, token: c.token}, partialBody{}, maxReplyBytes, func(body []byte) error {
 		if err := decodeBody(body); err != nil {
 			return err
 		}
@@ -93,8 +93,8 @@ func selectFrozenTensors(file *tensor.File, schema []api.TensorSchema) (map[stri
 			continue
 		}
 		frozen, found := file.FindTensor(t.Name)
-		if !found {
-			return nil, fmt.Errorf("frozen tensor %q is missing", t.Name)
+		if !found || !slices.Equal(frozen.Shape, t.Shape) {
+			return nil, fmt.Errorf("expected a frozen tensor %q of shape %v", t.Name, t.Shape)
 		}
 		tensors[t.Name] = Tensor{string(frozen.DType), frozen.Shape, frozen.Data}
 	}

@@ -132,7 +132,7 @@ func parseRetryAfter(text string) time.Duration {
 
 func readBody(reply *http.Response) ([]byte, error) {
 	var body partialBody
-	err := body.readReply(reply)
+	err := body.readReply(reply, maxReplyBytes)
 	return body.data, err
 }
 

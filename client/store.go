@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -45,12 +46,20 @@ type FileStore struct {
 	Path string
 }
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
-// stateFile is one JSON object: {"format_version": 1, followed by the fields of State}.
+// stateFile is one JSON object: format_version, checksum, and the fields of State. Version 1 has no checksum.
 type stateFile struct {
-	FormatVersion int `json:"format_version"`
+	FormatVersion int    `json:"format_version"`
+	Checksum      uint32 `json:"checksum"`
 	State
+}
+
+// computeChecksum returns the CRC-32 of the JSON of s.
+func (s State) computeChecksum() uint32 {
+	hash := crc32.NewIEEE()
+	_ = json.NewEncoder(hash).Encode(s) // Neither the hash nor the encoding of these fields can fail.
+	return hash.Sum32()
 }
 
 // LoadState implements Store.
@@ -63,10 +72,14 @@ func (s FileStore) LoadState() (State, error) {
 		return State{}, err
 	}
 	var file stateFile
-	if err := json.Unmarshal(data, &file); err != nil {
+	err = json.Unmarshal(data, &file)
+	if err == nil && file.FormatVersion == stateFormatVersion && file.Checksum != file.computeChecksum() {
+		err = errors.New("its checksum does not match")
+	}
+	if err != nil {
 		return State{}, fmt.Errorf("state file %s is corrupt; delete it to start without its pending upload: %w", s.Path, err)
 	}
-	if file.FormatVersion != stateFormatVersion {
+	if file.FormatVersion < 1 || file.FormatVersion > stateFormatVersion {
 		return State{}, fmt.Errorf("state file %s has format version %d, expected %d", s.Path, file.FormatVersion, stateFormatVersion)
 	}
 	return file.State, nil
@@ -75,7 +88,7 @@ func (s FileStore) LoadState() (State, error) {
 // SaveState implements Store.
 func (s FileStore) SaveState(state State) error {
 	return replaceFile(s.Path, func(writer io.Writer) error {
-		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state})
+		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state.computeChecksum(), state})
 	})
 }
 

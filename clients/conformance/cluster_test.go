@@ -16,7 +16,10 @@ import (
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
 )
 
-const rowLength = 64
+const (
+	rowLength  = 64
+	frozenData = "the frozen tensor"
+)
 
 // cluster has TLS, authentication, and a task with the matrix "w" and a frozen tensor.
 type cluster struct {
@@ -35,7 +38,7 @@ func startCluster(t *testing.T, executable string, nodeCount, rowCount int) *clu
 	definition := require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), rowCount*rowLength, 0.1)},
 		Shapes:     map[string][]int{"w": {rowCount, rowLength}},
-		Frozen:     map[string]client.Tensor{"vocabulary": {DType: "U8", Shape: []int{3}, Data: []byte{1, 2, 3}}},
+		Frozen:     map[string]client.Tensor{"vocabulary": {DType: "U8", Shape: []int{len(frozenData)}, Data: []byte(frozenData)}},
 		Options:    api.TaskOptions{SignatureSize: 64},
 	}))
 	c.task = require.Value(task.Parse(definition))

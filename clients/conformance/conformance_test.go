@@ -41,6 +41,8 @@ var suites = map[string]struct {
 		"failover":              checkFailover,
 		"crash":                 checkCrash,
 		"reinstallation":        checkReinstallation,
+		"damaged_state":         checkDamagedState,
+		"malformed_task":        checkMalformedTask,
 		"older_model":           checkOlderModel,
 		"token_protection":      checkTokenProtection,
 		"untrusted_certificate": checkUntrustedCertificate,
@@ -50,7 +52,14 @@ var suites = map[string]struct {
 		"interrupted_download": checkInterruptedDownload,
 	}},
 	"packed_model": {nodeCount: 1, rowCount: 256, isSequential: true, scenarios: map[string]scenario{"differences": checkPackedDifferences}},
-	"three_nodes":  {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},
+	// No scenario uploads to this cluster, so its models never change.
+	"constant_model": {nodeCount: 1, rowCount: 1024, scenarios: map[string]scenario{
+		"malformed_model":   checkMalformedModel,
+		"failed_evaluation": checkFailedEvaluation,
+		"model_urls":        checkModelURLs,
+	}},
+	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
+	"three_nodes": {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},
 }
 
 // buildDrivers returns the command of each language. It is nil if that language's tools are not installed.

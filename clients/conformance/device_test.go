@@ -31,10 +31,11 @@ type device struct {
 	cluster *cluster
 
 	// A change of these settings takes effect when the driver starts.
-	command, endpoints, environment        []string
-	clientID, statePath, caFile, tokenFile string
-	encoding                               api.Encoding
-	requestTimeout, retryTimeout           time.Duration
+	command, endpoints, environment             []string
+	clientID, stateDirectory, caFile, tokenFile string
+	encoding                                    api.Encoding
+	usesModelURLs                               bool
+	requestTimeout, retryTimeout                time.Duration
 
 	process *exec.Cmd
 	input   io.Writer
@@ -46,8 +47,8 @@ func newDevice(t *testing.T, cluster *cluster, command []string) *device {
 	d := &device{
 		proxy: proxy, t: t, cluster: cluster, command: command, endpoints: []string{proxy.URL},
 		// The ID needs percent-encoding.
-		clientID:  "a/b c+%?" + rand.Text(),
-		statePath: filepath.Join(directory, "state"), caFile: filepath.Join(directory, "ca.pem"), tokenFile: filepath.Join(directory, "token"),
+		clientID:       "a/b c+%?" + rand.Text(),
+		stateDirectory: t.TempDir(), caFile: filepath.Join(directory, "ca.pem"), tokenFile: filepath.Join(directory, "token"),
 		encoding: api.EncodingI8, requestTimeout: time.Minute, retryTimeout: time.Minute,
 	}
 	require.NoError(t, os.WriteFile(d.caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
@@ -69,8 +70,8 @@ func (d *device) setToken(token string) {
 
 func (d *device) startDriver() {
 	arguments := slices.Concat(d.command, []string{
-		strings.Join(d.endpoints, ","), d.clientID, d.statePath, d.caFile, d.tokenFile, string(d.encoding),
-		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()),
+		strings.Join(d.endpoints, ","), d.clientID, d.stateDirectory, d.caFile, d.tokenFile, string(d.encoding),
+		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()), fmt.Sprint(d.usesModelURLs),
 	})
 	ctx, cancel := context.WithTimeout(d.t.Context(), driverTimeout)
 	d.t.Cleanup(cancel)

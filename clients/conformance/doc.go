@@ -3,13 +3,15 @@
 // Each scenario is written once, and runs every client as a process against real nodes, behind a
 // TLS proxy that injects faults. A client takes part through a driver in the directory driver:
 //
-//	DRIVER ENDPOINTS CLIENT_ID STATE_PATH CA_FILE TOKEN_FILE ENCODING REQUEST_TIMEOUT_MS RETRY_TIMEOUT_MS
+//	DRIVER ENDPOINTS CLIENT_ID STATE_DIRECTORY CA_FILE TOKEN_FILE ENCODING REQUEST_TIMEOUT_MS RETRY_TIMEOUT_MS USE_MODEL_URLS
 //
 // The driver answers each line of its standard input with one line:
 //
 //	check_in            "model VERSION SUM"; the gradient is the reference model, and SUM adds the
 //	                    magnitudes of the served tensor "w"
-//	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each served value, in place
+//	evaluate NAN_INDEX  "training VALUE"; it checks in with an evaluate function that returns the first value of
+//	                    "w", or NaN in the call with that index. VALUE is that of the training model
+//	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each value of the training model, in place
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
 // A failed command answers "error MESSAGE". The client is created by the first command.

@@ -65,7 +65,7 @@ func checkPackedDifferences(t *testing.T, d *device) {
 	delta := client.Parameters{"w": tensor.DrawNormal(mathrand.New(mathrand.NewPCG(2, 2)), d.cluster.task.ParameterCount, 0.05)}
 	require.WaitUntil(t, 2*time.Minute, "the client requests a difference", func() bool {
 		for range 8 {
-			peer, signature, assignment := d.checkInPeer(t)
+			peer, signature, assignment := d.checkInPeer(t, nil)
 			require.Value(peer.Upload(t.Context(), assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1}))
 			d.cluster.receiptCount.Add(1)
 		}
@@ -79,8 +79,30 @@ func checkPackedDifferences(t *testing.T, d *device) {
 	}
 }
 
+// checkModelURLs requires that a model comes from the URL that a cache can store, and only if the client lacks it.
+func checkModelURLs(t *testing.T, d *device) {
+	d.usesModelURLs = true
+	// The second encoding gives another model to a client that has stored one.
+	for _, d.encoding = range []api.Encoding{api.EncodingI8, api.EncodingF32} {
+		d.killDriver()
+		for _, isDownloadExpected := range []bool{true, false} {
+			d.injectFaults(http.MethodGet)
+			d.requireServedModel(t)
+			d.requireDownload(api.ModelsPath, isDownloadExpected)
+		}
+	}
+}
+
+func (d *device) requireDownload(pathPrefix string, isExpected bool) {
+	d.t.Helper()
+	hasPrefix := func(a attempt) bool { return strings.HasPrefix(a.URL.Path, pathPrefix) }
+	if isRequested := slices.ContainsFunc(d.listAttempts(http.MethodGet), hasPrefix); isRequested != isExpected {
+		d.t.Errorf("%s was requested = %v, expected %v", pathPrefix, isRequested, isExpected)
+	}
+}
+
 // checkInPeer checks in a new client with the device's signature and encoding, without faults or a cache.
-func (d *device) checkInPeer(t *testing.T) (*client.Client, []float32, *client.Assignment) {
+func (d *device) checkInPeer(t *testing.T, evaluate client.EvaluateFunc) (*client.Client, []float32, *client.Assignment) {
 	clientID := rand.Text()
 	connection := require.Value(client.Connect(t.Context(), client.Options{
 		Endpoints: d.cluster.GetEndpoints(), RootCAs: d.cluster.Credentials.RootCAs, Encoding: d.encoding,
@@ -89,13 +111,13 @@ func (d *device) checkInPeer(t *testing.T) (*client.Client, []float32, *client.A
 	t.Cleanup(connection.Close)
 	peer := require.Value(connection.NewClient(clientID, client.ClientOptions{}))
 	signature := require.Value(connection.ComputeSignature(connection.GetReference().Parameters))
-	return peer, signature, require.Value(peer.CheckIn(t.Context(), signature))
+	return peer, signature, require.Value(peer.CheckInAndEvaluate(t.Context(), signature, evaluate))
 }
 
 func (d *device) requireServedModel(t *testing.T) {
 	t.Helper()
 	_, sum := d.checkIn()
-	_, _, assignment := d.checkInPeer(t)
+	_, _, assignment := d.checkInPeer(t, nil)
 	if expected := sumMagnitudes(assignment.Parameters["w"]); math.Abs(sum-expected) > 1e-9*expected {
 		t.Fatalf("the model's magnitudes add to %v, expected %v", sum, expected)
 	}

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -51,6 +52,7 @@ final class Driver {
             .setSslSocketFactory(context.getSocketFactory())
             .setTokenSource(() -> Files.readString(Path.of(arguments[4])))
             .setEncoding(Encoding.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
+            .setUseModelUrls(Boolean.parseBoolean(arguments[8]))
             .setRequestTimeout(Duration.ofMillis(Long.parseLong(arguments[6])))
             .setRetryTimeout(Duration.ofMillis(Long.parseLong(arguments[7])));
     return new Client(arguments[1], Path.of(arguments[2]), options);
@@ -66,17 +68,26 @@ final class Driver {
       }
       return "model " + assignment.getVersion() + " " + magnitudeSum;
     }
+    if (words[0].equals("evaluate")) {
+      Reference reference = client.getReference();
+      var callsBeforeNan = new AtomicInteger(Integer.parseInt(words[1]));
+      assignment =
+          client.checkIn(
+              reference.computeSignature(reference.copyParameters()),
+              model -> callsBeforeNan.getAndDecrement() == 0 ? Double.NaN : model.get("w")[0]);
+      return "training " + assignment.copyTrainingParameters().get("w")[0];
+    }
     if (words[0].equals("resume")) {
       return client.resumeUpload().map(receipt -> "receipt " + receipt.sequence()).orElse("empty");
     }
-    Map<String, float[]> trained = assignment.copyParameters();
+    Map<String, float[]> trained = assignment.copyTrainingParameters();
     float step = Float.parseFloat(words[1]);
     float[] values = trained.get("w");
     for (int index = 0; index < values.length; index++) {
       values[index] += step;
     }
     double loss = Double.parseDouble(words[2]);
-    var update = new Update(assignment.copyParameters(), trained, 1, loss, Double.NaN);
+    var update = new Update(assignment.copyTrainingParameters(), trained, 1, loss, Double.NaN);
     return "receipt " + client.uploadUpdate(assignment, update).sequence();
   }
 }

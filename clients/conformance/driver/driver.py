@@ -2,6 +2,7 @@
 
 import sys
 from functools import cached_property
+from itertools import count
 from pathlib import Path
 from typing import Any, cast
 
@@ -15,7 +16,7 @@ class Driver:
 
     @cached_property
     def client(self) -> acfl.Client:
-        endpoints, client_id, state_file, ca_file, token_file = sys.argv[1:6]
+        endpoints, client_id, state_directory, ca_file, token_file = sys.argv[1:6]
         encoding = cast(Any, sys.argv[6])
         cluster = acfl.Cluster(
             endpoints,
@@ -25,13 +26,27 @@ class Driver:
             retry_timeout=int(sys.argv[8]) / 1000,
         )
         return acfl.Client(
-            cluster, client_id, state_file, upload_encoding=encoding, download_encoding=encoding
+            cluster,
+            client_id,
+            Path(state_directory, "state"),
+            upload_encoding=encoding,
+            download_encoding=encoding,
+            use_model_urls=sys.argv[9] == "true",
         )
 
     def run_command(self, name: str, *arguments: str) -> str:
+        reference = self.client.get_reference()
+        signature = reference.compute_signature(reference.parameters)
+        if name == "evaluate":
+            call_indices = count()
+
+            def evaluate_model(parameters: acfl.Parameters) -> float:
+                is_finite = next(call_indices) != int(arguments[0])
+                return float(parameters["w"].flat[0]) if is_finite else np.nan
+
+            self.assignment = self.client.check_in(signature, evaluate_model)
+            return f"training {self.assignment.training_parameters['w'].flat[0]}"
         if name == "check_in":
-            reference = self.client.get_reference()
-            signature = reference.compute_signature(reference.parameters)
             self.assignment = self.client.check_in(signature)
             magnitude_sum = np.abs(self.assignment.parameters["w"]).sum(dtype=np.float64)
             return f"model {self.assignment.version} {magnitude_sum}"
@@ -39,7 +54,7 @@ class Driver:
             receipt = self.client.resume_upload()
         else:
             step, loss = map(float, arguments)
-            trained = self.assignment.parameters
+            trained = self.assignment.training_parameters
             trained["w"][...] += step
             receipt = self.client.upload(self.assignment, trained, 1, served_loss=loss)
         return "empty" if receipt is None else f"receipt {receipt.sequence}"

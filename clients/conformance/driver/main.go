@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -43,12 +45,14 @@ func (d *driver) createClient(ctx context.Context) error {
 		Encoding:       api.Encoding(os.Args[6]),
 		AttemptTimeout: require.Value(time.ParseDuration(os.Args[7] + "ms")),
 		RetryTimeout:   require.Value(time.ParseDuration(os.Args[8] + "ms")),
+		CacheDirectory: os.Args[3],
+		UseModelURLs:   os.Args[9] == "true",
 	})
 	if err != nil {
 		return err
 	}
 	d.signature = require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
-	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Store: client.FileStore{Path: os.Args[3]}})
+	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Store: client.FileStore{Path: filepath.Join(os.Args[3], "state")}})
 	return err
 }
 
@@ -58,7 +62,19 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			return "", err
 		}
 	}
-	switch command {
+	switch name, argument, _ := strings.Cut(command, " "); name {
+	case "evaluate":
+		callsBeforeNaN := require.Value(strconv.Atoi(argument))
+		d.assignment, err = d.device.CheckInAndEvaluate(ctx, d.signature, func(parameters client.Parameters) (float32, error) {
+			if callsBeforeNaN--; callsBeforeNaN == -1 {
+				return float32(math.NaN()), nil
+			}
+			return parameters["w"][0], nil
+		})
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprint("training ", d.assignment.TrainingParameters["w"][0]), nil
 	case "check_in":
 		if d.assignment, err = d.device.CheckIn(ctx, d.signature); err != nil {
 			return "", err
@@ -77,7 +93,7 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 	}
 	var step, loss float32
 	require.Value(fmt.Sscanf(command, "upload %g %g", &step, &loss))
-	trained := d.assignment.Parameters
+	trained := d.assignment.TrainingParameters
 	for index := range trained["w"] {
 		trained["w"][index] += step
 	}

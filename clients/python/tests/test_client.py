@@ -387,9 +387,22 @@ def test_state_file_has_one_owner_and_a_version(cluster, client, state_file):
     with pytest.raises(acfl.AcflError, match="belongs to client 'device'"):
         acfl.Client(cluster, "other", state_file)
     with closing(sqlite3.connect(state_file)) as database:
-        database.execute("PRAGMA user_version = 2")
-    with pytest.raises(acfl.AcflError, match="format version is 2"):
+        database.execute("PRAGMA user_version = 3")
+    with pytest.raises(acfl.AcflError, match="format version is 3"):
         acfl.Client(cluster, "device", state_file)
+
+
+def test_state_of_version_1_keeps_outbox_and_drops_cache(cluster, client, proxy, state_file):
+    leave_update_in_outbox(client, proxy)
+    client.save_local_tensors({"personal": np.ones(2)})
+    client.save_signature("fingerprint", np.ones(16))
+    client.close()
+    with closing(sqlite3.connect(state_file)) as database:
+        database.executescript("ALTER TABLE state DROP COLUMN checksum; PRAGMA user_version = 1")
+    with acfl.Client(cluster, "device", state_file) as upgraded:
+        assert upgraded.resume_upload().sequence == 1
+        np.testing.assert_equal(upgraded.load_local_tensors(), {"personal": [1, 1]})
+        assert upgraded.load_signature("fingerprint") is None
 
 
 def test_new_task_discards_outbox_of_old_task(client, proxy, start_cluster, state_file):

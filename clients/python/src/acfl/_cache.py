@@ -1,9 +1,12 @@
 """Bodies that a client keeps in its state file, and can download or compute again."""
 
 import io
+import logging
 from itertools import count
 
-from acfl._state import State
+from acfl._state import ChecksumError, State
+
+_logger = logging.getLogger("acfl")
 
 CACHE_NAMES = ("reference", "frozen", "base", "signature")
 # SQLite refuses a value of more than 10**9 bytes, and copies each value in memory.
@@ -19,17 +22,26 @@ class Cache:
 
     def get_fingerprint(self, name: str) -> str | None:
         """Return the fingerprint of the stored body, or None if this task has none."""
-        key: str = self._state.get_value(f"{name}.key", "")
+        try:
+            key: str = self._state.get_value(f"{name}.key", "")
+        except ChecksumError:
+            return None
         return key.removeprefix(self._key_prefix) if key.startswith(self._key_prefix) else None
 
     def load_body(self, name: str, fingerprint: str = "") -> bytes | None:
+        """Return None if the body is absent or damaged. A damaged one is deleted."""
         if self.get_fingerprint(name) != fingerprint:
             return None
         buffer = io.BytesIO()
-        for index in count():
-            if (part := self._state.get_value(f"{name}.{index}")) is None:
-                break
-            buffer.write(part)
+        try:
+            for index in count():
+                if (part := self._state.get_value(f"{name}.{index}")) is None:
+                    break
+                buffer.write(part)
+        except ChecksumError:
+            _logger.warning("discarding the cached body %r, whose checksum does not match", name)
+            self._state.set_values({}, deleted_namespaces=[name])
+            return None
         return buffer.getvalue()
 
     def save_body(self, name: str, body: bytes, fingerprint: str = "") -> None:

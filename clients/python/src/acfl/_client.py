@@ -335,8 +335,9 @@ class Client:
                 "has received; delete state_file if the cluster was created anew"
             )
         if self._last_model is not None and self._last_model.etag == reply.headers["ETag"]:
-            # Reading to the end keeps the connection reusable.
-            reply.read()
+            if reply.status_code == httpx.codes.NO_CONTENT:
+                # Reading to the end keeps the connection reusable.
+                reply.read()
             parameters = self._last_model.parameters
         else:
             parameters = self._model_reader.read_parameters(reply)

@@ -26,7 +26,9 @@ _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 10.0
 # A call reaches this backoff after several failures on every node, so a failover does not warn.
 _WARNING_BACKOFF_SECONDS = 1.0
+_MAX_REDIRECT_COUNT = 8
 _MAX_QUOTED_BODY_BYTES = 100
+_MAX_BUFFERED_REPLY_BYTES = 16 << 20
 # The write timeout applies to each chunk. Python's TLS sockets apply it to a whole send call.
 _BODY_CHUNK_BYTES = 16 << 10
 # The default of a node's limits.min_bytes_per_second.
@@ -108,18 +110,20 @@ class Connection:
             try:
                 with (
                     endpoint.acquire_connection() as connection,
-                    closing(
-                        connection.send(request, stream=True, follow_redirects=method == "GET")
-                    ) as reply,
+                    closing(_send_with_redirects(connection, request)) as reply,
                 ):
                     if not (is_streamed and reply.is_success):
-                        reply.read()
+                        content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
+                        reply = httpx.Response(
+                            reply.status_code, headers=reply.headers, content=content
+                        )
                     _check_status(reply, body)
                     return parse_reply(reply)
             except _RetryableReplyError as error:
                 failure, retry_after = str(error), error.retry_after
                 is_outcome_unknown |= error.is_outcome_unknown
-            except (httpx.RequestError, KeyError, TypeError, ValueError) as error:
+            # The JSON parser raises RecursionError for deep nesting.
+            except (httpx.RequestError, KeyError, RecursionError, TypeError, ValueError) as error:
                 failure = f"{type(error).__name__}: {error}"
                 is_outcome_unknown |= not isinstance(
                     error, httpx.ConnectError | httpx.ConnectTimeout
@@ -160,6 +164,7 @@ class Connection:
         read_timeout: float,
     ) -> httpx.Request:
         headers = {"User-Agent": "acfl-python", **headers, **self._get_authorization()}
+        headers["Accept-Encoding"] = "identity"
         if body:
             headers["Content-Length"] = str(len(body))
         timeout = httpx.Timeout(
@@ -183,6 +188,28 @@ class Connection:
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError("token must be one non-empty line of printable ASCII")
         return {"Authorization": f"Bearer {token}"}
+
+
+def read_chunks(reply: httpx.Response, max_bytes: int) -> Iterator[bytes]:
+    """Yield the body of a streamed reply. One of more than max_bytes raises ValueError."""
+    # httpx would decompress without a limit.
+    if (encoding := reply.headers.get("Content-Encoding", "identity")) != "identity":
+        raise ValueError(f"Content-Encoding is {encoding!r}, although only identity was accepted")
+    for chunk in reply.iter_raw():
+        if reply.num_bytes_downloaded > max_bytes:
+            raise ValueError(f"the body exceeds {max_bytes} bytes")
+        yield chunk
+
+
+def _send_with_redirects(connection: httpx.Client, request: httpx.Request) -> httpx.Response:
+    """Follow the redirects of a GET. follow_redirects would read their bodies without a limit."""
+    for _ in range(_MAX_REDIRECT_COUNT + 1):
+        reply = connection.send(request, stream=True)
+        if request.method != "GET" or reply.next_request is None:
+            return reply
+        reply.close()
+        request = reply.next_request
+    raise ValueError(f"more than {_MAX_REDIRECT_COUNT} redirects")
 
 
 def _parse_retry_after(text: str) -> float:

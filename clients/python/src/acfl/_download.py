@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import httpx
 
-from acfl._connection import Connection
+from acfl._connection import Connection, read_chunks
 from acfl._errors import UnavailableError
 
 Result = TypeVar("Result")
@@ -15,7 +15,8 @@ Result = TypeVar("Result")
 class Download:
     """The part of one immutable body that has arrived."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
         self._buffer = io.BytesIO()
         self._etag = ""
         # Every attempt sends the current content of this dictionary.
@@ -32,7 +33,10 @@ class Download:
                 f"expected offset {self._buffer.tell()}"
             )
         try:
-            self._buffer.writelines(reply.iter_bytes())
+            self._buffer.writelines(read_chunks(reply, self._max_bytes - self._buffer.tell()))
+        except ValueError:
+            self._buffer = io.BytesIO()
+            raise
         except httpx.TransportError:
             if self._etag and self._buffer.tell():
                 self._range_headers["Range"] = f"bytes={self._buffer.tell()}-"

@@ -75,10 +75,13 @@ def _quantize_to_int8(name: str, values: NDArray[np.float32]) -> dict[str, Array
 def decode_values(name: str, tensors: Parameters) -> NDArray[np.float32]:
     """Return the float32 values of the trainable tensor name, in any encoding."""
     values = tensors[name]
-    if values.dtype != np.int8:
-        return values.astype(np.float32, copy=False)
-    scales = tensors[SCALE_PREFIX + name].reshape(-1, 1)
-    rows: NDArray[np.float32] = np.multiply(
-        values.reshape(len(scales), -1), scales, dtype=np.float32
-    )
-    return rows.reshape(values.shape)
+    if values.dtype == np.int8:
+        scales = tensors[SCALE_PREFIX + name].reshape(-1, 1)
+        rows = np.multiply(values.reshape(len(scales), -1), scales, dtype=np.float32)
+        values = rows.reshape(values.shape)
+    if values.dtype not in (np.float32, np.float16):
+        raise ValueError(f"tensor {name!r} has dtype {values.dtype}, expected F32, F16, BF16 or I8")
+    values = values.astype(np.float32, copy=False)
+    if not np.isfinite(values).all():
+        raise ValueError(f"tensor {name!r} has a value that is not finite")
+    return values

@@ -10,7 +10,6 @@ from urllib.request import getproxies, proxy_bypass
 
 import httpx
 
-_MAX_REDIRECT_COUNT = 8
 # The kernel's default grows to megabytes. It would accept a whole update at once, and the read
 # timeout would then expire while a slow link is still sending it.
 _SEND_BUFFER_BYTES = 64 << 10
@@ -60,7 +59,7 @@ class Endpoint:
             proxy=self._proxy_url,
             socket_options=[(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)],
         )
-        return httpx.Client(transport=transport, trust_env=False, max_redirects=_MAX_REDIRECT_COUNT)
+        return httpx.Client(transport=transport, trust_env=False)
 
 
 def _get_proxy_url(url: httpx.URL) -> str | None:

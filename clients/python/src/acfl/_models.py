@@ -1,6 +1,7 @@
 """Decoding of downloaded models, and the base that packed ones are relative to."""
 
 import gzip
+import io
 import zlib
 from dataclasses import dataclass
 from urllib.parse import quote
@@ -33,6 +34,7 @@ class ModelReader:
         self._cluster = cluster
         self._cache = cache
         self._encoding = encoding
+        self._max_model_bytes = cluster.get_task().compute_max_model_bytes()
         self._base: _Base | None = None
 
     def get_request_headers(self) -> dict[str, str]:
@@ -40,7 +42,7 @@ class ModelReader:
 
     def read_parameters(self, reply: httpx.Response) -> Parameters:
         """Return the model of a streamed reply. An absent or broken body comes from its URL."""
-        download, path = Download(), reply.headers.get("Acfl-Model-Url", "")
+        download, path = Download(self._max_model_bytes), reply.headers.get("Acfl-Model-Url", "")
         has_url = path.startswith(_MODELS_PATH)
         try:
             body = download.read_reply(reply)
@@ -54,14 +56,16 @@ class ModelReader:
 
     def download_parameters(self, path: str) -> Parameters:
         """Return the model at path, which is an element of the result of parse_model_paths."""
-        return Download().fetch_remainder(self._cluster.connection, path, self._decode_model)
+        return Download(self._max_model_bytes).fetch_remainder(
+            self._cluster.connection, path, self._decode_model
+        )
 
     def _get_reference(self) -> Reference:
         return self._cluster.shared_bodies.get_reference(self._cache)
 
     def _decode_model(self, body: bytes) -> Parameters:
         if self._encoding == "packed":
-            tensors, base_name = _decompress_model(body)
+            tensors, base_name = self._decompress_model(body)
             base = self._get_base(base_name) if base_name else None
             for name, offset in self._decode_offsets(tensors, base).items():
                 origin = self._get_reference().parameters[name]
@@ -85,14 +89,16 @@ class ModelReader:
             return held
 
         def decode_base(body: bytes) -> _Base:
-            tensors, base_name = _decompress_model(body)
+            tensors, base_name = self._decompress_model(body)
             if base_name and (held is None or base_name != held.name):
                 raise ValueError(f"the model is relative to the unknown base {base_name!r}")
             return _Base(name, self._decode_offsets(tensors, held if base_name else None))
 
         query = f"?base={quote(held.name, safe='')}" if held else ""
         path = _MODELS_PATH + quote(name, safe="") + query
-        base = self._base = Download().fetch_remainder(self._cluster.connection, path, decode_base)
+        base = self._base = Download(self._max_model_bytes).fetch_remainder(
+            self._cluster.connection, path, decode_base
+        )
         if self._cache is not None:
             # An offset is a 7-bit integer times a power of two, so BF16 is exact.
             offsets = {key: BFloat16.from_float32(values) for key, values in base.offsets.items()}
@@ -102,7 +108,20 @@ class ModelReader:
     def _load_base(self) -> _Base | None:
         if self._cache is None or (name := self._cache.get_fingerprint("base")) is None:
             return None
-        return _Base(name, decode_tensors(self._cache.load_body("base", name) or b"")[0])
+        body = self._cache.load_body("base", name)
+        return None if body is None else _Base(name, decode_tensors(body)[0])
+
+    def _decompress_model(self, body: bytes) -> tuple[dict[str, Array], str]:
+        """Return the wire tensors of a packed model, and the name of its base or ""."""
+        try:
+            with gzip.open(io.BytesIO(body)) as file:
+                body = file.read(self._max_model_bytes + 1)
+        except (OSError, EOFError, zlib.error) as error:
+            raise ValueError(f"cannot decompress the model: {error}") from error
+        if len(body) > self._max_model_bytes:
+            raise ValueError(f"the decompressed model exceeds {self._max_model_bytes} bytes")
+        tensors, metadata = decode_tensors(body)
+        return tensors, metadata.get("base", "")
 
 
 def parse_model_paths(reply: httpx.Response, header: str, max_count: int) -> list[str]:
@@ -111,12 +130,3 @@ def parse_model_paths(reply: httpx.Response, header: str, max_count: int) -> lis
     if len(paths) > max_count or not all(path.startswith(_MODELS_PATH) for path in paths):
         raise ValueError(f"{header} is {paths}, expected up to {max_count} paths in {_MODELS_PATH}")
     return paths
-
-
-def _decompress_model(body: bytes) -> tuple[dict[str, Array], str]:
-    """Return the wire tensors of a packed model, and the name of its base or ""."""
-    try:
-        tensors, metadata = decode_tensors(gzip.decompress(body))
-    except (OSError, EOFError, zlib.error) as error:
-        raise ValueError(f"cannot decompress the model: {error}") from error
-    return tensors, metadata.get("base", "")

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from acfl._encoding import SCALE_PREFIX, Parameters
+from acfl._encoding import SCALE_PREFIX, Parameters, decode_values
 from acfl._safetensors import Array, BFloat16
 
 MIN_PACKED_LENGTH = 8192
@@ -34,15 +34,29 @@ def unpack_values(
     name: str, tensors: Parameters, length: int, base: Array | None = None
 ) -> NDArray[np.float32]:
     """Return the flattened tensor name. base is added to the blocks that are marked for it."""
-    limits, scales = tensors[_LIMITS_PREFIX + name], tensors[SCALE_PREFIX + name]
-    data = tensors[_PACKED_PREFIX + name]
-    block_length = math.ceil(length / len(limits))
+    limits, data = (
+        _get_bytes(prefix + name, tensors) for prefix in (_LIMITS_PREFIX, _PACKED_PREFIX)
+    )
+    scales = decode_values(SCALE_PREFIX + name, tensors).reshape(-1)
+    block_length = math.ceil(length / max(len(limits), 1))
+    if math.ceil(length / block_length) != len(limits):
+        raise ValueError(f"tensor {name!r} has {len(limits)} blocks for {length} values")
+    if not np.isin(limits, (0, *_LIMITS)).all():
+        raise ValueError(f"tensor {name!r} has a limit other than 0, 1, 2, 7 and 127")
+    if len(scales) != (block_count := np.count_nonzero(limits)):
+        raise ValueError(f"tensor {name!r} has {len(scales)} scales, expected {block_count}")
+    byte_counts = {
+        limit: _count_bytes(np.flatnonzero(limits == limit), length, block_length, digit_count)
+        for limit, digit_count in _DIGIT_COUNT_BY_LIMIT.items()
+    }
+    if len(data) != (total_bytes := sum(byte_counts.values())):
+        raise ValueError(f"tensor {name!r} has {len(data)} bytes, expected {total_bytes}")
     blocks = np.zeros((len(limits), block_length), np.float32)
     for limit, digit_count in _DIGIT_COUNT_BY_LIMIT.items():
         indices, radix = np.flatnonzero(limits == limit), 2 * limit + 1
         table = np.arange(256)[:, None] // radix ** np.arange(digit_count) % radix - limit
         encoded = np.zeros((len(indices), math.ceil(block_length / digit_count)), np.uint8)
-        byte_count = _count_bytes(indices, length, block_length, digit_count)
+        byte_count = byte_counts[limit]
         encoded.reshape(-1)[:byte_count] = data[:byte_count]
         integers = table.astype(np.float32).take(encoded, axis=0)
         integers = integers.reshape(len(indices), encoded.shape[1] * digit_count)
@@ -50,7 +64,8 @@ def unpack_values(
         data, scales = data[byte_count:], scales[len(indices) :]
     values = blocks.reshape(-1)[:length]
     if base is not None:
-        values += base * np.repeat(tensors[_ADDS_BASE_PREFIX + name], block_length)[:length]
+        adds_base = _get_bytes(_ADDS_BASE_PREFIX + name, tensors).reshape(len(limits)) != 0
+        values += base * np.repeat(adds_base, block_length)[:length]
     return values
 
 
@@ -136,6 +151,12 @@ class _Blocks:
             column = digits[:, position::digit_count]
             encoded[:, : column.shape[1]] += column * (2 * limit + 1) ** position
         return encoded.reshape(-1)[: _count_bytes(indices, self._length, block_length, digit_count)]
+
+
+def _get_bytes(name: str, tensors: Parameters) -> Array:
+    if tensors[name].dtype != np.uint8:
+        raise ValueError(f"tensor {name!r} has dtype {tensors[name].dtype}, expected U8")
+    return tensors[name].reshape(-1)
 
 
 def _count_bytes(indices: Array, length: int, block_length: int, digit_count: int) -> int:

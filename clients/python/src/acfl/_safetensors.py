@@ -133,7 +133,9 @@ def _parse_header(body: bytes) -> tuple[dict[str, Any], dict[str, str], memoryvi
     if data_start > len(body):
         raise ValueError(f"safetensors header ends at byte {data_start} of {len(body)}")
     entries = json.loads(body[_HEADER_LENGTH_SIZE:data_start])
-    metadata = entries.pop(_METADATA_KEY, None) or {}
+    metadata = (entries.pop(_METADATA_KEY, None) or {}) if isinstance(entries, dict) else None
+    if not isinstance(metadata, dict):
+        raise ValueError("the safetensors header or its metadata is not a JSON object")
     return entries, metadata, memoryview(body)[data_start:]
 
 

@@ -15,6 +15,8 @@ from acfl._task import Task
 _Result = TypeVar("_Result")
 
 _PATHS = {"reference": "/v1/task/reference?form=compact", "frozen": "/v1/task/frozen"}
+# A node's limit on the size of a task.
+_MAX_BODY_BYTES = (1024 + 128) << 20
 # A round copies its model about 12 times, to isolate the learner. Larger frozen tensors are shared.
 _MAX_COPIED_FROZEN_BYTES = 16 << 20
 
@@ -37,15 +39,15 @@ class SharedBodies:
         )
 
     def get_frozen_tensors(self, cache: Cache | None) -> Parameters:
-        names = [schema.name for schema in self._get_task().tensors if not schema.trainable]
+        schemas = [schema for schema in self._get_task().tensors if not schema.trainable]
 
         def decode_body(body: bytes) -> Parameters:
             tensors, _ = decode_tensors(body)
             if len(body) > _MAX_COPIED_FROZEN_BYTES:
                 share_arrays(tensors.values())
-            return {name: tensors[name] for name in names}
+            return {schema.name: schema.validate_shape(tensors[schema.name]) for schema in schemas}
 
-        return self._get_decoded("frozen", cache, decode_body) if names else {}
+        return self._get_decoded("frozen", cache, decode_body) if schemas else {}
 
     def _get_decoded(
         self, name: str, cache: Cache | None, decode_body: Callable[[bytes], _Result]
@@ -56,7 +58,9 @@ class SharedBodies:
         if name not in self._entries:
             stored = None if cache is None else cache.load_body(name)
             self._entries[name] = (
-                Download().fetch_remainder(self._connection, _PATHS[name], create_entry)
+                Download(_MAX_BODY_BYTES).fetch_remainder(
+                    self._connection, _PATHS[name], create_entry
+                )
                 if stored is None
                 else create_entry(stored)
             )

@@ -47,6 +47,14 @@ class Reference:
         self.weights: Parameters = {
             name: decode_values(_WEIGHT_PREFIX + name, tensors) for name in names
         }
+        for schema in task.tensors:
+            if schema.trainable:
+                schema.validate_shape(self.weights[schema.name])
+                buckets = schema.validate_shape(self.buckets[schema.name])
+                if not 0 <= buckets.min() <= buckets.max() < task.signature_size:
+                    raise ValueError(
+                        f"tensor {schema.name!r} has a bucket outside [0, {task.signature_size})"
+                    )
 
     def create_copy(self) -> "Reference":
         """Return a Reference whose parameters can be modified without affecting this one."""

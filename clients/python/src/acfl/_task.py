@@ -16,6 +16,8 @@ from acfl._safetensors import Array, BFloat16, encode_tensors
 
 _SIGNATURE_SCALE_PREFIX = "__signature_scale__."
 _MIN_PACKED_PARAMETER_COUNT = 500_000
+# Fits the four header entries of a packed tensor with the longest name.
+_MAX_HEADER_BYTES_PER_TENSOR = 8192
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,10 @@ class TensorSchema:
         """Return this tensor of tensors as float32, after checking its shape."""
         if self.name not in tensors:
             raise ValueError(f"the trainable tensor {self.name!r} is missing")
-        values = np.asarray(tensors[self.name], dtype=np.float32)
+        return self.validate_shape(np.asarray(tensors[self.name], dtype=np.float32))
+
+    def validate_shape(self, values: Array) -> Array:
+        """Return values, or raise ValueError if they have another shape than this tensor."""
         if values.shape != self.shape:
             raise ValueError(
                 f"tensor {self.name!r} has shape {values.shape}, expected {self.shape}"
@@ -82,8 +87,14 @@ class Task:
 
     def select_default_encoding(self) -> Encoding:
         """Return "packed" for a large model. A small one is cheap in the more precise "i8"."""
-        count = sum(math.prod(schema.shape) for schema in self.tensors if schema.trainable)
-        return "packed" if count >= _MIN_PACKED_PARAMETER_COUNT else "i8"
+        return "packed" if self._count_parameters() >= _MIN_PACKED_PARAMETER_COUNT else "i8"
+
+    def compute_max_model_bytes(self) -> int:
+        """Return a bound on a model's size in any encoding, before or after decompression."""
+        return 4 * self._count_parameters() + _MAX_HEADER_BYTES_PER_TENSOR * len(self.tensors)
+
+    def _count_parameters(self) -> int:
+        return sum(math.prod(schema.shape) for schema in self.tensors if schema.trainable)
 
     def decode_model(self, tensors: Parameters) -> Parameters:
         """Convert wire tensors to read-only parameters, with an entry for each alias too."""
@@ -92,6 +103,7 @@ class Task:
             values = (
                 decode_values(schema.name, tensors) if schema.trainable else tensors[schema.name]
             )
+            schema.validate_shape(values)
             values.flags.writeable = False
             for name in (schema.name, *schema.aliases):
                 parameters[name] = values

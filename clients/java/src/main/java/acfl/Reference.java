@@ -33,7 +33,13 @@ public final class Reference {
     Map<String, Tensor> tensors = new LinkedHashMap<>();
     for (TensorSchema schema : task.tensors()) {
       if (!schema.isTrainable()) {
-        tensors.put(schema.name(), frozenFile.getTensor(schema.name()));
+        Tensor tensor = frozenFile.getTensor(schema.name());
+        if (!tensor.getShape().equals(schema.shape())) {
+          throw new InvalidDataException(
+              "tensor %s has shape %s, expected %s",
+              schema.name(), tensor.getShape(), schema.shape());
+        }
+        tensors.put(schema.name(), tensor);
       }
     }
     return Collections.unmodifiableMap(tensors);

@@ -224,6 +224,24 @@ public final class ClientTest {
     }
   }
 
+  @Test(timeout = 120_000)
+  public void roundsTrainFromCandidateAndKeepItFromBeingServed() throws IOException {
+    // Training raises w[0], and with it this loss.
+    var learner = new Bf16Learner();
+    learner.target = 0;
+    Map<ModelSource, Double> losses = null;
+    do {
+      for (int index = 0; index < 8; index++) {
+        Path directory = getStateDirectory().resolve("peer" + index);
+        try (var client = new Client("peer" + index, directory, new Options(OTHER_URL))) {
+          losses = client.runRound(learner).losses();
+        }
+        assertEquals(1, losses.get(ModelSource.SERVED), 0);
+      }
+      sendOperatorRequest(OTHER_URL, "POST", "/v1/flush", "{}".getBytes(StandardCharsets.UTF_8));
+    } while (losses.get(ModelSource.FINE_TUNED) <= losses.get(ModelSource.LOCAL));
+  }
+
   @Test
   public void deviceWithoutDataGetsModelAndUploadsNothing() throws IOException {
     var learner =
