@@ -29,6 +29,7 @@ class ClientTraining:
     def train_epoch(self, model: torch.nn.Module, sequences: Sequences) -> None:
         """Train model in place with a new optimizer, as acfl.torch.TorchLearner does."""
         optimizer = OPTIMIZERS[self.optimizer](model.parameters(), lr=self.rate)
+        acfl.torch.prepare_optimizer(optimizer)
         for batch in split_batches(sequences, BATCH_SIZE):
             optimizer.zero_grad()
             torch.autograd.backward(compute_losses(model, batch).mean())

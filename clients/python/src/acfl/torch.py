@@ -13,6 +13,7 @@ from torch.nn.modules.batchnorm import _BatchNorm
 import acfl
 from acfl._autocast import disable_autocast_cache
 from acfl._round import match_names
+from acfl._torch_adam import prepare_optimizer
 from acfl._torch_losses import (
     LossFunction,
     call_loss_function,
@@ -28,7 +29,7 @@ from acfl._torch_state import (
     import_parameters,
 )
 
-__all__ = ["LossFunction", "TorchLearner", "encode_task"]
+__all__ = ["LossFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
 
 
 @disable_autocast_cache()
@@ -92,6 +93,7 @@ class TorchLearner(acfl.Learner):
         learning_rate: Used unless the task's client_config has the key "learning_rate".
         epoch_count: Used unless the task's client_config has the key "epoch_count".
         create_optimizer: Called as create_optimizer(parameters, lr=learning_rate) in each training.
+            Its result goes through prepare_optimizer.
     """
 
     def __init__(
@@ -146,7 +148,9 @@ class TorchLearner(acfl.Learner):
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         learning_rate, epoch_count = self._parse_config(config)
         import_parameters(self._module, parameters)
-        optimizer = self._create_optimizer(self._module.parameters(), lr=learning_rate)
+        optimizer = prepare_optimizer(
+            self._create_optimizer(self._module.parameters(), lr=learning_rate)
+        )
         self._module.train()
         total_count = 0
         for _ in range(epoch_count):
