@@ -99,7 +99,7 @@ func decodeReports(view *ledger.View) []check.Report {
 	reports := make([]check.Report, len(view.SealedReports))
 	for index, record := range view.SealedReports {
 		reports[index] = check.Report{
-			Request: check.Request{Group: record.Group, Trial: record.Trial, Neighbor: record.Neighbor, TaskTime: record.TaskTime},
+			Request: check.Request{Group: record.Group, Trial: record.Trial, Comparison: record.Comparison, Neighbor: record.Neighbor, TaskTime: record.TaskTime},
 			Client:  grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
 		}
 	}

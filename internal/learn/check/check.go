@@ -28,13 +28,13 @@ const (
 )
 
 // Request is what a check-in asks of one client. It travels in a signed ticket.
-// With neither a trial nor a neighbor, the report shows only that the client can evaluate.
+// With neither a trial nor a comparison, the report shows only that the client can evaluate.
 type Request struct {
 	Group uint64
 	// Trial is the version of the trial whose points the client evaluates, or 0.
 	Trial uint64
-	// Neighbor is the group whose served model the client evaluates after those, or 0.
-	Neighbor uint64
+	// Comparison is the version of the comparison whose alternatives it evaluates after those, or 0. Neighbor is that comparison's.
+	Comparison, Neighbor uint64
 	// TaskTime is that of the check-in.
 	TaskTime float64
 }
@@ -44,8 +44,8 @@ func (r Request) CountModels() (count int) {
 	if r.Trial != 0 {
 		count = len(Fractions)
 	}
-	if r.Neighbor != 0 {
-		count++
+	if r.Comparison != 0 {
+		count += countAlternatives(r.Neighbor)
 	}
 	return count
 }
@@ -69,11 +69,14 @@ func (s *State) AddReport(report Report, now float64) {
 	if s.ReportedAt = &now; len(report.Losses) != report.CountModels() {
 		return
 	}
-	if report.Trial != 0 && report.Trial == s.Trial.GetVersion() {
-		s.Trial.Votes = addVote(s.Trial.Votes, report, report.Losses[:len(Fractions)])
+	open := s.BuildRequest(report.Group, report.Client, now)
+	if open.Trial != 0 && report.Trial == open.Trial {
+		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0
+	} else if hasVote(s.Trial.GetVotes(), report.Client) {
+		s.Trial.RepeatCount++
 	}
-	if report.Neighbor != 0 && report.Neighbor == s.Comparison.GetNeighbor() {
-		s.Comparison.Votes = addVote(s.Comparison.Votes, report, report.Losses[len(report.Losses)-1:])
+	if open.Comparison != 0 && report.Comparison == open.Comparison && report.Neighbor == open.Neighbor {
+		s.Comparison.Votes = append(s.Comparison.Votes, newVote(report, report.Losses[len(report.Losses)-countAlternatives(open.Neighbor):]))
 	}
 }
 
@@ -83,8 +86,8 @@ func (s *State) BuildRequest(group, client uint64, now float64) Request {
 	if !hasVote(s.Trial.GetVotes(), client) {
 		request.Trial = s.Trial.GetVersion()
 	}
-	if !hasVote(s.Comparison.GetVotes(), client) {
-		request.Neighbor = s.Comparison.GetNeighbor()
+	if !s.Comparison.GetFinished() && !hasVote(s.Comparison.GetVotes(), client) {
+		request.Comparison, request.Neighbor = s.Comparison.GetVersion(), s.Comparison.GetNeighbor()
 	}
 	return request
 }
@@ -93,15 +96,12 @@ func hasVote(votes []*Vote, client uint64) bool {
 	return slices.ContainsFunc(votes, func(vote *Vote) bool { return vote.Client == client })
 }
 
-func addVote(votes []*Vote, report Report, losses []float32) []*Vote {
-	if hasVote(votes, report.Client) {
-		return votes
-	}
+func newVote(report Report, losses []float32) *Vote {
 	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(report.ServedLoss), RequestedAt: report.TaskTime}
 	for _, loss := range losses {
 		vote.Differences = append(vote.Differences, clampLoss(loss)-vote.ServedLoss)
 	}
-	return append(votes, vote)
+	return vote
 }
 
 func clampLoss(loss float32) float32 {
@@ -148,7 +148,6 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
 	child.Lag, child.LaggingSnapshots = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots)
-	child.DivergedVersion, child.ResetVersion = s.DivergedVersion, s.ResetVersion
 	return child
 }
 
@@ -158,9 +157,4 @@ func (s *State) Restart(version uint64) *State {
 		CandidateVersion: version, Paused: s.Paused,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
 	}
-}
-
-// IsDiverged reports whether the last reset discarded the candidate of version.
-func (s *State) IsDiverged(version uint64) bool {
-	return s.DivergedVersion <= version && version < s.ResetVersion
 }

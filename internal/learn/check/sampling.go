@@ -3,9 +3,9 @@ package check
 import "math"
 
 const (
-	// A task asks sampledShare of its clients to evaluate, or minSampledClientCount if that is more.
-	sampledShare          = 0.025
-	minSampledClientCount = 25_000
+	// A task asks sampledShare of its clients to evaluate, and more if that is needed to reach either minimum.
+	sampledShare, minSampledPerSecond, minSampledClientCount = 0.025, 4, 500
+	rateMemorySeconds                                        = 30
 
 	// minEvaluatorShare is the share of a group's updates that must come from clients that evaluate. With fewer,
 	// each trial would take so many updates that the other clients would hardly learn.
@@ -14,11 +14,27 @@ const (
 	evaluatorMemory = 200
 )
 
-// ComputeSampledShare returns the share of a group's clients that are asked to evaluate. Half of the task's
-// sample is divided by support, and half equally, so that a small group asks all its clients.
-func ComputeSampledShare(clientCount uint64, groupCount int, supportShare float64) float64 {
-	taskShare := max(sampledShare, minSampledClientCount/max(float64(clientCount), 1))
-	return min(taskShare/2*(1+1/(float64(groupCount)*supportShare)), 1)
+// Traffic describes a whole task.
+type Traffic struct {
+	ClientCount      uint64
+	GroupCount       int
+	UpdatesPerSecond float64
+}
+
+// ComputeSampledShare returns the share of the group's clients that are asked to evaluate. Half of the task's
+// sample is divided by traffic, and half equally, so that a quiet group asks most of its clients.
+func (s *State) ComputeSampledShare(task Traffic) float64 {
+	if task.UpdatesPerSecond == 0 {
+		return 1
+	}
+	taskShare := max(sampledShare, minSampledPerSecond/task.UpdatesPerSecond, minSampledClientCount/max(float64(task.ClientCount), 1))
+	return min(taskShare/2*(1+task.UpdatesPerSecond/float64(task.GroupCount)/s.UpdatesPerSecond), 1)
+}
+
+// RecordEpoch counts the updates of an epoch of durationSeconds, which ends at task time now, in the group's rate.
+func (s *State) RecordEpoch(updateCount int, durationSeconds, now float64) {
+	memorySeconds := min(rateMemorySeconds, now-durationSeconds)
+	s.UpdatesPerSecond = (s.UpdatesPerSecond*memorySeconds + float64(updateCount)) / max(memorySeconds+durationSeconds, 1)
 }
 
 // Applicant is a client that offers to evaluate.

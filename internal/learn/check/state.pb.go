@@ -87,17 +87,18 @@ type State struct {
 	HeldCount  uint32 `protobuf:"varint,6,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	ResetCount uint32 `protobuf:"varint,7,opt,name=reset_count,json=resetCount,proto3" json:"reset_count,omitempty"`
 	Paused     bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
-	// The last reset, at reset_version, discarded the candidates from diverged_version on.
-	DivergedVersion uint64 `protobuf:"varint,14,opt,name=diverged_version,json=divergedVersion,proto3" json:"diverged_version,omitempty"`
-	ResetVersion    uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
+	// The version at which the candidate was last reset.
+	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
 	// The running share of updates whose clients offered to evaluate, and the weight in it.
 	EvaluatorShare  float64 `protobuf:"fixed64,9,opt,name=evaluator_share,json=evaluatorShare,proto3" json:"evaluator_share,omitempty"`
 	EvaluatorWeight float64 `protobuf:"fixed64,10,opt,name=evaluator_weight,json=evaluatorWeight,proto3" json:"evaluator_weight,omitempty"`
+	// The running mean of the group's rate of updates.
+	UpdatesPerSecond float64 `protobuf:"fixed64,14,opt,name=updates_per_second,json=updatesPerSecond,proto3" json:"updates_per_second,omitempty"`
 	// The time of the last report.
 	ReportedAt *float64 `protobuf:"fixed64,11,opt,name=reported_at,json=reportedAt,proto3,oneof" json:"reported_at,omitempty"`
 	// The running median of the time from a check-in to its report.
 	MedianLatency float64 `protobuf:"fixed64,13,opt,name=median_latency,json=medianLatency,proto3" json:"median_latency,omitempty"`
-	// The unfinished comparison with another group's model.
+	// The open comparison, or else the last one.
 	Comparison    *Comparison `protobuf:"bytes,12,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,13 +190,6 @@ func (x *State) GetPaused() bool {
 	return false
 }
 
-func (x *State) GetDivergedVersion() uint64 {
-	if x != nil {
-		return x.DivergedVersion
-	}
-	return 0
-}
-
 func (x *State) GetResetVersion() uint64 {
 	if x != nil {
 		return x.ResetVersion
@@ -213,6 +207,13 @@ func (x *State) GetEvaluatorShare() float64 {
 func (x *State) GetEvaluatorWeight() float64 {
 	if x != nil {
 		return x.EvaluatorWeight
+	}
+	return 0
+}
+
+func (x *State) GetUpdatesPerSecond() float64 {
+	if x != nil {
+		return x.UpdatesPerSecond
 	}
 	return 0
 }
@@ -241,7 +242,7 @@ func (x *State) GetComparison() *Comparison {
 // Lag describes a served model that differs from the candidate.
 type Lag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first version whose candidate had a change that no release has taken a share of.
+	// The version at which the two came to differ.
 	FirstVersion uint64 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// The part of the optimizer's released mass that the served model holds.
 	ServedMass    float64 `protobuf:"fixed64,2,opt,name=served_mass,json=servedMass,proto3" json:"served_mass,omitempty"`
@@ -300,8 +301,10 @@ type Trial struct {
 	Version   uint64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	StartedAt float64 `protobuf:"fixed64,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// The optimizer's released mass that the frozen candidate holds.
-	Mass          float64 `protobuf:"fixed64,3,opt,name=mass,proto3" json:"mass,omitempty"`
-	Votes         []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
+	Mass  float64 `protobuf:"fixed64,3,opt,name=mass,proto3" json:"mass,omitempty"`
+	Votes []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The reports, since the last vote, of clients that had already voted.
+	RepeatCount   uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,12 +367,24 @@ func (x *Trial) GetVotes() []*Vote {
 	return nil
 }
 
-// Comparison collects the reports on the served model of another group.
+func (x *Trial) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
+}
+
+// Comparison collects the reports on the initial model, and on the frozen served model of neighbor unless that is 0.
 type Comparison struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Neighbor      uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
-	StartedAt     float64                `protobuf:"fixed64,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	Votes         []*Vote                `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Neighbor  uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	StartedAt float64                `protobuf:"fixed64,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	Votes     []*Vote                `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The version at which the comparison began. It identifies the comparison in tickets.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The group's revision at that version.
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Finished      bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +438,27 @@ func (x *Comparison) GetVotes() []*Vote {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Comparison) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Comparison) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Comparison) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
 }
 
 // Vote holds one client's loss under each evaluated model, minus its loss under the served one.
@@ -597,7 +633,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x8d\x05\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x90\x05\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -609,12 +645,12 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"held_count\x18\x06 \x01(\rR\theldCount\x12\x1f\n" +
 	"\vreset_count\x18\a \x01(\rR\n" +
 	"resetCount\x12\x16\n" +
-	"\x06paused\x18\b \x01(\bR\x06paused\x12)\n" +
-	"\x10diverged_version\x18\x0e \x01(\x04R\x0fdivergedVersion\x12#\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\x12#\n" +
 	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x12'\n" +
 	"\x0fevaluator_share\x18\t \x01(\x01R\x0eevaluatorShare\x12)\n" +
 	"\x10evaluator_weight\x18\n" +
-	" \x01(\x01R\x0fevaluatorWeight\x12$\n" +
+	" \x01(\x01R\x0fevaluatorWeight\x12,\n" +
+	"\x12updates_per_second\x18\x0e \x01(\x01R\x10updatesPerSecond\x12$\n" +
 	"\vreported_at\x18\v \x01(\x01H\x00R\n" +
 	"reportedAt\x88\x01\x01\x12%\n" +
 	"\x0emedian_latency\x18\r \x01(\x01R\rmedianLatency\x126\n" +
@@ -625,19 +661,23 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x03Lag\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x1f\n" +
 	"\vserved_mass\x18\x02 \x01(\x01R\n" +
-	"servedMass\"|\n" +
+	"servedMass\"\x9f\x01\n" +
 	"\x05Trial\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12\x12\n" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
-	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\"o\n" +
+	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xc1\x01\n" +
 	"\n" +
 	"Comparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12&\n" +
-	"\x05votes\x18\x03 \x03(\v2\x10.acfl.check.VoteR\x05votes\"\x84\x01\n" +
+	"\x05votes\x18\x03 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\"\x84\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +

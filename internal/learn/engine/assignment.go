@@ -27,23 +27,39 @@ func (s *State) AssignApplicant(id uint64, applicant check.Applicant) Assignment
 	}
 	assignment.Request = new(group.Check.BuildRequest(id, applicant.Client, s.TaskTime))
 	if assignment.Request.Trial != 0 {
-		assignment.Models = group.ListTrialPoints()
+		assignment.Models = group.listTrialPoints()
 	}
-	if neighbor := s.Groups[assignment.Request.Neighbor]; neighbor != nil {
-		assignment.Models = append(assignment.Models, neighbor.Vectors[ServedModel])
-	} else {
-		assignment.Request.Neighbor = 0
+	if assignment.Request.Comparison != 0 {
+		assignment.Models = append(assignment.Models, s.listAlternatives(group)...)
 	}
 	return assignment
 }
 
-func (s *State) computeSampledShare(id uint64) float64 {
-	// The added 1 gives equal shares to the groups of a new task.
-	var totalSupport float64
-	for _, seed := range s.Pool.ListSeeds() {
-		if !seed.Spare {
-			totalSupport += seed.GetState().Support + 1
+// ListDownloadableModels returns every model that a check-in can name, apart from the checkpoints.
+func (s *State) ListDownloadableModels() []Vector {
+	models := []Vector{s.InitialModel}
+	for id, group := range s.Groups {
+		models = append(models, group.listTrialPoints()...)
+		for name, vector := range group.Vectors {
+			if IsDownloadable(name) {
+				models = append(models, vector)
+			}
+		}
+		// A slow client is still downloading the served model when the candidate that it must train from is replaced.
+		history := group.getCandidateHistory(s.Pool.GetSeed(id).GetState().Optimizer)
+		if count := len(history.snapshots); count > 0 {
+			models = append(models, group.Vectors[history.formatSnapshotName(history.snapshots[count-1].FirstVersion)])
 		}
 	}
-	return check.ComputeSampledShare(s.ClientCount, len(s.Groups), (s.Pool.GetSeed(id).GetState().Support+1)/totalSupport)
+	return models
+}
+
+func (s *State) computeSampledShare(id uint64) float64 {
+	traffic := check.Traffic{ClientCount: s.ClientCount, GroupCount: len(s.Groups)}
+	for _, seed := range s.Pool.ListSeeds() {
+		if !seed.Spare {
+			traffic.UpdatesPerSecond += s.Groups[seed.ID].Check.UpdatesPerSecond
+		}
+	}
+	return s.Groups[id].Check.ComputeSampledShare(traffic)
 }

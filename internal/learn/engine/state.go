@@ -39,10 +39,12 @@ func GetLayout(definition *task.Task) Layout {
 
 // State is one published version of a task. It is immutable.
 type State struct {
-	Layout     Layout
-	Version    uint64
-	TaskTime   float64
-	NextSeedID uint64
+	Layout Layout
+	// InitialModel is the task's reference model. A driver does not store it.
+	InitialModel Vector
+	Version      uint64
+	TaskTime     float64
+	NextSeedID   uint64
 	// ClientCount is the number of clients with an accepted update. Nodes may differ in it, so only StepSeed reads it.
 	ClientCount uint64
 	Pool        *grouping.Pool
@@ -64,7 +66,7 @@ type Group struct {
 // NewState returns version 0 of a task, in which every group has initialModel.
 func NewState(config grouping.Config, layout Layout, initialModel Vector, randomSeed uint64) *State {
 	seeds := grouping.NewInitialSeeds(config, layout.SignatureSize, randomSeed)
-	state := &State{Layout: layout, NextSeedID: uint64(len(seeds) + 1), Pool: grouping.NewPool(config, seeds), Groups: map[uint64]*Group{}}
+	state := &State{Layout: layout, InitialModel: initialModel, NextSeedID: uint64(len(seeds) + 1), Pool: grouping.NewPool(config, seeds), Groups: map[uint64]*Group{}}
 	for _, seed := range state.Pool.ListGroups() {
 		state.Groups[seed.ID] = &Group{Vectors: newVectors(initialModel), Check: &check.State{}}
 	}

@@ -28,8 +28,8 @@ func (p Point) ReadValues(ctx context.Context) ([]float32, error) {
 	return values, reader.err
 }
 
-// ListTrialPoints returns the model at each of check.Fractions, or nil if the group has no open trial.
-func (g *Group) ListTrialPoints() (points []Vector) {
+// listTrialPoints returns the model at each of check.Fractions, or nil if the group has no open trial.
+func (g *Group) listTrialPoints() (points []Vector) {
 	if g.Check.Trial != nil {
 		for _, fraction := range check.Fractions {
 			points = append(points, g.getTrialPoint(fraction))
@@ -67,11 +67,11 @@ func (s *State) isChecked(group *Group) bool {
 // stepCheck follows the step of the candidate. It counts the epoch's reports, releases what has passed, and opens the next trial.
 func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group) error {
 	state := group.Check
-	for index := range e.updates {
-		if update := &e.updates[index]; update.Group == seed.ID {
-			state.RecordUpdate(update.IsEvaluator, update.GetWeight())
-		}
+	indexes := e.plan.ListServedUpdates(seed.ID)
+	for _, index := range indexes {
+		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
+	state.RecordEpoch(len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
 	for _, report := range e.reports {
 		if report.Group == seed.ID {
 			state.AddReport(report, e.previous.TaskTime)
@@ -80,6 +80,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 	}
+	e.finishComparison(seed, group)
 	if trial := state.Trial; trial != nil {
 		if result := state.DecideTrial(seed.GetState().Support, e.version, e.taskTime); result != nil {
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
@@ -87,7 +88,13 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 			}
 		}
 	}
-	group.submitCandidate(e.previous.isChecked(group), seed.GetReleasedMass(), e.version, e.taskTime)
+	isChecked := e.previous.isChecked(group)
+	if isChecked {
+		e.openComparison(seed, group)
+	} else {
+		group.closeComparison()
+	}
+	group.submitCandidate(isChecked, seed.GetReleasedMass(), e.version, e.taskTime)
 	if group.ReleasedVersion == e.version {
 		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
 	}
@@ -134,7 +141,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			model = Values(values)
 		}
 		if group.passModel(model, e.version, e.taskTime); !state.Paused {
-			state.Lag.FirstVersion, state.Lag.ServedMass = trial.Version, state.Lag.ServedMass+result.Fraction*(trial.Mass-state.Lag.ServedMass)
+			state.Lag.ServedMass += result.Fraction * (trial.Mass - state.Lag.ServedMass)
 			if result.Fraction == 1 && state.CandidateVersion <= trial.Version {
 				state.Lag = nil
 			}
@@ -173,16 +180,10 @@ func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
 	g.dropUnlistedSnapshots(g.getCandidateHistory(state))
 	delete(g.Vectors, trailingModel)
 	delete(g.Vectors, statisticsSum)
-	g.Check.CandidateVersion, g.Check.DivergedVersion, g.Check.ResetVersion = version, g.Check.Lag.FirstVersion, version
+	g.Check.CandidateVersion, g.Check.ResetVersion = version, version
 	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
 		g.Vectors[CandidateModel], g.Check.Lag = g.Vectors[ServedModel], nil
 	}
-}
-
-// isBaseDiverged reports whether update was trained from a candidate that has since been reset.
-func (s *State) isBaseDiverged(update *grouping.Update) bool {
-	group := s.Groups[update.BaseGroup]
-	return group != nil && !update.IsBaseLagging && group.Check.IsDiverged(update.BaseVersion)
 }
 
 // DescribeRelease returns the release check of the live group id, as operators see it.

@@ -30,15 +30,16 @@ const (
 	ReleasedSum, BufferedSum = "working", aggregator.DeltaSum
 	// ServedModel is the model that clients deploy, and CandidateModel the one that the optimizer steps.
 	ServedModel, CandidateModel = "served", "candidate"
-	// frozenModel is the candidate of the open trial. passedModel awaits an operator's approval.
-	frozenModel, passedModel = "frozen", "passed"
+	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
+	// passedModel awaits an operator's approval.
+	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
 
 // IsDownloadable reports whether a check-in can name the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
-	return name == ServedModel || name == CandidateModel || name == frozenModel
+	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel
 }
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
@@ -58,6 +59,7 @@ var vectorPolicies = map[string]vectorPolicy{
 	ServedModel:           {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	CandidateModel:        {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	frozenModel:           {foldVectors: keepSuccessorVector},
+	neighborModel:         {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
 	secondMoments:         {isInherited: true, foldVectors: mixVectors},

@@ -66,8 +66,10 @@ type SeedState struct {
 	DiscardedRanges []*DiscardedRange `protobuf:"bytes,60,rep,name=discarded_ranges,json=discardedRanges,proto3" json:"discarded_ranges,omitempty"`
 	// Set by the engine, in a task with running statistics.
 	StatisticsRound *StatisticsRound `protobuf:"bytes,61,opt,name=statistics_round,json=statisticsRound,proto3" json:"statistics_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the engine, in a task whose clients report losses.
+	NeighborComparison *NeighborComparison `protobuf:"bytes,70,opt,name=neighbor_comparison,json=neighborComparison,proto3" json:"neighbor_comparison,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SeedState) Reset() {
@@ -282,6 +284,91 @@ func (x *SeedState) GetStatisticsRound() *StatisticsRound {
 	return nil
 }
 
+func (x *SeedState) GetNeighborComparison() *NeighborComparison {
+	if x != nil {
+		return x.NeighborComparison
+	}
+	return nil
+}
+
+// NeighborComparison is the last finished measurement of a group's served model against that of its neighbor.
+type NeighborComparison struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Neighbor    uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	ClientCount uint32                 `protobuf:"varint,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	// The held-out loss of the group's clients under the neighbor's model, minus that under their own.
+	MeanGain      float64 `protobuf:"fixed64,3,opt,name=mean_gain,json=meanGain,proto3" json:"mean_gain,omitempty"`
+	StandardError float64 `protobuf:"fixed64,4,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
+	StartedAt     float64 `protobuf:"fixed64,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighborComparison) Reset() {
+	*x = NeighborComparison{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborComparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborComparison) ProtoMessage() {}
+
+func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
+func (*NeighborComparison) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NeighborComparison) GetNeighbor() uint64 {
+	if x != nil {
+		return x.Neighbor
+	}
+	return 0
+}
+
+func (x *NeighborComparison) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *NeighborComparison) GetMeanGain() float64 {
+	if x != nil {
+		return x.MeanGain
+	}
+	return 0
+}
+
+func (x *NeighborComparison) GetStandardError() float64 {
+	if x != nil {
+		return x.StandardError
+	}
+	return 0
+}
+
+func (x *NeighborComparison) GetStartedAt() float64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
 // DiscardedRange names the models that a group served from first_version until its rollback at end_version.
 type DiscardedRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +381,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +393,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +406,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -356,7 +443,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +455,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +468,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -419,7 +506,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +518,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +531,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -479,7 +566,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +578,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +591,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -532,7 +619,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +631,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +644,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -578,7 +665,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x8d\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xe1\n" +
 	"\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -614,9 +701,17 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"boundaries\x12\x1c\n" +
 	"\tcomposite\x18\x17 \x01(\bR\tcomposite\x12H\n" +
 	"\x10discarded_ranges\x18< \x03(\v2\x1d.acfl.grouping.DiscardedRangeR\x0fdiscardedRanges\x12I\n" +
-	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRoundJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRound\x12R\n" +
+	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparisonJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"l\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\xb6\x01\n" +
+	"\x12NeighborComparison\x12\x1a\n" +
+	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12!\n" +
+	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12\x1b\n" +
+	"\tmean_gain\x18\x03 \x01(\x01R\bmeanGain\x12%\n" +
+	"\x0estandard_error\x18\x04 \x01(\x01R\rstandardError\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x05 \x01(\x01R\tstartedAt\"l\n" +
 	"\x0eDiscardedRange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12\x1f\n" +
@@ -649,36 +744,38 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
-	(*SeedState)(nil),        // 0: acfl.grouping.SeedState
-	(*DiscardedRange)(nil),   // 1: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),  // 2: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),         // 3: acfl.grouping.Boundary
-	(*RunningMean)(nil),      // 4: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),    // 5: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),  // 6: acfl.optimizer.State
-	(*aggregator.State)(nil), // 7: acfl.aggregator.State
+	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
+	(*NeighborComparison)(nil), // 1: acfl.grouping.NeighborComparison
+	(*DiscardedRange)(nil),     // 2: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 3: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 4: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 5: acfl.grouping.RunningMean
+	(*RunningMedian)(nil),      // 6: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 7: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 8: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	5,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	6,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	7,  // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	4,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	4,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	4,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	4,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	4,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	4,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	4,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	3,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	1,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	2,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	7,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	8,  // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	5,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	5,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	5,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	5,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	5,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	5,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	5,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	4,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	2,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	3,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	1,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -692,7 +789,7 @@ func file_internal_learn_grouping_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

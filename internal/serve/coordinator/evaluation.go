@@ -64,7 +64,7 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 			len(report.Losses), evaluation.CountModels(), api.HeaderEvaluationURLs)
 	}
 	record := &ledgerpb.Report{
-		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Neighbor: evaluation.Neighbor,
+		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Comparison: evaluation.Comparison, Neighbor: evaluation.Neighbor,
 		TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
 	}
 	for _, loss := range report.Losses {

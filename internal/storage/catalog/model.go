@@ -137,13 +137,20 @@ func formatNameStem(view *ledger.View, vector engine.Vector) string {
 	return fmt.Sprintf("%.16s-%.16x", view.Control.Task.Id, identifyVector(vector))
 }
 
-// identifyVector returns a digest that determines the values of a stored vector, or of a point between two.
+// initialModel is the engine.Vector of the task's reference model, which has no blob of its own.
+type initialModel struct{ engine.Values }
+
+// identifyVector returns a digest that determines, within the task, the values of a downloadable model.
 func identifyVector(vector engine.Vector) []byte {
-	if point, isPoint := vector.(engine.Point); isPoint {
-		digest := blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(point.From), identifyVector(point.To), point.Fraction))
-		return digest[:]
+	var digest blob.Digest
+	switch vector := vector.(type) {
+	case initialModel:
+	case engine.Point:
+		digest = blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
+	default:
+		return vector.(blobVector).digest
 	}
-	return vector.(blobVector).digest
+	return digest[:]
 }
 
 func getNameStem(name string) string { return name[:max(0, strings.LastIndexByte(name, '-'))] }
@@ -183,10 +190,8 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 			models[formatNameStem(state.View, checkpoint.ServedModel)] = releasedModel{checkpoint.ServedModel, version, false}
 		}
 	}
-	for _, group := range state.Groups {
-		for _, vector := range append(group.ListTrialPoints(), group.Vectors[engine.ServedModel], group.Vectors[engine.CandidateModel]) {
-			models[formatNameStem(state.View, vector)] = releasedModel{vector, version, true}
-		}
+	for _, vector := range state.ListDownloadableModels() {
+		models[formatNameStem(state.View, vector)] = releasedModel{vector, version, true}
 	}
 	return models
 }

@@ -15,6 +15,8 @@ const probedClientCount = 8
 type LossSample struct {
 	AtSeconds float64 `json:"at_s"`
 	Loss      float64 `json:"loss"`
+	// Group served most of those clients.
+	Group uint64 `json:"group"`
 }
 
 // LossHistory is the served loss of a community over time, from its first check-in on.
@@ -74,10 +76,11 @@ func (p *lossProbe) measureLosses(ctx context.Context, backend Backend, progress
 	}
 	p.nextSeconds = min(progress.AtSeconds+secondsPerHour, progress.DurationSeconds)
 	clients := slices.Concat(p.clients...)
-	losses := make([]float64, len(clients))
+	losses, groups := make([]float64, len(clients)), make([]uint64, len(clients))
 	err := runInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, index int) error {
 		assignment, err := backend.CheckIn(ctx, p.population.NewCheckIn(clients[index], progress.DurationSeconds))
 		if err == nil {
+			groups[index] = assignment.Group
 			losses[index] = computeTestLoss(p.population.Workload, clients[index], progress.DurationSeconds, assignment.Parameters)
 		}
 		return err
@@ -86,10 +89,14 @@ func (p *lossProbe) measureLosses(ctx context.Context, backend Backend, progress
 		return fmt.Errorf("measure the served losses at %.0f s: %w", progress.AtSeconds, err)
 	}
 	for index, history := range p.histories {
-		if progress.AtSeconds >= p.firstSeconds[index] {
-			history.addSample(LossSample{progress.AtSeconds, computeMean(losses[:len(p.clients[index])])})
+		clientCount, countByGroup := len(p.clients[index]), map[uint64]int{}
+		for _, group := range groups[:clientCount] {
+			countByGroup[group]++
 		}
-		losses = losses[len(p.clients[index]):]
+		if group, _, _ := findMainGroup(countByGroup); progress.AtSeconds >= p.firstSeconds[index] {
+			history.addSample(LossSample{progress.AtSeconds, computeMean(losses[:clientCount]), group})
+		}
+		losses, groups = losses[clientCount:], groups[clientCount:]
 	}
 	return nil
 }

@@ -796,6 +796,7 @@ type Report struct {
 	ServedLoss    float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
 	Losses        []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
 	TaskTime      float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
+	Comparison    uint64                 `protobuf:"varint,8,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +876,13 @@ func (x *Report) GetLosses() []float32 {
 func (x *Report) GetTaskTime() float64 {
 	if x != nil {
 		return x.TaskTime
+	}
+	return 0
+}
+
+func (x *Report) GetComparison() uint64 {
+	if x != nil {
+		return x.Comparison
 	}
 	return 0
 }
@@ -2511,7 +2519,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xbe\x01\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xde\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2520,7 +2528,10 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vserved_loss\x18\x05 \x01(\x02R\n" +
 	"servedLoss\x12\x16\n" +
 	"\x06losses\x18\x06 \x03(\x02R\x06losses\x12\x1b\n" +
-	"\ttask_time\x18\a \x01(\x01R\btaskTime\"O\n" +
+	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x1e\n" +
+	"\n" +
+	"comparison\x18\b \x01(\x04R\n" +
+	"comparison\"O\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +
