@@ -760,6 +760,7 @@ components:
         cluster_id: {type: string}
         state: {type: string, enum: [starting, recovering, serving, unavailable, draining, removed, failed]}
         unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is serving}
+        stalled_epoch: {type: integer, description: The epoch whose seal or publication is long overdue; absent otherwise}
         reviewer_paused: {type: boolean}
         task_id: {type: string}
         version: {type: integer}

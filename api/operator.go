@@ -208,6 +208,8 @@ type Status struct {
 	StateHash            string   `json:"state_hash"`
 	Members              []Member `json:"members"`
 	Alarms               []string `json:"alarms"`
+	// StalledEpoch is the epoch whose seal or publication is long overdue, or 0.
+	StalledEpoch uint64 `json:"stalled_epoch,omitempty"`
 }
 
 // Member is a node of the cluster. POST /v1/members takes NodeID and PeerAddress.

@@ -77,7 +77,7 @@ func newClusterStatusCommand() *cobra.Command {
 	var failure error
 	command := defineOperatorCommand(&cobra.Command{
 		Use:   "status",
-		Short: "Show the state of every endpoint; fail unless all are serving",
+		Short: "Show the state of every endpoint; fail unless all are serving and epochs are published",
 	}, func(call operatorCall) ([]endpointStatus, error) {
 		statuses := make([]endpointStatus, len(call.target.Endpoints))
 		var requests sync.WaitGroup
@@ -87,6 +87,9 @@ func newClusterStatusCommand() *cobra.Command {
 		requests.Wait()
 		var failedEndpoints []string
 		for _, s := range statuses {
+			if s.Status != nil && s.Status.StalledEpoch != 0 {
+				failure = fmt.Errorf("epoch %d is stalled, so acknowledged updates are not being published", s.Status.StalledEpoch)
+			}
 			if s.Status == nil || s.Status.State != consensus.StateServing || s.Status.LeaderID == 0 {
 				failedEndpoints = append(failedEndpoints, s.Endpoint)
 			}

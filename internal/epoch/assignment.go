@@ -42,14 +42,14 @@ func (r *Runner) listAvailableVoters() (voters []uint64) {
 }
 
 // selectCandidates returns the nodes that may be workers, and those that may be owners.
-func (d *driver) selectCandidates(available []uint64) (workers, owners []uint64) {
+func (d *driver) selectCandidates(available []uint64, selectOwners func(workers []uint64) []uint64) (workers, owners []uint64) {
 	workers = d.suspectWorkers.selectNodes(available)
 	// The loss of a worker fails every owner that still needed its sums. The few others must not get all the seeds.
 	if slices.ContainsFunc(d.lastCandidates, func(node uint64) bool { return !slices.Contains(workers, node) }) {
 		clear(d.suspectOwners)
 	}
 	d.lastCandidates = workers
-	return workers, d.suspectOwners.selectNodes(workers)
+	return workers, d.suspectOwners.selectNodes(selectOwners(workers))
 }
 
 // peerCall is one request of a step.

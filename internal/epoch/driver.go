@@ -12,6 +12,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
@@ -65,6 +66,15 @@ func (r *Runner) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// CheckProgress returns the time since the last seal or publication, and whether the next one is long overdue.
+func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
+	view, delay, timeout := r.Ledger.GetView(), r.Capacity.GetTimeSinceProgress(), capacity.StallTimeout
+	if view.Control.Sealed == nil {
+		timeout += max(r.Interval, maxStretchedInterval)
+	}
+	return delay, view.HasTask() && delay > timeout
 }
 
 func (r *Runner) leadEpochs(ctx context.Context) {
@@ -151,7 +161,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	if len(available) == 0 {
 		return errors.New("no voter is available")
 	}
-	candidates, owners := d.selectCandidates(available)
+	candidates, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
 	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
 		return err

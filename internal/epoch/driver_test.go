@@ -17,7 +17,7 @@ func TestLossOfAWorkerClearsTheSuspicionOfOwners(t *testing.T) {
 		for _, node := range step.failedOwners {
 			d.suspectOwners[node] = time.Now()
 		}
-		if _, owners := d.selectCandidates(step.available); !slices.Equal(owners, step.expectedOwners) {
+		if _, owners := d.selectCandidates(step.available, slices.Clone); !slices.Equal(owners, step.expectedOwners) {
 			t.Errorf("%+v: owners are %v", step, owners)
 		}
 	}

@@ -59,7 +59,12 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	if err != nil {
 		return nil, err
 	}
-	return publish, d.Catalog.Replicate(ctx, batch, sealed.number, control.Voters)
+	if err := d.Catalog.Replicate(ctx, batch, sealed.number, control.Voters); err != nil {
+		// No space or time is reserved for the intents, so they must not hold back the updates. A later review repeats them.
+		d.reviewer.intents = nil
+		return nil, err
+	}
+	return publish, nil
 }
 
 func (e *editor) addEvents(events ...engine.Event) {

@@ -3,7 +3,9 @@ package epoch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,37 +69,82 @@ func combineReplies(replies []*epochpb.AdvanceSeedsReply) *epochpb.AdvanceSeedsR
 	return combined
 }
 
+// seedStep is the result of one seed, which a repeated attempt reuses. The order of a sum varies, so a second
+// computation would write other blobs, and none of an epoch's blobs can be collected before it is published.
+type seedStep struct {
+	record *ledgerpb.Seed
+	tally  *ledgerpb.Tally
+	// unreplicated has the blobs of the seeds that were stepped together, until they are durable on voters.
+	unreplicated *atomic.Pointer[catalog.Batch]
+	voters       []uint64
+}
+
+// findSteps returns the earlier results of seeds for the same voters, and the seeds that have none.
+func (e *sealedEpoch) findSteps(seeds, voters []uint64) (steps []seedStep, remainingSeeds []uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, seed := range seeds {
+		if step, found := e.steps[seed]; found && slices.Equal(step.voters, voters) {
+			steps = append(steps, step)
+		} else {
+			remainingSeeds = append(remainingSeeds, seed)
+		}
+	}
+	return steps, remainingSeeds
+}
+
+func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	maps.Copy(e.steps, steps)
+}
+
 func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (*epochpb.AdvanceSeedsReply, error) {
+	steps, remainingSeeds := sealed.findSteps(seeds, request.Voters)
+	if len(remainingSeeds) > 0 {
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds)
+		if err != nil {
+			return nil, err
+		}
+		sealed.saveSteps(added)
+		steps = slices.AppendSeq(steps, maps.Values(added))
+	}
+	reply := &epochpb.AdvanceSeedsReply{}
+	for _, step := range steps {
+		if batch := step.unreplicated.Load(); batch != nil {
+			if err := r.Catalog.Replicate(ctx, batch, sealed.number, request.Voters); err != nil {
+				return nil, err
+			}
+			step.unreplicated.Store(nil)
+		}
+		reply.Seeds = append(reply.Seeds, step.record)
+		if step.tally.AppliedCount+step.tally.DiscardedCount > 0 {
+			reply.Tallies = append(reply.Tallies, step.tally)
+		}
+	}
+	return reply, nil
+}
+
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (map[uint64]seedStep, error) {
 	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
 	if err != nil {
 		return nil, err
 	}
-	var batch catalog.Batch
-	reply, err := r.stepSeeds(ctx, sealed, seeds, sums, &batch)
-	if err != nil {
-		return nil, err
-	}
-	return reply, r.Catalog.Replicate(ctx, &batch, sealed.number, request.Voters)
-}
-
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, seeds []uint64, sums seedSums, batch *catalog.Batch) (*epochpb.AdvanceSeedsReply, error) {
 	if err := r.arithmetic.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer r.arithmetic.Release(1)
-	reply := &epochpb.AdvanceSeedsReply{}
+	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	for _, id := range seeds {
 		sum := sums.getSum(id)
 		record, err := sealed.advanceSeed(ctx, id, sum.vectors, batch)
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		reply.Seeds = append(reply.Seeds, record)
-		if sum.tally.AppliedCount+sum.tally.DiscardedCount > 0 {
-			reply.Tallies = append(reply.Tallies, sum.tally)
-		}
+		steps[id] = seedStep{record, sum.tally, unreplicated, request.Voters}
 	}
-	return reply, nil
+	unreplicated.Store(batch)
+	return steps, nil
 }
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch.

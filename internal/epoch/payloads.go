@@ -8,8 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
-	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
 )
 
@@ -17,11 +17,6 @@ import (
 func ComputeBodyDigest(body []byte) []byte {
 	digest := xxh3.Hash128(body).Bytes()
 	return digest[:]
-}
-
-// GetPayloadKey returns the key under which the body of update is stored.
-func GetPayloadKey(update *ledgerpb.Update) payload.Key {
-	return payload.Key{Stamp: update.Stamp, Attempt: [16]byte(update.Attempt)}
 }
 
 // updateReader visits the given updates of the sealed epoch, and returns those whose payload is missing or corrupt.
@@ -32,7 +27,7 @@ func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updat
 	return func(updateIndexes []int, visit func(int, []byte) error) (missing, corrupt []int, err error) {
 		keys := make([]payload.Key, len(updateIndexes))
 		for keyIndex, updateIndex := range updateIndexes {
-			keys[keyIndex] = GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
+			keys[keyIndex] = catalog.GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
 		}
 		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, body []byte) error {
 			updateIndex := updateIndexes[keyIndex]

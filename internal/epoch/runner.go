@@ -20,6 +20,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
 	"github.com/acfl/acfl/internal/storage/sample"
@@ -42,6 +43,7 @@ type Options struct {
 	Interval   time.Duration
 	Ledger     *replicated.Ledger
 	Catalog    *catalog.Store
+	Capacity   *capacity.Monitor
 	Payloads   *payload.Store
 	Samples    *sample.Store
 	Transport  *transport.Transport

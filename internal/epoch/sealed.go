@@ -35,6 +35,8 @@ type sealedEpoch struct {
 	mutex sync.Mutex
 	// sums holds the slices that this node has summed, by ingress. It is guarded by mutex.
 	sums map[uint64]*sliceSum
+	// steps holds the seeds that this node has stepped. It is guarded by mutex.
+	steps map[uint64]seedStep
 }
 
 // loadSealedEpoch returns the epoch with that number, once this node has applied its seal.
@@ -74,6 +76,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		state:   state,
 		updates: make([]grouping.Update, len(view.SealedUpdates)),
 		slices:  map[uint64][]int{},
+		steps:   map[uint64]seedStep{},
 		sums:    map[uint64]*sliceSum{},
 	}
 	for index, record := range view.SealedUpdates {

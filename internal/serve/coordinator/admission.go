@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -22,10 +23,6 @@ const (
 	loadUnitBytes    = 128 << 10
 	maxRequestLoad   = 64
 	requestLoadCause = "too many requests are in progress"
-
-	// An epoch of a large model takes several seconds however few updates it holds, and a failed attempt doubles that.
-	publicationDelaySoftLimit = 16 * time.Second
-	publicationDelayHardLimit = 24 * time.Second
 
 	// electionWaitDuration is how long requests wait for a new leader before they are refused at once.
 	electionWaitDuration = 2 * time.Second
@@ -121,8 +118,11 @@ func (c *Coordinator) checkUploadCapacity(clientID string) error {
 	if err := c.Payloads.CheckWritable(); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot store updates: its disk is full or failing", c.NodeID)
 	}
-	pressure = computePressure(c.Ledger.GetPublicationDelay().Seconds(), publicationDelaySoftLimit.Seconds(), publicationDelayHardLimit.Seconds())
-	return c.checkPressure(clientID, pressure, "publication is behind")
+	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
+		return c.newOverloadProblem("publication is stalled")
+	}
+	limit := c.Capacity.GetLimit()
+	return c.checkPressure(clientID, limit.Pressure, limit.Cause)
 }
 
 func (c *Coordinator) checkPressure(clientID string, pressure float64, cause string) error {

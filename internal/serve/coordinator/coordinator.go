@@ -18,6 +18,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -43,6 +44,7 @@ type Options struct {
 	Now        func() time.Time
 	Ledger     *replicated.Ledger
 	Catalog    *catalog.Store
+	Capacity   *capacity.Monitor
 	Payloads   *payload.Store
 	Epochs     *epoch.Runner
 	Transport  *transport.Transport

@@ -181,8 +181,9 @@ func (c *Coordinator) GetStatus() api.Status {
 	if err := c.Payloads.CheckWritable(); err != nil {
 		status.Alarms = append(status.Alarms, err.Error())
 	}
-	if delay := c.Ledger.GetPublicationDelay(); delay > publicationDelaySoftLimit {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", view.Catalog.Version+1, delay.Seconds()))
+	if delay, isStalled := c.Epochs.CheckProgress(); isStalled {
+		status.StalledEpoch = view.Catalog.Version + 1
+		status.Alarms = append(status.Alarms, fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", status.StalledEpoch, delay.Seconds()))
 	}
 	return status
 }

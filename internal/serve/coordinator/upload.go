@@ -125,7 +125,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 	for {
 		view := c.Ledger.GetView()
 		update.Attempt, update.Stamp = generateID(), view.GetOpenEpoch()
-		if err := c.Payloads.Replicate(ctx, epoch.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
+		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation})

@@ -20,6 +20,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"
@@ -122,6 +123,8 @@ func (n *Node) startComponents(o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	// The ledger replaces this list, unless a full disk keeps it from opening.
+	n.transport.SetPeers(o.Peers)
 	// The ledger is opened first because it locks the data directory.
 	n.ledger, err = replicated.Open(consensus.Options{
 		FS: o.FS, Directory: o.getPath(ledgerDirectory), ClusterID: o.ClusterID, NodeID: o.NodeID, Peers: o.Peers,
@@ -132,17 +135,19 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("open the ledger: %w", err)
 	}
 	n.closers = append(n.closers, n.ledger.Replica.Close)
+	reserve := &capacity.Reserve{}
 	payloads, err := payload.Open(payload.Options{
 		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
-		GetLeader: func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
+		GetReservedBytes: reserve.GetPublicationBytes,
+		GetLeader:        func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
 	})
 	if err != nil {
 		return fmt.Errorf("open the payload store: %w", err)
 	}
 	n.closers = append(n.closers, payloads.Close)
 	blobs, err := blob.Open(blob.Options{
-		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID,
+		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
@@ -155,21 +160,25 @@ func (n *Node) startComponents(o Options) (err error) {
 	if err := samples.Load(); err != nil {
 		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)
 	}
+	monitor := capacity.NewMonitor(capacity.Options{
+		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Blobs: blobs, Reserve: reserve,
+		Transport: n.transport, Registerer: o.Registerer,
+	})
 	epochs := epoch.NewRunner(epoch.Options{
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Samples: samples,
-		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
+		Capacity: monitor, Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	n.Coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Epochs: epochs,
-		Transport: n.transport, Registerer: o.Registerer,
+		Capacity: monitor, Transport: n.transport, Registerer: o.Registerer,
 	})
 	n.transport.Handle(methodEnsureBlobs, n.handleEnsureBlobs)
 	if err := n.transport.Start(); err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.catalog.Maintain, epochs.Run, epochs.MaintainSamples, n.Coordinator.Run)
+	n.runInBackground(n.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, n.Coordinator.Run)
 	return nil
 }
 

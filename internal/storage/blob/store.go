@@ -29,6 +29,8 @@ import (
 const (
 	// maxCacheBytes limits the blobs kept in memory.
 	maxCacheBytes = 256 << 20
+	// segmentBytes gives a large blob a file of its own, which is removed without compaction once the blob is collected.
+	segmentBytes = 1 << 20
 	// maxGarbageFraction bounds disk use at twice the live bytes, plus recent writes.
 	maxGarbageFraction   = 0.5
 	maxConcurrentRepairs = 16
@@ -66,6 +68,8 @@ type Options struct {
 	NodeID     uint64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// GetReservedBytes is segment.Options.GetReservedBytes.
+	GetReservedBytes func() int64
 }
 
 // Store is safe for concurrent use.
@@ -86,8 +90,8 @@ type Store struct {
 // Open recovers the blobs in options.Directory and registers the store's transport handlers.
 func Open(options Options) (*Store, error) {
 	records, err := segment.Open(segment.Options{
-		Name: "blob", FS: options.FS, Directory: options.Directory, MaxGarbageFraction: maxGarbageFraction,
-		Logger: options.Logger, Registerer: options.Registerer,
+		Name: "blob", FS: options.FS, Directory: options.Directory, SegmentBytes: segmentBytes, MaxGarbageFraction: maxGarbageFraction,
+		GetReservedBytes: options.GetReservedBytes, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {
 		return nil, err
@@ -116,6 +120,9 @@ func (s *Store) Close() error {
 	s.cancel()
 	return s.records.Close()
 }
+
+// CheckWritable returns an error while the disk is nearly full or writes fail.
+func (s *Store) CheckWritable() error { return s.records.CheckWritable() }
 
 // Get returns the verified blob d from memory, the local disk or voters. The
 // caller must not modify it. Concurrent calls for one digest share one load.

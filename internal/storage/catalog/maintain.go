@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,54 +12,63 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/segment"
 )
 
 const (
 	maintenanceTimeout    = 5 * time.Minute
 	maintenanceRetryDelay = 200 * time.Millisecond
 	scrubInterval         = 10 * time.Minute
-	// retainedVersionCount keeps the blobs of the last versions, for requests and peers that still read them.
-	retainedVersionCount = 3
+	// repairInterval is how long a dispersed blob must last to be worth a repair. Those of a busy group are replaced sooner.
+	repairInterval = 2 * time.Minute
+	// A repair adds only margin, so it pauses for pausePerRepair times its duration, and leaves the links to requests.
+	pausePerRepair = 9
 )
 
 // Maintain follows the ledger until ctx ends. For each new version it decodes the catalog,
 // fetches missing blobs and collects garbage.
 func (s *Store) Maintain(ctx context.Context) {
-	var scrubber sync.WaitGroup
-	defer scrubber.Wait()
-	scrubber.Go(func() { s.scrubPeriodically(ctx) })
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){s.collectAfterPublications, s.prepareVersions, s.repairPeriodically, s.scrubPeriodically} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+}
 
-	var releases []func()
-	var nextVersion uint64
-	var previousDispersed []blob.Digest
-	for {
+func (s *Store) prepareVersions(ctx context.Context) {
+	for nextVersion := uint64(0); ; {
 		view, err := s.ledger.WaitForView(ctx, func(view *ledger.View) bool {
 			return view.HasTask() && view.Catalog.Version >= nextVersion
 		})
 		if err != nil {
 			return
 		}
-		version := view.Catalog.Version
-		if version > ledger.StampWindow {
-			s.payloads.Collect(version - ledger.StampWindow)
-		}
-		s.payloads.Release(version - min(version, 1))
-
-		if releases = append(releases, s.Retain(view)); len(releases) > retainedVersionCount {
-			releases[0]()
-			releases = releases[1:]
-		}
-		// A blob of a later catalog is either in this one or stamped with a later version.
-		s.blobs.Collect(version, s.listRetainedDigests())
-
-		// An owner replaces the vectors of a busy group in every epoch. Only those that outlast one are worth a repair.
-		_, dispersed := listDigests(view)
-		lasting := slices.DeleteFunc(s.blobs.SelectAbsent(dispersed), func(digest blob.Digest) bool { return !slices.Contains(previousDispersed, digest) })
-		if err := s.PrepareVersion(ctx, view, lasting...); err != nil && ctx.Err() == nil {
-			s.waitAfterFailure(ctx, version, err)
+		// A full disk has its own alarm, and only another publication frees space.
+		if err := s.PrepareVersion(ctx, view); err != nil && ctx.Err() == nil && !errors.Is(err, segment.ErrNoSpace) {
+			s.waitAfterFailure(ctx, view.Catalog.Version, err)
 			continue
 		}
-		nextVersion, previousDispersed = version+1, dispersed
+		nextVersion = view.Catalog.Version + 1
+	}
+}
+
+// repairPeriodically fetches the dispersed blobs of which this node has no fragment. It leaves the reserve for publication free.
+func (s *Store) repairPeriodically(ctx context.Context) {
+	var previous []blob.Digest
+	for syncutil.Sleep(ctx, repairInterval) {
+		view := s.ledger.GetView()
+		_, dispersed := listDigests(view)
+		absent := s.blobs.SelectAbsent(dispersed)
+		for _, digest := range absent {
+			if !slices.Contains(previous, digest) || s.payloads.CheckWritable() != nil {
+				continue
+			}
+			startTime := time.Now()
+			// A blob that fails is either replaced by now, or tried again in the next round.
+			_ = s.blobs.Ensure(ctx, view.Catalog.Version, []blob.Digest{digest}, view.Control.Voters)
+			syncutil.Sleep(ctx, pausePerRepair*time.Since(startTime))
+		}
+		previous = absent
 	}
 }
 
@@ -73,44 +83,20 @@ func (s *Store) waitAfterFailure(ctx context.Context, version uint64, failure er
 	_, _ = s.ledger.WaitForVersion(ctx, version+1)
 }
 
-// PrepareVersion decodes view, and stores the blobs of it that every node reads, and those of extraDigests.
-func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View, extraDigests ...blob.Digest) error {
+// PrepareVersion decodes view, and stores the blobs of it that every node reads.
+func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
 	if _, err := s.Load(ctx, view); err != nil {
 		return err
 	}
 	common, _ := listDigests(view)
-	return s.blobs.Ensure(ctx, view.Catalog.Version, append(common, extraDigests...), view.Control.Voters)
+	return s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters)
 }
 
 // EnsureBlobs returns once every blob of view is whole on this node's disk.
 func (s *Store) EnsureBlobs(ctx context.Context, view *ledger.View) error {
 	return s.blobs.Ensure(ctx, view.Catalog.Version, ListDigests(view), view.Control.Voters)
-}
-
-// Retain keeps this node from collecting the blobs of view until release is called.
-func (s *Store) Retain(view *ledger.View) (release func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.retained[view]++
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.retained[view]--; s.retained[view] == 0 {
-			delete(s.retained, view)
-		}
-	}
-}
-
-func (s *Store) listRetainedDigests() []blob.Digest {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var digests []blob.Digest
-	for view := range s.retained {
-		digests = append(digests, ListDigests(view)...)
-	}
-	return digests
 }
 
 func (s *Store) scrubPeriodically(ctx context.Context) {

@@ -171,7 +171,7 @@ func (l load) runEpochs(b *testing.B, c *loopbackCluster, firstStamp, epochCount
 // verifyPayloads reads keys on the last node, from the disks of the cluster.
 func (l load) verifyPayloads(b *testing.B, c *loopbackCluster, keys []Key) {
 	reader := c.stores[len(c.stores)-1]
-	reader.Release(keys[len(keys)-1].Stamp)
+	reader.cache.dropPayloads(func(Key) bool { return true })
 	missing, err := reader.Read(b.Context(), keys, c.voters, func(index int, data []byte) error {
 		if !bytes.Equal(data, l.getPayload(keys[index])) {
 			return fmt.Errorf("payload %d has the wrong content", index)

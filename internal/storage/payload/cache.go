@@ -30,11 +30,11 @@ func (c *cache) getPayload(key Key) ([]byte, bool) {
 	return data, exists
 }
 
-func (c *cache) dropPayloads(throughStamp uint64) {
+func (c *cache) dropPayloads(isDropped func(Key) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key, data := range c.payloads {
-		if key.Stamp <= throughStamp {
+		if isDropped(key) {
 			delete(c.payloads, key)
 			c.freeBytes += int64(cap(data))
 		}

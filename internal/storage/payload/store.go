@@ -29,15 +29,8 @@ import (
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-const (
-	// maxCacheBytes limits the payloads that this node keeps in memory as their ingress.
-	maxCacheBytes = 1 << 30
-	// Payloads are refused while less than a tenth of the disk, or maxReservedBytes,
-	// is free. The ledger and the blobs need that space to publish the epoch that
-	// makes payloads collectable.
-	maxReservedBytes = 2 << 30
-	reservedDivisor  = 10
-)
+// maxCacheBytes limits the payloads that this node keeps in memory as their ingress.
+const maxCacheBytes = 1 << 30
 
 // The suffix of a method name is the version of its messages.
 //
@@ -65,6 +58,8 @@ type Options struct {
 	// GetLeader, if set, returns the consensus leader or 0. Every request waits for
 	// the leader, so it is the last choice as a holder. See journal/leader-load.md.
 	GetLeader func() uint64
+	// GetReservedBytes is segment.Options.GetReservedBytes.
+	GetReservedBytes func() int64
 }
 
 // Store is safe for concurrent use.
@@ -90,6 +85,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	records, err := segment.Open(segment.Options{
 		Name: "payload", FS: options.FS, Directory: options.Directory, Logger: options.Logger, Registerer: options.Registerer,
+		GetReservedBytes: options.GetReservedBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -122,9 +118,14 @@ func (s *Store) Close() error {
 	return s.records.Close()
 }
 
-// Release drops the payloads with a stamp of at most throughStamp from memory only.
-func (s *Store) Release(throughStamp uint64) {
-	s.cache.dropPayloads(throughStamp)
+// Delete deletes the payloads of keys, whose epoch is published, ahead of Collect. It does no I/O.
+func (s *Store) Delete(keys []Key) {
+	isDeleted, lastStamp := make(map[Key]bool, len(keys)), uint64(0)
+	for _, key := range keys {
+		isDeleted[key], lastStamp = true, max(lastStamp, key.Stamp)
+	}
+	s.cache.dropPayloads(func(key Key) bool { return isDeleted[key] })
+	s.records.CollectFunc(lastStamp, func(key segment.Key) bool { return isDeleted[decodeKey([keyBytes]byte(key[:]))] })
 }
 
 // Collect deletes the payloads with a stamp of at most throughStamp, and refuses
@@ -134,7 +135,7 @@ func (s *Store) Collect(throughStamp uint64) {
 	s.mutex.Lock()
 	s.collectedBelow = max(s.collectedBelow, throughStamp+1)
 	s.mutex.Unlock()
-	s.Release(throughStamp)
+	s.cache.dropPayloads(func(key Key) bool { return key.Stamp <= throughStamp })
 	s.records.Collect(throughStamp, nil)
 }
 
@@ -145,13 +146,10 @@ func (s *Store) getCollectedBelow() uint64 {
 }
 
 // CheckWritable returns an error while the disk is nearly full or writes fail.
-func (s *Store) CheckWritable() error {
-	usage, err := s.records.GetDiskState()
-	if reserved := min(usage.TotalBytes/reservedDivisor, maxReservedBytes); err == nil && usage.AvailBytes < reserved {
-		return fmt.Errorf("disk is nearly full: %d bytes are free, and %d are reserved for the ledger", usage.AvailBytes, reserved)
-	}
-	return err
-}
+func (s *Store) CheckWritable() error { return s.records.CheckWritable() }
+
+// GetSpace returns the recent use of the disk.
+func (s *Store) GetSpace() segment.Space { return s.records.GetSpace() }
 
 // GetSyncDuration returns the recent mean time that this node takes to sync fragments.
 func (s *Store) GetSyncDuration() time.Duration { return s.records.GetSyncDuration() }

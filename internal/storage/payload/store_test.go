@@ -415,11 +415,15 @@ func TestReadAvoidsCorruptAndIsolatedHolders(t *testing.T) {
 	})
 }
 
-func TestCollectDeletesThroughItsStampAndReleaseDeletesNothing(t *testing.T) {
+func TestCollectDeletesThroughItsStampAndDeleteOnlyItsKeys(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		require.NoError(t, errors.Join(c.tryReplicate(1, 1), c.tryReplicate(1, 2), c.tryReplicate(1, 3)))
-		c.Nodes[1].Store.Release(3)
-		c.expectAllPayloads(1)
+		for _, node := range c.Nodes {
+			node.Store.Delete(c.keys[1:2])
+		}
+		if missing := c.readPayloads(1); !slices.Equal(missing, []int{1}) {
+			t.Fatalf("missing payloads are %v, expected 1", missing)
+		}
 		for _, node := range c.Nodes {
 			node.Store.Collect(2)
 		}
@@ -439,7 +443,7 @@ func TestCollectDeletesThroughItsStampAndReleaseDeletesNothing(t *testing.T) {
 }
 
 func TestNearlyFullDiskRefusesUntilSpaceReturns(t *testing.T) {
-	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+	runWithOptions(t, 1, Options{GetReservedBytes: func() int64 { return 100 << 20 }}, func(t *testing.T, c *testCluster) {
 		for _, freeBytes := range []uint64{99 << 20, 101 << 20} {
 			c.Nodes[1].Disk.Memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1000 << 20})
 			time.Sleep(time.Second)
@@ -471,7 +475,7 @@ func TestCacheRespectsItsLimit(t *testing.T) {
 	c := newCache(250)
 	for stamp := range uint64(4) {
 		if stamp == 3 {
-			c.dropPayloads(0)
+			c.dropPayloads(func(key Key) bool { return key.Stamp == 0 })
 		}
 		c.addPayload(Key{Stamp: stamp}, make([]byte, 100))
 	}

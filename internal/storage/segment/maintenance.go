@@ -31,39 +31,32 @@ func (s *Store) runMaintenance() {
 			return
 		case <-s.hasReclaimable:
 		case <-ticker.C:
-			if _, err := s.GetDiskState(); err != nil {
+			if err := s.CheckWritable(); err != nil && !errors.Is(err, ErrNoSpace) {
 				_ = s.Put(s.ctx) // The probe's outcome replaces writeError.
 			}
 		}
 		if err := s.reclaimSegments(); err != nil && s.ctx.Err() == nil {
 			warningLimiter.Do(func() { s.options.Logger.Warn("reclaiming disk space failed and will be retried", "error", err) })
 		}
-		s.refreshDiskUsage()
+		s.refreshAvailableBytes()
 	}
-}
-
-func (s *Store) refreshDiskUsage() {
-	// An error gives the zero value, which means unknown: writes then report a full disk.
-	usage, _ := s.options.FS.GetDiskUsage(s.options.Directory)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.diskUsage = usage
 }
 
 // selectReclaimable returns the segments to remove. The empty ones come first,
 // because their removal frees the space that compaction of the others needs.
 func (s *Store) selectReclaimable() []*segment {
+	isShort := s.isShortOfSpace()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var empty, sparse []*segment
 	for g := range s.segments {
 		hasExcessGarbage := float64(g.garbageBytes) > s.options.MaxGarbageFraction*float64(g.garbageBytes+g.liveBytes)
 		switch {
-		case g.isSpare():
+		case g.isSpare() && !isShort:
 			continue
 		case g.liveBytes == 0 && g.isSealed:
 			empty = append(empty, g)
-		case hasExcessGarbage && time.Since(g.garbageTime) >= CompactionDelay,
+		case hasExcessGarbage && (isShort || time.Since(g.garbageTime) >= CompactionDelay),
 			!g.staleTime.IsZero() && time.Since(g.staleTime) >= CompactionDelay:
 			sparse = append(sparse, g)
 		default:

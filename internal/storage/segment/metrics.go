@@ -16,19 +16,15 @@ func newMetrics(s *Store) metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "acfl_storage_" + name, Help: help, ConstLabels: labels})
 	}
-	newSegmentSum := func(name, help string, getValue func(*segment) int64) {
+	newGauge := func(name, help string, getValue func(Space) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "acfl_storage_" + name, Help: help, ConstLabels: labels}, func() float64 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			var sum int64
-			for g := range s.segments {
-				sum += getValue(g)
-			}
-			return float64(sum)
+			return float64(getValue(s.GetSpace()))
 		})
 	}
-	newSegmentSum("live_bytes", "Bytes of stored records.", func(g *segment) int64 { return g.liveBytes })
-	newSegmentSum("garbage_bytes", "Bytes of collected records that are still on disk.", func(g *segment) int64 { return g.garbageBytes })
+	newGauge("live_bytes", "Bytes of stored records.", func(space Space) int64 { return space.LiveBytes })
+	newGauge("garbage_bytes", "Bytes of collected records that are still on disk.", func(space Space) int64 { return space.GarbageBytes })
+	newGauge("available_bytes", "Free bytes of the file system.", func(space Space) int64 { return space.AvailableBytes })
+	newGauge("reserved_bytes", "Free bytes below which the store refuses new records.", func(space Space) int64 { return space.ReservedBytes })
 	return metrics{
 		writtenBytes:   newCounter("written_bytes_total", "Bytes written to segment files."),
 		compactedBytes: newCounter("compacted_bytes_total", "Bytes of live records copied by compaction."),

@@ -9,7 +9,8 @@
 // can reappear after a restart, until the next Collect.
 //
 // A second goroutine removes segments that have no live record, and compacts
-// those whose garbage has exceeded its limit for CompactionDelay.
+// those whose garbage has exceeded its limit for CompactionDelay. While the store
+// is short of space, it compacts without that delay and keeps no spare.
 //
 // An empty segment is first kept as a spare for the writer to overwrite, because
 // a sync that allocates no blocks needs no file system journal commit. A recycled
@@ -60,8 +61,10 @@ type Options struct {
 	// MaxGarbageFraction of a segment may stay on disk indefinitely. With zero,
 	// every collected record is erased soon after CompactionDelay.
 	MaxGarbageFraction float64
-	Logger             *slog.Logger
-	Registerer         prometheus.Registerer
+	// GetReservedBytes returns the free space that puts leave on the file system. It must not block. Nil means 0.
+	GetReservedBytes func() int64
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // A segment is one file. The store's mutex guards its mutable fields.
@@ -127,7 +130,9 @@ type Store struct {
 	queue    []*writeRequest
 	// writeError is the result of the latest batch.
 	writeError error
-	diskUsage  vfs.DiskUsage
+	// refusedBytes is the size of the last put that was refused for lack of space, until it would fit.
+	availableBytes, refusedBytes         int64
+	meanRecordBytes, observedRecordCount float64
 	// syncDuration is the mean duration of about the last syncHistoryLength batches.
 	syncDuration time.Duration
 }
@@ -138,6 +143,9 @@ func Open(options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("store", options.Name)
+	if options.GetReservedBytes == nil {
+		options.GetReservedBytes = func() int64 { return 0 }
+	}
 	s := &Store{
 		options:        options,
 		queueSpace:     semaphore.NewWeighted(maxQueuedBytes),
@@ -150,7 +158,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open %s store in %s: %w", options.Name, options.Directory, err)
 	}
 	s.metrics = newMetrics(s)
-	s.refreshDiskUsage()
+	s.refreshAvailableBytes()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go((&writer{store: s}).commitBatches)
 	s.goroutines.Go(s.runMaintenance)
@@ -287,10 +295,15 @@ func (s *Store) recordReadFailure(key Key, l location, err error) bool {
 // Collect deletes the records whose stamp is at most throughStamp, except those
 // in live. It does no I/O; the files are reclaimed in the background.
 func (s *Store) Collect(throughStamp uint64, live map[Key]bool) {
+	s.CollectFunc(throughStamp, func(key Key) bool { return !live[key] })
+}
+
+// CollectFunc is Collect for the records that isGarbage selects. isGarbage must not call the store.
+func (s *Store) CollectFunc(throughStamp uint64, isGarbage func(Key) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for key, e := range s.index {
-		if max(e.stamp, e.retainedStamp) <= throughStamp && !live[key] {
+		if max(e.stamp, e.retainedStamp) <= throughStamp && isGarbage(key) {
 			s.deleteEntry(key, e)
 		}
 	}
@@ -302,12 +315,4 @@ func (s *Store) GetSyncDuration() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.syncDuration
-}
-
-// GetDiskState returns the recent usage of the file system, which is zero if
-// unknown, and the error of the latest write.
-func (s *Store) GetDiskState() (vfs.DiskUsage, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.diskUsage, s.writeError
 }

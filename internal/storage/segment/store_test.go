@@ -151,12 +151,12 @@ func TestFailedWriteIsReportedUntilTheDiskRecovers(t *testing.T) {
 			}
 			expectAbsent(t, s, record)
 			time.Sleep(time.Minute)
-			if _, err := s.GetDiskState(); err == nil {
+			if err := s.CheckWritable(); err == nil {
 				t.Fatalf("operation kind %d: the failure is not reported", kind)
 			}
 			disk.SetFault(nil)
 			time.Sleep(2 * maintenanceInterval)
-			if _, err := s.GetDiskState(); err != nil {
+			if err := s.CheckWritable(); err != nil {
 				t.Fatalf("operation kind %d: error after recovery is %v", kind, err)
 			}
 			putRecords(t, s, record)

@@ -31,6 +31,8 @@ func newPendingRecord(record Record) pendingRecord {
 
 type writeRequest struct {
 	records []pendingRecord
+	// size is set by submitRequest, and includes the headers.
+	size int64
 	// seal, if it is the active segment, is sealed before the records are written.
 	seal *segment
 	done chan error
@@ -51,11 +53,10 @@ func (s *Store) Put(ctx context.Context, records ...Record) error {
 }
 
 func (s *Store) submitRequest(ctx context.Context, request *writeRequest) error {
-	var size int64
 	for _, record := range request.records {
-		size += headerBytes + record.bodyBytes
+		request.size += headerBytes + record.bodyBytes
 	}
-	size = min(size, maxQueuedBytes)
+	size := min(request.size, maxQueuedBytes)
 	if err := s.queueSpace.Acquire(ctx, size); err != nil {
 		return err
 	}
@@ -102,6 +103,7 @@ func (w *writer) commitBatches() {
 		s.mutex.Unlock()
 		err := ErrClosed
 		if !isClosed && len(batch) > 0 {
+			batch = s.admitRequests(batch)
 			err = w.commitBatch(batch)
 		}
 		for _, request := range batch {

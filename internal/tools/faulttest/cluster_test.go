@@ -45,6 +45,7 @@ type machine struct {
 	// disk is replaced at each power loss.
 	disk          *vfs.MemFS
 	diskCondition atomic.Int32
+	diskBytes     atomic.Int64
 	clockOffset   atomic.Int64
 	process       atomic.Pointer[process]
 }

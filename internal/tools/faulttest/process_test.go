@@ -18,6 +18,7 @@ import (
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/node"
 	"github.com/acfl/acfl/internal/serve/server"
+	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
 const (
@@ -58,7 +59,7 @@ func (m *machine) startProcess() error {
 	p := &process{machine: m, powerLost: make(chan struct{}), stopped: make(chan struct{})}
 	p.hasPower.Store(true)
 	options, registry := m.buildOptions(), prometheus.NewRegistry()
-	options.FS = faultyDisk{errorfs.Wrap(m.disk, errorfs.InjectorFunc(p.injectDiskFault)), m}
+	options.FS = faultyDisk{errorfs.Wrap(storetest.SmallDisk{FS: m.disk, TotalBytes: &m.diskBytes}, errorfs.InjectorFunc(p.injectDiskFault)), m}
 	host := m.cluster.network.GetHost(formatHost(m.nodeID))
 	options.Network, options.Registerer = poweredNetwork{host, p, true}, registry
 	m.process.Store(p)
@@ -144,12 +145,12 @@ type faultyDisk struct {
 	machine *machine
 }
 
-func (d faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d faultyDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	const totalBytes = 1 << 40
 	if diskCondition(d.machine.diskCondition.Load()) == diskFull {
 		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
 	}
-	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
+	return d.FS.GetDiskUsage(path)
 }
 
 // poweredNetwork is a host's network, whose connections send only while the process has power.

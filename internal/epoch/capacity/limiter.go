@@ -1,0 +1,128 @@
+package capacity
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// targetEpochDuration is the time from seal to publication at which an overloaded cluster settles.
+	targetEpochDuration = 20 * time.Second
+	// StallTimeout is the time after which an unpublished epoch counts as stalled.
+	StallTimeout = targetEpochDuration * 3 / 2
+	// An epoch of minLimitedUpdateCount updates is slow because of its models or of a fault, and would be no faster with fewer.
+	minLimitedUpdateCount = 1024
+	// capacityShare of the disks' capacity is planned for. The rest absorbs bursts and a longer epoch.
+	capacityShare = 0.8
+	// The capacity varies within an epoch, with its blobs and the payloads of resent updates, and the lowest value counts.
+	// So the estimate falls at once, and rises over about this many polls.
+	capacityHistoryLength = 4
+	// The limit may be exceeded by the updates of 1/burstsPerLifetime of a payload's lifetime, and at least by those of minBurstDuration.
+	burstsPerLifetime = 16
+	minBurstDuration  = time.Second / 4
+)
+
+// Limit is the rate of updates that the cluster can publish.
+type Limit struct {
+	// UpdatesPerSecond may be infinite.
+	UpdatesPerSecond float64
+	// Cause names the resource that sets the rate.
+	Cause string
+	// Pressure rises from 0 to 1 while the updates accepted beyond the rate grow from one burst to two.
+	Pressure float64
+}
+
+// limiter is a leaky bucket over the ledger's count of accepted updates. That count is replicated,
+// so all nodes feel the same pressure, however the clients are spread over them.
+//
+// The bucket drains at the lower of two rates:
+//
+//   - Space. It is the disks' capacity over a payload's lifetime, which is from the opening of its epoch to the publication.
+//   - Time. The open epoch may take what the cluster publishes in targetEpochDuration, until the sealed one is published.
+//
+// Both expect the better of the last two publications, so that one that a fault has prolonged refuses nothing.
+type limiter struct {
+	// updateCapacity is the number of unpublished updates that the disks have room for.
+	updateCapacity float64
+
+	version, openEpoch     uint64
+	sealedUpdateCount      int
+	sealTime, progressTime time.Time
+	// period is the time between the last two seals.
+	period time.Duration
+	// These describe the last two publications, the newest first.
+	durations   [2]time.Duration
+	throughputs [2]float64
+
+	// excessCount is the bucket's level at drainTime, when the ledger had accepted acceptedCount updates.
+	excessCount   float64
+	acceptedCount uint64
+	drainTime     time.Time
+}
+
+func newLimiter(now time.Time) limiter {
+	unlimited := math.Inf(1)
+	return limiter{updateCapacity: unlimited, sealTime: now, progressTime: now, throughputs: [2]float64{unlimited, unlimited}}
+}
+
+func (l *limiter) observeCapacity(updateCount float64) {
+	if updateCount <= l.updateCapacity {
+		l.updateCapacity = updateCount
+	} else {
+		l.updateCapacity += (updateCount - l.updateCapacity) / capacityHistoryLength
+	}
+}
+
+// observeEpochs takes the ledger's state. One call may report a publication and the next seal.
+func (l *limiter) observeEpochs(now time.Time, version, openEpoch uint64, sealedUpdateCount int) {
+	if version != l.version {
+		l.throughputs = [2]float64{computeThroughput(l.sealedUpdateCount, now.Sub(l.sealTime)), l.throughputs[0]}
+		l.durations = [2]time.Duration{now.Sub(l.sealTime), l.durations[0]}
+		l.version, l.progressTime = version, now
+	}
+	if openEpoch != l.openEpoch {
+		// A single long period was an outage, in most of which nothing was accepted.
+		l.period = min(now.Sub(l.sealTime), max(StallTimeout, 2*l.period))
+		l.openEpoch, l.sealedUpdateCount, l.sealTime, l.progressTime = openEpoch, sealedUpdateCount, now, now
+	}
+}
+
+// computeThroughput returns the updates published in a second. It is infinite for a short
+// epoch, whose duration is mostly a fixed cost and so says little about the rate that is possible.
+func computeThroughput(updateCount int, duration time.Duration) float64 {
+	if duration < targetEpochDuration/2 {
+		return math.Inf(1)
+	}
+	return max(float64(updateCount)/duration.Seconds(), minLimitedUpdateCount/targetEpochDuration.Seconds())
+}
+
+func (l *limiter) computeTimeRate() float64 {
+	throughput := max(l.throughputs[0], l.throughputs[1])
+	sealedSeconds := float64(l.sealedUpdateCount) / throughput
+	return throughput * targetEpochDuration.Seconds() / sealedSeconds
+}
+
+func (l *limiter) estimateLifetime(now time.Time) time.Duration {
+	age, duration := max(now.Sub(l.sealTime), time.Millisecond), min(l.durations[0], l.durations[1])
+	if isSealed := l.openEpoch > l.version+1; isSealed {
+		return l.period + max(age, duration)
+	}
+	return max(age, l.period) + duration
+}
+
+func (l *limiter) computeLimit(now time.Time, acceptedCount uint64) Limit {
+	lifetime := l.estimateLifetime(now)
+	limit := Limit{UpdatesPerSecond: capacityShare * l.updateCapacity / lifetime.Seconds(), Cause: "the disks are nearly full"}
+	if timeRate := l.computeTimeRate(); timeRate < limit.UpdatesPerSecond {
+		limit = Limit{UpdatesPerSecond: timeRate, Cause: "publication is behind"}
+	}
+	burstCount := max(1, limit.UpdatesPerSecond*max(minBurstDuration, lifetime/burstsPerLifetime).Seconds())
+	// The count falls when a replica reloads its state, and jumps when it catches up.
+	l.excessCount += float64(acceptedCount) - float64(l.acceptedCount)
+	if elapsed := now.Sub(l.drainTime); elapsed > 0 {
+		l.excessCount -= limit.UpdatesPerSecond * elapsed.Seconds()
+	}
+	l.excessCount, l.acceptedCount, l.drainTime = min(max(l.excessCount, 0), 3*burstCount), acceptedCount, now
+	limit.Pressure = max(0, l.excessCount/burstCount-1)
+	return limit
+}

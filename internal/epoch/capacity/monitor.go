@@ -1,0 +1,183 @@
+// Package capacity keeps a cluster from accepting more updates than it has the space and the time to publish.
+//
+// The writers of a disk form a chain: payloads are freed by publishing, publishing writes blobs, and both need the ledger.
+// So each leaves free what the later ones need (reserve.go), and an acknowledged update can always be published.
+// That limit alone would stop all uploads at the end of each epoch. So the nodes exchange their capacities (monitor.go),
+// and each limits the cluster's rate of accepted updates to what stays within them (limiter.go).
+// A node whose disk has filled up nevertheless learns from its peers what is garbage (reclaim.go).
+package capacity
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
+	"github.com/acfl/acfl/internal/storage/segment"
+)
+
+// pollInterval is also the timeout of each call.
+const pollInterval = time.Second
+
+var methodGetReport = transport.Method{Name: "capacity.v1.GetReport"}
+
+// Options are the dependencies of a Monitor.
+type Options struct {
+	// ConfiguredPeers are the nodes that can be asked while the ledger cannot be opened.
+	ConfiguredPeers []uint64
+	Ledger          *replicated.Ledger
+	Catalog         *catalog.Store
+	Payloads        *payload.Store
+	Blobs           *blob.Store
+	Reserve         *Reserve
+	Transport       *transport.Transport
+	Registerer      prometheus.Registerer
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	Options
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// reports lacks the voters that did not answer the last poll, such as those of release 0.2.0.
+	reports map[uint64]*capacitypb.Report
+	limiter limiter
+}
+
+// NewMonitor registers the peer handlers. The caller runs Run.
+func NewMonitor(options Options) *Monitor {
+	m := &Monitor{Options: options, reports: map[uint64]*capacitypb.Report{}, limiter: newLimiter(time.Now())}
+	transport.HandleProto(options.Transport, methodGetReport, m.handleGetReport)
+	transport.HandleProto(options.Transport, methodListLiveBlobs, m.handleListLiveBlobs)
+	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "acfl_admission_limit_updates_per_second", Help: "The rate of updates that the cluster has the disk space and the time to publish.",
+	}, func() float64 { return m.GetLimit().UpdatesPerSecond })
+	return m
+}
+
+// Run returns when ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { m.followEpochs(ctx) })
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
+		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded())
+		m.reclaimFullDisk(ctx)
+		m.pollVoters(ctx)
+	}
+}
+
+func (m *Monitor) followEpochs(ctx context.Context) {
+	for view, err := m.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err == nil; {
+		m.mutex.Lock()
+		m.limiter.observeEpochs(time.Now(), view.Catalog.Version, view.GetOpenEpoch(), len(view.SealedUpdates))
+		m.mutex.Unlock()
+		view, err = m.Ledger.WaitForView(ctx, func(next *ledger.View) bool { return next.Control != view.Control })
+	}
+}
+
+func (m *Monitor) pollVoters(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	voters := m.Ledger.GetView().Control.Voters
+	var calls sync.WaitGroup
+	for _, voter := range voters {
+		calls.Go(func() {
+			report := &capacitypb.Report{}
+			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, &emptypb.Empty{}, report)
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			if m.reports[voter] = report; err != nil {
+				delete(m.reports, voter)
+			}
+		})
+	}
+	calls.Wait()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.limiter.observeCapacity(selectMajorityCapacity(voters, m.reports))
+}
+
+// selectMajorityCapacity returns the capacity that a majority of voters has, since a write can do without the others.
+// It is infinite if too few have reported. Each disk's reserve still applies then.
+func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Report) float64 {
+	var capacities []float64
+	for _, voter := range voters {
+		if report := reports[voter]; report != nil {
+			capacities = append(capacities, report.UpdateCapacity)
+		}
+	}
+	slices.Sort(capacities)
+	if index := len(capacities) - len(voters)/2 - 1; index >= 0 {
+		return capacities[index]
+	}
+	return math.Inf(1)
+}
+
+func (m *Monitor) handleGetReport(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
+	health, counters := m.Ledger.Replica.GetHealth(), m.Ledger.GetView().Counters
+	return &capacitypb.Report{
+		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
+		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
+		UpdateCapacity: max(0, float64(counters.Accepted-counters.Applied-counters.Discarded)+countFreeFragments(m.Payloads.GetSpace())),
+	}, nil
+}
+
+// countFreeFragments returns how many more fragments fit. It is negative if the reserve is in use, and infinite before the first fragment.
+func countFreeFragments(space segment.Space) float64 {
+	freeBytes := space.AvailableBytes + space.GarbageBytes - space.ReservedBytes
+	if freeBytes == 0 {
+		return 0
+	}
+	return float64(freeBytes) / space.MeanRecordBytes
+}
+
+// SelectWorkers returns the candidates that can sum the updates of an epoch.
+func (m *Monitor) SelectWorkers(candidates []uint64) []uint64 {
+	return m.selectNodes(candidates, (*capacitypb.Report).GetIsCurrent)
+}
+
+// SelectOwners returns the workers that can also store the blobs of an epoch.
+func (m *Monitor) SelectOwners(workers []uint64) []uint64 {
+	return m.selectNodes(workers, (*capacitypb.Report).GetCanStoreBlobs)
+}
+
+// selectNodes keeps a candidate that has not reported. It returns all candidates instead of none, as a report can be outdated.
+func (m *Monitor) selectNodes(candidates []uint64, isAble func(*capacitypb.Report) bool) []uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	able := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return m.reports[node] != nil && !isAble(m.reports[node]) })
+	if len(able) == 0 {
+		return candidates
+	}
+	return able
+}
+
+// GetLimit returns the present limit of the cluster's rate, and how far it is exceeded.
+func (m *Monitor) GetLimit() Limit {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.limiter.computeLimit(time.Now(), m.Ledger.GetView().Counters.Accepted)
+}
+
+// GetTimeSinceProgress returns the time since this node saw the task for the first time, or an epoch sealed or published.
+func (m *Monitor) GetTimeSinceProgress() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.limiter.progressTime)
+}

@@ -1,0 +1,40 @@
+package engine
+
+import "testing"
+
+// listStoredVectors returns the size of each distinct vector of the groups, by its address.
+func (c *testTask) listStoredVectors() map[*float32]int {
+	sizes := map[*float32]int{}
+	for _, group := range c.Groups {
+		for _, vector := range group.Vectors {
+			if values, isStored := vector.(Values); isStored && len(values) > 0 {
+				sizes[&values[0]] = 4 * len(values)
+			}
+		}
+	}
+	return sizes
+}
+
+// Nodes reserve disk space by these counts, so a new vector must raise them.
+func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
+	const parameterCount = 1000
+	c, delta := newTestTask(t, make(Values, parameterCount), []float32{1}), make(Values, parameterCount)
+	maxCounts := map[bool]int{}
+	for epoch, updateCount := range []int{1, 1, 50, 1, 50, 50, 1} {
+		delta[epoch] = 1
+		before, computedBytes := c.listStoredVectors(), 0
+		c.runEpoch(c.newUpdates(updateCount, 1, c.GetBase(1), delta))
+		for address, size := range c.listStoredVectors() {
+			computedBytes += size - before[address]
+		}
+		if bound := c.BoundEpochBytes(0); computedBytes > bound {
+			t.Errorf("epoch %d computed %d bytes, and the bound is %d", epoch, computedBytes, bound)
+		}
+		isReleased := updateCount > 1
+		maxCounts[isReleased] = max(maxCounts[isReleased], computedBytes/(4*parameterCount))
+	}
+	if maxCounts[false] > bufferedVectorCount || maxCounts[true] > releasedVectorCount || maxCounts[true] <= maxCounts[false] {
+		t.Errorf("a group computed %d vectors without a release and %d with one, expected at most %d and %d",
+			maxCounts[false], maxCounts[true], bufferedVectorCount, releasedVectorCount)
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/storetest"
+)
+
+// smallDiskCluster has disks of unlimited size until setFreeBytes is called.
+type smallDiskCluster struct {
+	*testCluster
+	diskBytes [testNodeCount + 1]atomic.Int64
+	// areBlobsFailing makes the writes of a node's blob store fail.
+	areBlobsFailing [testNodeCount + 1]atomic.Bool
+	uploadCount     uint64
+}
+
+func runWithSmallDisks(t *testing.T, test func(*smallDiskCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &smallDiskCluster{testCluster: newCluster(t, testNodeCount)}
+		for id, options := range c.options {
+			options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, TotalBytes: &c.diskBytes[id]}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, blobDirectory) && c.areBlobsFailing[id].Load() {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			options.Registerer = prometheus.NewRegistry()
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+		time.Sleep(2 * time.Second)
+		test(c)
+	})
+}
+
+// setFreeBytes returns once all nodes know of the change.
+func (c *smallDiskCluster) setFreeBytes(nodeID uint64, freeBytes int64) {
+	c.diskBytes[nodeID].Store(storetest.CountFileBytes(c.options[nodeID].FS, "/") + freeBytes)
+	time.Sleep(3 * time.Second)
+}
+
+// tryUpload sends request as a new update.
+func (c *smallDiskCluster) tryUpload(nodeID uint64, request api.UploadRequest) error {
+	c.uploadCount++
+	request.Sequence = c.uploadCount
+	_, err := c.getCoordinator(nodeID).Upload(c.ctx, request)
+	return err
+}
+
+// listNodes returns the leader and the two followers.
+func (c *smallDiskCluster) listNodes() (leader, first, second uint64) {
+	leader = c.getCoordinator(1).GetStatus().LeaderID
+	return leader, leader%testNodeCount + 1, (leader+1)%testNodeCount + 1
+}
+
+// readMetric returns the first series of a gauge or a counter. Of the storage metrics, that is the blob store's.
+func (c *smallDiskCluster) readMetric(nodeID uint64, name string) float64 {
+	for _, family := range require.Value(c.options[nodeID].Registerer.(*prometheus.Registry).Gather()) {
+		if family.GetName() == name {
+			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
+		}
+	}
+	c.Fatalf("node %d has no metric %s", nodeID, name)
+	return 0
+}
+
+func TestUploadsThatFillTheDisksArePublishedAndFreed(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		const payloadBytes, maxUploadCount = 64 << 10, 1000
+		for id := range c.nodes {
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+payloadBytes)
+		}
+		request := c.prepareUpload(1, 0, 0)
+		for c.tryUpload(1, request) == nil {
+			if c.uploadCount == maxUploadCount {
+				c.Fatalf("%d uploads were stored in %d bytes", maxUploadCount, payloadBytes)
+			}
+		}
+		c.flushEpoch(1)
+		if status := c.getCoordinator(1).GetStatus(); status.AppliedUpdateCount != c.uploadCount-1 || c.uploadCount < 2 {
+			c.Errorf("%d updates are applied, expected the %d acknowledged", status.AppliedUpdateCount, c.uploadCount-1)
+		}
+		time.Sleep(time.Second)
+		require.NoError(c, c.tryUpload(1, request))
+	})
+}
+
+func TestNodeWithFullDiskFreesPublishedPayloadsAndStarts(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, full, _ := c.listNodes()
+		request := c.prepareUpload(full, 0, 0)
+		for range 200 {
+			require.NoError(c, c.tryUpload(full, request))
+		}
+		c.stopNode(full)
+		c.flushEpoch(leader)
+		c.flushEpoch(leader)
+		c.setFreeBytes(full, 0)
+		options := c.options[full]
+		options.Registerer = nil
+		c.options[full] = options
+		c.startNode(full)
+		if state := c.getCoordinator(full).GetStatus().State; state != consensus.StateRecovering {
+			c.Fatalf("the node is %s on a full disk", state)
+		}
+		time.Sleep(startupDuration)
+		if status := c.getCoordinator(full).GetStatus(); status.State != consensus.StateServing || status.AppliedUpdateCount != c.uploadCount {
+			c.Errorf("the node is %s with %d applied updates and the alarms %q", status.State, status.AppliedUpdateCount, status.Alarms)
+		}
+	})
+}
+
+func TestLeaderGivesNoWorkToNodeWithFullDisk(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, full, _ := c.listNodes()
+		c.contributeUpdate(full, 0, 0)
+		c.diskBytes[full].Store(1)
+		c.contributeUpdate(leader, 0, 1)
+		time.Sleep(3 * time.Second)
+		c.flushEpoch(leader)
+		if failureCount := c.readMetric(leader, "acfl_epoch_failures_total"); failureCount != 0 {
+			c.Errorf("%v attempts failed", failureCount)
+		}
+	})
+}
+
+func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, first, second := c.listNodes()
+		c.contributeUpdate(leader, 0, 0)
+		c.areBlobsFailing[first].Store(true)
+		c.areBlobsFailing[second].Store(true)
+		coordinator := c.getCoordinator(leader)
+		epoch, snapshot, err := coordinator.Ledger.SealEpoch(c.ctx, 0)
+		require.NoError(c, err)
+		require.NoError(c, snapshot.Close())
+		for _, expected := range []uint64{0, epoch} {
+			time.Sleep(capacity.StallTimeout - time.Second)
+			if actual := c.getCoordinator(first).GetStatus().StalledEpoch; actual != expected {
+				c.Errorf("the stalled epoch is %d, expected %d", actual, expected)
+			}
+		}
+		_, err = coordinator.AdmitUpload(c.ctx, "new client", 1)
+		c.expectCode(err, api.CodeOverloaded)
+
+		c.areBlobsFailing[first].Store(false)
+		time.Sleep(5 * time.Second)
+		if status := coordinator.GetStatus(); status.StalledEpoch != 0 || status.AppliedUpdateCount != 1 {
+			c.Errorf("epoch %d is stalled, and %d updates are applied", status.StalledEpoch, status.AppliedUpdateCount)
+		}
+	})
+}

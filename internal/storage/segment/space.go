@@ -1,0 +1,108 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+)
+
+const (
+	// unknownAvailableBytes stands for a file system that does not report its usage. Only a failed write then shows that it is full.
+	unknownAvailableBytes = math.MaxInt64 / 2
+	recordHistoryLength   = 16
+)
+
+// ErrNoSpace is wrapped by the error of a put that would take reserved space. Nothing of it was written.
+var ErrNoSpace = errors.New("disk is nearly full")
+
+// Space is a recent measurement of a store and its file system.
+type Space struct {
+	// AvailableBytes are free on the file system. The store leaves ReservedBytes of them to other writers.
+	AvailableBytes, ReservedBytes int64
+	// GarbageBytes are collected records that are still on disk.
+	LiveBytes, GarbageBytes int64
+	// MeanRecordBytes covers about the last recordHistoryLength records. It is 0 before the first.
+	MeanRecordBytes float64
+}
+
+// GetSpace does no I/O.
+func (s *Store) GetSpace() Space {
+	space := Space{ReservedBytes: s.options.GetReservedBytes()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	space.AvailableBytes, space.MeanRecordBytes = s.availableBytes, s.meanRecordBytes
+	for g := range s.segments {
+		space.LiveBytes += g.liveBytes
+		space.GarbageBytes += g.garbageBytes
+	}
+	return space
+}
+
+// CheckWritable returns an error while writes fail, or the last put that was refused still does not fit. It does no I/O.
+func (s *Store) CheckWritable() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeError != nil {
+		return s.writeError
+	}
+	return s.checkSpace(s.refusedBytes)
+}
+
+// isShortOfSpace also reports true once garbage takes more than half of the space that is left for new records.
+func (s *Store) isShortOfSpace() bool {
+	space := s.GetSpace()
+	return space.GarbageBytes > space.AvailableBytes-space.ReservedBytes || s.CheckWritable() != nil
+}
+
+// checkSpace requires mutex.
+func (s *Store) checkSpace(size int64) error {
+	if reservedBytes := s.options.GetReservedBytes(); s.availableBytes-size < reservedBytes {
+		return fmt.Errorf("%w: %d MiB are free, and the %s store must leave %d MiB free", ErrNoSpace, s.availableBytes>>20, s.options.Name, reservedBytes>>20)
+	}
+	return nil
+}
+
+func (s *Store) refreshAvailableBytes() {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.availableBytes = int64(min(usage.AvailBytes, unknownAvailableBytes))
+	if err != nil || usage.TotalBytes == 0 {
+		s.availableBytes = unknownAvailableBytes
+	}
+	if s.checkSpace(s.refusedBytes) == nil {
+		s.refusedBytes = 0
+	}
+}
+
+// admitRequests answers the puts of batch that would take reserved space, and returns the other requests.
+// Compaction may take that space, because it frees more.
+func (s *Store) admitRequests(batch []*writeRequest) (admitted []*writeRequest) {
+	s.refreshAvailableBytes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var admittedBytes int64
+	for _, request := range batch {
+		if len(request.records) > 0 && request.records[0].source == (location{}) {
+			if err := s.checkSpace(admittedBytes + request.size); err != nil {
+				s.refusedBytes = request.size
+				syncutil.Notify(s.hasReclaimable)
+				request.done <- err
+				continue
+			}
+			s.observeRecordSizes(request.records)
+		}
+		admitted, admittedBytes = append(admitted, request), admittedBytes+request.size
+	}
+	return admitted
+}
+
+// observeRecordSizes requires mutex.
+func (s *Store) observeRecordSizes(records []pendingRecord) {
+	for _, record := range records {
+		s.observedRecordCount = min(s.observedRecordCount+1, recordHistoryLength)
+		s.meanRecordBytes += (float64(headerBytes+record.bodyBytes) - s.meanRecordBytes) / s.observedRecordCount
+	}
+}
