@@ -20,12 +20,13 @@ const suspicionDuration = 10 * time.Second
 // suspects maps a node to the time of its last failure.
 type suspects map[uint64]time.Time
 
-// selectNodes returns the candidates that did not fail recently, or all of them if every one did.
+// selectNodes returns the candidates that did not fail recently, or all of them if most did.
+// The cause is then elsewhere, and the few others would take minutes for everyone's work.
 func (s suspects) selectNodes(candidates []uint64) []uint64 {
 	trusted := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool {
 		return time.Since(s[node]) < suspicionDuration
 	})
-	if len(trusted) == 0 {
+	if 2*len(trusted) < len(candidates) {
 		return candidates
 	}
 	return trusted

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// A step's timeout doubles with each failed attempt of an epoch, so that a large epoch completes.
+	// A step's timeout doubles with each attempt that lasted that long, so that a large epoch completes.
+	// Attempts that fail at once leave it alone, or one lost reply after them would stall the epoch for minutes.
 	initialStepTimeout = 4 * time.Second
 	maxStepTimeout     = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
@@ -141,8 +142,11 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		} else {
 			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempt, "error", err)
 		}
+		if time.Since(attemptTime) >= timeout {
+			timeout = min(2*timeout, maxStepTimeout)
+		}
 		syncutil.Sleep(ctx, delay)
-		timeout, delay = min(2*timeout, maxStepTimeout), min(2*delay, maxRetryDelay)
+		delay = min(2*delay, maxRetryDelay)
 	}
 }
 

@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+func TestFailureOfMostOwnersExcludesNone(t *testing.T) {
+	candidates, failed := []uint64{1, 2, 3, 4, 5}, suspects{1: time.Now(), 2: time.Now(), 3: time.Now()}
+	if owners := failed.selectNodes(candidates); !slices.Equal(owners, candidates) {
+		t.Errorf("the owners are %v, expected %v", owners, candidates)
+	}
+}
+
 func TestLossOfAWorkerClearsTheSuspicionOfOwners(t *testing.T) {
 	d := &driver{suspectWorkers: suspects{}, suspectOwners: suspects{}}
 	for _, step := range []struct{ failedOwners, available, expectedOwners []uint64 }{
