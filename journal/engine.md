@@ -36,6 +36,18 @@ Five local nodes were upgraded from 0.1.1 in turn, 8 s apart, under `acfl verify
 | All five in turn | 7,500 of 7,500 | 0 | 0.61 s |
 | One node down throughout; it returns as 0.1.1, stops at the first catalog of format 2, and is upgraded | 7,500 of 7,500 | 0 | 0.62 s |
 
+## Rolling upgrade from 0.2.0
+
+The gate above kept two plans out of one epoch, but said nothing of what an upgraded ingress may accept. One accepted a NaN loss, which the old workers could not parse, and the epochs stopped.
+
+| Option | Outcome |
+|---|---|
+| Upgraded nodes refuse all uploads until the format rises | Safe, but the last old node would take all traffic. Used only for a ledger of format 1, where it lasts until the first epoch after a full restart |
+| Each node announces its release through the ledger | Not built. An old replica stops at a command that it does not know |
+| One predicate on the ledger's stored format, `View.IsFormatActive`, at each place that accepts or writes something new | Chosen. It is deterministic inside `Apply`, and a stale view errs on the safe side |
+
+The predicate is only as good as its call sites, so the upgrade is run against the released binary.
+
 ## Rollbacks
 
 **Discarded bases.** Raising the absorbed mass at a rollback would make every earlier ticket stale, valid ones too, and would not reach a child of a later split, whose mass starts at 0.

@@ -27,6 +27,32 @@ An update's own weight was left out of its staleness, so the heavier update's ra
 The check now bounds the ratio of rates on both sides, which detects a doubling of either update.
 Since the step rule gives like updates equal rates (`step-rule.md`), the bounds are 0.99 and 1.01; they were 0.99 and 1.75.
 
+## Served models
+
+Release 0.2.0 checked only the working model, which no client receives. `TestSchedule` passed with each of four planted bugs: releases that change nothing,
+releases that apply earlier buffers again, a merge that drops a served model, and a child that releases its parent's buffer.
+
+| Option | Outcome |
+|---|---|
+| Counts in the ledger: applied = buffered + released + removed | Built, and not enough. It stops a miscount before publication, but all four bugs can be planted in the vectors with the counts intact |
+| Require a released mark to be non-zero somewhere, or positive in the final model | Rejected on paper. The prior copies every mark into every group, so a dropped model's marks return |
+| Recompute the step | Rejected: it is a second optimizer, and the first one changed twice meanwhile |
+| Compare the set of non-zero marks with the receipts and the unreleased count, at every version | Chosen (`served_marks`). A step is linear in deltas and earlier models, so a mark must appear in its own group first. It finds three of the four |
+| Compare the rate of a release's marks with that of the previous release's | Rejected on paper. A momentum of `b` gives the ratio `b`, so any bound is a constant of the step rule |
+| Compare it with the mean rate of all earlier marks, once they are 20 times as many | Chosen (`served_steps`). The median was -0.016 and -0.014 in two correct runs, and 4.7 with the bug; the bound is 0.5. Single steps of correct runs reached 0.33 |
+
+A buffer that is applied exactly once more is indistinguishable from momentum by these checks. Only the ledger's counts and the engine's tests cover it.
+Judging each group separately left 0 and 9 observations in two schedules, since the operator ends most groups early; the steps of all groups are now pooled.
+
+For the release check, three communities report a loss that is a hash of the model's body. So all clients agree, the verdict does not depend on training,
+and a checker can recompute it from the digest of any served body. The differences are too small for a reset, which would drop marks, so `verify` does not exercise resets.
+
+## Planted bugs
+
+They were text replacements in named files, each with its own build. Moving a function to another file broke its patch, as did renaming a local variable.
+Each is now a Go wrapper of one function, which an overlay adds to the package while it renames the original. One build holds them all, and an environment variable selects one.
+A test in the ordinary run compiles them. Each schedule lasts from 20 to 180 simulated seconds instead of 180, by how often its bug can take effect.
+
 ## The fence model
 
 `models/fences/fences.pml` first held payloads and blobs in one search, which had not ended at 8 million states.
