@@ -31,3 +31,16 @@ were then served 1, 1, and 0.05 in each of the remaining 12 epochs. Named and po
 - Deployed clients still quantize the delta. One `i8` scale for a vector can round a variance below 0, hence the limit on its fall.
 - Recognition by name stays out of the task ID, which is recomputed at every start. Explicit entries are part of it.
 - Flower's signature takes finite differences along the sketch's weights, those of the statistics included. Zeroing them would move the signatures of a stored task, so positional statistics keep theirs.
+
+## Outliers
+
+With the plain mean of 0.2.0, one client of 21 with unnormalized inputs cut a model's accuracy from 79% to 30%, and zero updates counted as contributors.
+
+| Option | Objection |
+|---|---|
+| Clip each delta to a multiple of the served value | An honest first variance can be 9e6 where the initial model has 1 |
+| Clip to the median norm, as for other deltas | One channel of 9e6 sets the norm, so an outlier can still ruin the channels near 1 |
+| Sum unit directions, and scale by the median norm | The same, and a weight above 1 overshoots, so a variance can become negative |
+| Keep each client's delta, and clip each element around its median | Costs up to 24 times the statistics' size, which is small beside a model |
+
+Only the last was built. It needs no scale, and its result lies within the reported values.

@@ -203,4 +203,5 @@ func (e *Editor) EraseClient(client grouping.ClientKey) {
 		e.state.Groups[id] = group.clone()
 		e.state.Groups[id].Check.EraseClient(client.GetContributorID())
 	}
+	e.eraseStatistics(client)
 }

@@ -14,15 +14,12 @@ import (
 // A client uploads its value minus the served one, so a delta reveals the value only together with its base.
 // A group therefore keeps its served statistics constant for a round, and counts only the updates that were trained
 // from it within that round. The round ends at the first release with MinReleaseClients such clients, and the
-// group then serves the plain mean of their values. A round lasts as long as its clients are stale, so no history
-// is needed. See journal/running-statistics.md.
+// group then serves the clipped mean of their values. A round lasts as long as its clients are stale, so no history is needed.
 const (
-	// statisticsSum names the sum of a round's deltas, in Sums and in a Group. A group without it starts a new round.
-	statisticsSum = "statistics_sum"
-	// maxStatisticsClients bounds the stored contributors of a round, unless MinReleaseClients is larger.
-	maxStatisticsClients = 64
-	// minVarianceRatio bounds the fall of a variance in one round. Without it, the rounding of a quantized delta could give a value below 0.
-	minVarianceRatio = 1.0 / 128
+	// statisticsSum names the slots of a round's deltas, in Sums and in a Group. A group without it starts a new round.
+	statisticsSum = "statistics_slots"
+	// format2StatisticsSum is the unfinished round of release 0.2.0. No outlier can be removed from a sum, so that round starts again.
+	format2StatisticsSum = "statistics_sum"
 )
 
 // statisticsDelta is a Delta of a task with running statistics, which its AddTo leaves out.
@@ -35,16 +32,16 @@ type statisticsDelta interface {
 type statisticsPlan struct {
 	// rounds holds each group's round, with the contributors of this epoch.
 	rounds map[uint64]*grouping.StatisticsRound
-	// isNewRound is keyed by group, and isCounted by update index.
+	// isNewRound is keyed by group, and positions maps the index of a counted update to that of its contributor.
 	isNewRound map[uint64]bool
-	isCounted  map[int]bool
+	positions  map[int]int
 }
 
 func (s *State) planStatistics(updates []grouping.Update) statisticsPlan {
 	if len(s.Layout.Statistics) == 0 {
 		return statisticsPlan{}
 	}
-	plan := statisticsPlan{rounds: map[uint64]*grouping.StatisticsRound{}, isNewRound: map[uint64]bool{}, isCounted: map[int]bool{}}
+	plan := statisticsPlan{rounds: map[uint64]*grouping.StatisticsRound{}, isNewRound: map[uint64]bool{}, positions: map[int]int{}}
 	for id, group := range s.Groups {
 		round := proto.CloneOf(s.Pool.GetSeed(id).GetState().StatisticsRound)
 		// A restore skips versions, in which the original cluster may have served other values.
@@ -53,27 +50,26 @@ func (s *State) planStatistics(updates []grouping.Update) statisticsPlan {
 		}
 		round.LastVersion, plan.rounds[id] = s.Version+1, round
 	}
-	clientLimit := max(maxStatisticsClients, s.Pool.GetConfig().MinReleaseClients)
+	clientLimit := s.countRoundClients()
 	for index, update := range updates {
 		round, contributor := plan.rounds[update.Group], update.Client.GetContributorID()
 		isBaseCurrent := update.BaseGroup == update.Group && !update.IsBaseLagging && update.BaseVersion >= round.FirstVersion
 		if isBaseCurrent && len(round.Contributors) < clientLimit && !slices.Contains(round.Contributors, contributor) {
-			round.Contributors, plan.isCounted[index] = append(round.Contributors, contributor), true
+			round.Contributors, plan.positions[index] = append(round.Contributors, contributor), len(round.Contributors)
 		}
 	}
 	return plan
 }
 
-func (l Layout) countStatistics() (count int) {
-	for _, statistic := range l.Statistics {
-		count += statistic.End - statistic.Begin
-	}
-	return count
+// countRoundClients returns the most contributors of a round. It leaves room for clients that send no value.
+func (s *State) countRoundClients() int {
+	return max(s.Layout.countSlots(), 2*s.Pool.GetConfig().MinReleaseClients)
 }
 
 func (e *Epoch) addStatistics(sums Sums, updateIndex int, delta Delta) {
-	if e.statistics.isCounted[updateIndex] {
-		delta.(statisticsDelta).AddStatisticsTo(sums.AllocateVector(statisticsSum, e.previous.Layout.countStatistics()))
+	if position, isCounted := e.statistics.positions[updateIndex]; isCounted {
+		layout := e.previous.Layout
+		layout.addToSlot(sums.AllocateVector(statisticsSum, layout.countSlotValues()), position, delta.(statisticsDelta))
 	}
 }
 
@@ -84,9 +80,11 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		return nil
 	}
 	if seed.GetState().StatisticsRound = round; isNewRound {
-		group.Vectors[statisticsSum] = make(Values, layout.countStatistics())
+		group.Vectors[statisticsSum] = make(Values, layout.countSlotValues())
+		delete(group.Vectors, format2StatisticsSum)
 	}
-	hasEnoughClients := len(round.Contributors) >= e.previous.Pool.GetConfig().MinReleaseClients
+	minClientCount := e.previous.Pool.GetConfig().MinReleaseClients
+	hasEnoughClients := len(round.Contributors) >= minClientCount
 	// If clients change only the statistics, the optimizer has nothing to release.
 	isReleased := group.Check.CandidateVersion == e.version || hasEnoughClients && seed.GetState().Aggregator.Buffer.Mass == 0
 	if err := group.addToVector(ctx, statisticsSum, 1, sums[statisticsSum]); err != nil || !isReleased && !isNewRound {
@@ -98,32 +96,29 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	}
 	isRoundOver := layout.resetNegativeVariances(model)
 	if !isRoundOver && isReleased && hasEnoughClients {
-		sum, err := group.Vectors[statisticsSum].ReadValues(ctx)
+		slots, err := group.Vectors[statisticsSum].ReadValues(ctx)
 		if err != nil {
 			return err
 		}
-		layout.addMeanDelta(model, sum, len(round.Contributors))
-		isRoundOver = true
+		// A full round ends even if too few of its clients sent a value.
+		isRoundOver = layout.addRobustDelta(model, slots, minClientCount) || len(round.Contributors) >= e.previous.countRoundClients()
 	}
 	if isRoundOver {
 		seed.GetState().StatisticsRound = &grouping.StatisticsRound{FirstVersion: e.version, LastVersion: e.version}
-		group.Vectors[statisticsSum] = make(Values, layout.countStatistics())
+		group.Vectors[statisticsSum] = make(Values, layout.countSlotValues())
 	} else if !isReleased {
 		return nil
 	}
 	return group.serveStatistics(ctx, layout, model, e.version)
 }
 
-// addMeanDelta adds sum / clientCount to the statistics of model.
-func (l Layout) addMeanDelta(model, sum []float32, clientCount int) {
-	for _, statistic := range l.Statistics {
-		values := model[statistic.Begin:statistic.End]
-		for index, base := range values {
-			if values[index] += sum[index] / float32(clientCount); statistic.IsVariance {
-				values[index] = max(values[index], minVarianceRatio*base)
-			}
+// eraseStatistics restarts each round that holds a value of client. The seeds and groups must be clones.
+func (e *Editor) eraseStatistics(client grouping.ClientKey) {
+	for id, group := range e.state.Groups {
+		if state := e.state.Pool.GetSeed(id).GetState(); slices.Contains(state.StatisticsRound.GetContributors(), client.GetContributorID()) {
+			state.StatisticsRound = nil
+			delete(group.Vectors, statisticsSum)
 		}
-		sum = sum[len(values):]
 	}
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -27,6 +28,14 @@ func (c *testTask) getVariance(group uint64) float32 { return c.readVector(group
 // newVarianceUpdates returns the updates of count clients that check in now and measure variance.
 func (c *testTask) newVarianceUpdates(count int, group uint64, variance float32) []testUpdate {
 	return c.newUpdates(count, group, c.GetBase(group), varianceDelta(variance-c.getVariance(group)))
+}
+
+// joinUpdates concatenates two results of newUpdates, and makes their clients distinct.
+func joinUpdates(first, second []testUpdate) []testUpdate {
+	for index := range second {
+		second[index].Client[3] = 1
+	}
+	return slices.Concat(first, second)
 }
 
 func (c *testTask) expectVariance(group uint64, expected float32) {
@@ -87,8 +96,41 @@ func TestStatisticsAreTheMeanOfEnoughDistinctClients(t *testing.T) {
 		c.runEpoch(append(c.newUpdates(20, 1, c.GetBase(2), varianceDelta(0)), repeated...))
 	}
 	c.expectVariance(1, 1)
-	c.runEpoch(c.newVarianceUpdates(19, 1, 2))
-	c.expectVariance(1, (9+19*2)/20.0)
+	c.runEpoch(joinUpdates(c.newVarianceUpdates(10, 1, 2), c.newVarianceUpdates(9, 1, 6)))
+	c.expectVariance(1, (9+10*2+9*6)/20.0)
+}
+
+func TestMinorityCannotMoveStatistics(t *testing.T) {
+	for _, test := range []struct {
+		honestCount, faultyCount int
+		honest, faulty           float32
+	}{{20, 1, 2, 65025}, {3, 2, 2, 1e12}, {4, 1, 9e6, 0}} {
+		c := newVarianceTask(t, 1)
+		c.runEpoch(joinUpdates(c.newVarianceUpdates(test.faultyCount, 1, test.faulty), c.newVarianceUpdates(test.honestCount, 1, test.honest)))
+		c.expectVariance(1, test.honest)
+	}
+}
+
+func TestZeroStatisticsAreNoContribution(t *testing.T) {
+	for _, zeroCount := range []int{2, 4, 100} {
+		c := newVarianceTask(t, 1)
+		c.runEpoch(joinUpdates(c.newVarianceUpdates(3, 1, 7), c.newVarianceUpdates(zeroCount, 1, 1)))
+		c.expectVariance(1, 1)
+		c.runEpoch(c.newVarianceUpdates(20, 1, 7))
+		c.expectVariance(1, 7)
+	}
+}
+
+func TestErasureRemovesUnreleasedStatistics(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	updates := c.newVarianceUpdates(2, 1, 7)
+	c.runEpoch(updates)
+	editor := NewEditor(c.State)
+	editor.EraseClient(updates[1].Client)
+	c.State = editor.GetState()
+	if slots, round := c.readVector(1, statisticsSum), c.Pool.GetSeed(1).GetState().StatisticsRound; slots != nil || round != nil {
+		t.Errorf("the slots are %v and the round is %v, expected neither", slots, round)
+	}
 }
 
 func TestVarianceIsNeverServedNegative(t *testing.T) {

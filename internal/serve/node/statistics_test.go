@@ -10,13 +10,18 @@ import (
 
 // The first two values wait in a named vector, which must outlast garbage collection and a restart of every node.
 func TestRunningMeanIncludesValuesFromBeforeARestart(t *testing.T) {
-	const clientCount = 16
+	const clientCount = 5
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		c.createTaskWithStatistics("w", map[string]api.Statistic{"w": api.StatisticMean})
-		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
-		group := c.contributeUpdate(1, 0, 0).Group
-		c.contributeUpdate(2, 0, 1)
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":5}}`)})
+		contributeValue := func(nodeID uint64, client int) api.Receipt {
+			request := c.prepareUpload(nodeID, 0, client)
+			request.Body = encodeBody(0, 0)
+			return c.sendUpload(nodeID, request)
+		}
+		group := contributeValue(1, 0).Group
+		contributeValue(2, 1)
 		c.flushEpoch(1)
 		c.stopNodes()
 		c.startNodes()
@@ -25,13 +30,11 @@ func TestRunningMeanIncludesValuesFromBeforeARestart(t *testing.T) {
 			c.flushEpoch(1)
 			time.Sleep(startupDuration)
 		}
-		for marker := 2; marker < clientCount; marker++ {
-			c.contributeUpdate(3, 0, marker)
-		}
-		c.flushEpoch(1)
-		for marker, value := range c.readServedModel(group)[:clientCount] {
-			if value != 1.0/clientCount {
-				c.Errorf("element %d of the served mean is %v, expected 1/%d", marker, value, clientCount)
+		for client := 2; client < clientCount; client++ {
+			contributeValue(3, client)
+			c.flushEpoch(1)
+			if actual, expected := c.readServedModel(group)[0], float32((client+1)/clientCount); actual != expected {
+				c.Errorf("after %d clients the served mean is %v, expected %v", client+1, actual, expected)
 			}
 		}
 	})
