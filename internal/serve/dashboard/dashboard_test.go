@@ -49,6 +49,7 @@ var (
 // fakeNode serves the dashboard and fixed replies of the admin API.
 type fakeNode struct {
 	isOverloaded atomic.Bool
+	groups       api.GroupList
 	uploadTiming prometheus.Observer
 }
 
@@ -76,11 +77,13 @@ func (n *fakeNode) startServer(t *testing.T) string {
 			refusals.Add(100)
 			reply = api.NewProblem(api.CodeOverloaded, "node 1 is overloaded")
 		case r.URL.Path == "/v1/groups":
-			reply = testGroups
+			reply = n.groups
+		case r.URL.Path == "/v1/groups/9/history":
+			reply = api.GroupHistory{Group: api.GroupLabel{ID: 9}, Samples: []api.GroupSample{}, Releases: []api.GroupSample{}}
 		case r.URL.RequestURI() == "/v1/events?after=0&limit=3":
 			reply = api.EventList{Events: testEvents}
 		default:
-			reply = api.EventList{}
+			reply = api.EventList{Events: []api.Event{}}
 		}
 		if problem, ok := reply.(*api.Problem); ok {
 			w.Header().Set("Content-Type", "application/problem+json")
@@ -95,7 +98,7 @@ func (n *fakeNode) startServer(t *testing.T) string {
 
 func TestPageShowsClusterState(t *testing.T) {
 	t.Parallel()
-	node := &fakeNode{}
+	node := &fakeNode{groups: testGroups}
 	p := openPage(t, node.startServer(t))
 	p.waitForTexts("#nodes li", "node 1", "node 2 leader", "node 3 unreachable", "node 4 learner")
 	p.waitForTexts("#groups tr", "9 75% 70 3.500 4.250 13% 1.5 h 2 s", "3 pinned 25% 20 – – – 0 s 0 s")
@@ -116,6 +119,22 @@ func TestPageShowsClusterState(t *testing.T) {
 	node.isOverloaded.Store(false)
 	p.waitForTexts("#alarms .error", "Alarm: "+markup)
 	p.waitForTexts("#events b", "settings", "merge", "split")
+}
+
+func TestPageShowsHeldAndPausedReleases(t *testing.T) {
+	t.Parallel()
+	trial := &api.Trial{Version: 40, Verdict: "worse", ClientCount: 12, LossChange: 1.25, StandardError: 0.03}
+	node := &fakeNode{groups: api.GroupList{Groups: []api.Group{
+		{ID: 3, Release: api.Release{State: api.ReleasePaused, Reason: "An operator paused it."}},
+		{ID: 4, Release: api.Release{State: api.ReleaseEvaluating}},
+		{ID: 9, Release: api.Release{State: api.ReleaseHeld, Reason: markup, LastTrial: trial}},
+	}}}
+	p := openPage(t, node.startServer(t))
+	p.waitForTexts("#alarms li:has(a)", "Releases are held in 1 of 3 groups: 9. "+markup, "Releases are paused in 1 of 3 groups: 3. An operator paused it.")
+	p.waitForTexts("#groups td:first-child", "3 paused", "4", "9 held")
+	p.runActions(chromedp.Click("#alarms .error a"))
+	p.waitForTexts("#release p", "Held: "+markup, "Last trial, at version 40: worse. The candidate changed the held-out loss of 12 clients by 1.25 ± 0.03.")
+	p.expectReadableLayout()
 }
 
 func TestHandlerServesOnlyItsAssets(t *testing.T) {

@@ -4,6 +4,7 @@ import { createGroupLink, createHtml, createNumberCell, createTile, getElement, 
 import { renderEvents } from "./events.js";
 import { formatDuration, formatGroupId, formatLoss, formatNumber, formatPercent, formatStatistic, formatTime } from "./format.js";
 import { renderLossChart } from "./loss.js";
+import { describeRelease, getReleaseState } from "./release.js";
 import { computeSizes } from "./table.js";
 
 // selection is null until the group has been read.
@@ -12,6 +13,9 @@ export function renderGroupPage(selection, groups) {
   const live = history && !history.successor && computeSizes(groups).find(({ group }) => group.id === selection.id);
   getElement("group-details").hidden = !history;
   getElement("rename").hidden = getElement("group-tiles").hidden = !live;
+  const release = live && getReleaseState(live.group) && live.group.release;
+  getElement("release-panel").hidden = !release;
+  if (release) setChildren("release", describeRelease(release));
   setChildren("group-state", history ? describeState(selection, live?.group) : []);
   if (!history) return setChildren("group-title", [selection ? `Group ${selection.reference} does not exist in this cluster` : "Waiting for the group's data"]);
 

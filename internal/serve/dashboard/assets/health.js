@@ -2,6 +2,7 @@
 
 import { createHtml, setChildren } from "./elements.js";
 import { formatTime } from "./format.js";
+import { addReleaseAlarms } from "./release.js";
 
 // If isNodeDown is set, status is the last one that the node sent.
 export function renderHeader(status, isNodeDown) {
@@ -22,9 +23,9 @@ function getRole(member, status, isNodeDown) {
   return member.voter ? "follower" : "learner";
 }
 
-export function renderAlarms({ status, readings }, { nodeError, queryError }) {
+export function renderAlarms({ status, readings, groups }, { nodeError, queryError }) {
   const alarms = [];
-  const addAlarm = (severity, title, detail) => alarms.push(createHtml("li", { class: severity }, createHtml("b", {}, title), " ", detail));
+  const addAlarm = (severity, title, ...details) => alarms.push(createHtml("li", { class: severity }, createHtml("b", {}, title), " ", ...details));
   if (nodeError) {
     const age = status ? ` The data below is from ${formatTime(readings.at(-1).clockTime)}.` : "";
     addAlarm("error", "This node does not answer.", `Open the dashboard of another node.${age} (${nodeError})`);
@@ -35,6 +36,7 @@ export function renderAlarms({ status, readings }, { nodeError, queryError }) {
   if (status?.reviewer_paused) {
     addAlarm("warning", "The reviewer is paused.", 'Training continues, but no group is merged, split or retired until "acfl settings resume".');
   }
+  addReleaseAlarms(groups ?? [], addAlarm);
   setChildren("alarms", alarms);
 }
 

@@ -2,6 +2,7 @@
 
 import { createGroupLink, createHtml, createNumberCell, createScale, createSvg, getElement, getGroupColor, setChildren } from "./elements.js";
 import { formatDuration, formatGroupLabel, formatLoss, formatNumber, formatPercent } from "./format.js";
+import { getReleaseState } from "./release.js";
 
 const BAR_WIDTH = 44;
 const LOSS_WIDTH = 64;
@@ -41,7 +42,9 @@ export function renderTable(groups, endedMatches) {
 }
 
 function createGroupCell(label) {
-  return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", {}, label.pinned ? "pinned" : "")));
+  const state = getReleaseState(label);
+  const note = ["held", "paused"].includes(state) ? state : label.pinned ? "pinned" : "";
+  return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", { class: state === "held" ? "bad" : "" }, note)));
 }
 
 function createEndedRow(label) {
