@@ -58,7 +58,7 @@ func (e *Epoch) AddDelta(sums Sums, updateIndex int, delta Delta) {
 
 // CountDeltaSumBytes returns about the most memory that AddDelta allocates in the Sums of one group.
 func (e *Epoch) CountDeltaSumBytes() int {
-	return 4 * (e.previous.newAggregator().CountSumValues() + e.previous.Layout.countStatistics())
+	return 4 * (e.previous.newAggregator().CountSumValues() + e.previous.Layout.countSlotValues())
 }
 
 // stepModel adds the epoch's sums to the group's buffer, and releases it if that was planned.
