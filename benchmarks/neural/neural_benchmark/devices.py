@@ -1,12 +1,12 @@
 """The devices of one worker process, which reach the cluster through the public client."""
 
 import functools
-from collections import Counter
-from dataclasses import replace
 
 import acfl
 from neural_benchmark.experiment import Experiment
 from neural_benchmark.traffic import Round
+
+_Update = tuple[acfl.Assignment, acfl.Parameters, int]
 
 
 class Devices:
@@ -30,25 +30,25 @@ class Devices:
         self._reference = cluster.get_reference()
         self._learners = experiment.create_learners()
         self._test_losses: dict[tuple[int, str, bool], float] = {}
-        self._updates: dict[Round, tuple[acfl.Assignment, acfl.Parameters, int]] = {}
-        self._last_sequences: Counter[int] = Counter()
+        # Unlike a real device, a busy client of a trace can have several rounds in progress.
+        self._busy_clients: dict[int, tuple[acfl.Client, dict[Round, _Update]]] = {}
 
     def run_rounds(self, fetches: list[Round], uploads: list[Round]) -> None:
         """Check in and train for each of fetches, then send the update of each of uploads."""
         for item in fetches:
+            if item.client not in self._busy_clients:
+                self._busy_clients[item.client] = (self._create_client(str(item.client)), {})
+            client, updates = self._busy_clients[item.client]
             learner = self._learners[item.client]
-            signature = learner.compute_signature(self._reference, {})
             evaluate = functools.partial(learner.evaluate, config={})
-            with self._create_client(str(item.client)) as client:
-                assignment = client.check_in(signature, evaluate if self._reports_losses else None)
-            self._updates[item] = (assignment, *learner.train(assignment.training_parameters, {}))
+            signature = learner.compute_signature(self._reference, {})
+            assignment = client.check_in(signature, evaluate if self._reports_losses else None)
+            updates[item] = (assignment, *learner.train(assignment.training_parameters, {}))
         for item in uploads:
-            assignment, trained, example_count = self._updates.pop(item)
-            # Unlike a real device, a busy client of a trace can have overlapping rounds.
-            assignment = replace(assignment, last_sequence=self._last_sequences[item.client])
-            with self._create_client(str(item.client)) as client:
-                receipt = client.upload(assignment, trained, example_count)
-            self._last_sequences[item.client] = receipt.sequence
+            client, updates = self._busy_clients[item.client]
+            client.upload(*updates.pop(item))
+            if not updates:
+                self._busy_clients.pop(item.client)[0].close()
 
     def evaluate_clients(
         self, indexes: list[int], should_fine_tune: bool
