@@ -79,6 +79,24 @@ groups:
           summary: The {{ $labels.store }} store of node {{ $labels.instance }} had disk errors.
           description: Check the free space and the health of its disk.
 
+      - alert: AcflDiskHeadroomLow
+        expr: |
+          min_over_time(acfl_storage_available_bytes{store="payload"}[10m]) - 1.1 * acfl_storage_reserved_bytes
+          < 2 * max_over_time(acfl_storage_live_bytes[10m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of node {{ $labels.instance }} would limit the present upload rate if a zone failed, or does so already.
+          description: Enlarge it; docs/operations.md has the formula. Nothing is lost, since the cluster refuses what does not fit.
+
+      - alert: AcflMemoryHeadroomLow
+        expr: max_over_time(process_resident_memory_bytes[10m]) > 0.7 * acfl_memory_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} uses over 70% of its memory, and needs more while other nodes are down.
+          description: Add memory; docs/operations.md has the formula.
+
       - alert: AcflGroupWorseThanLocal
         expr: |
           max by (group) (acfl_group_worse_than_local_share) > 0.5

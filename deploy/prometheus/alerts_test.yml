@@ -17,6 +17,11 @@ tests:
       - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="+Inf"}', values: 0+100x450}
       - {series: 'acfl_http_requests_total{route="upload",code="200"}', values: 0+100x450}
       - {series: 'acfl_http_requests_total{route="upload",code="503"}', values: 0+1x30 40+10x420}
+      - {series: 'acfl_storage_available_bytes{store="payload"}', values: 4000x30 3000x420}
+      - {series: 'acfl_storage_reserved_bytes{store="payload"}', values: 2000x450}
+      - {series: 'acfl_storage_live_bytes{store="payload"}', values: 500x450}
+      - {series: process_resident_memory_bytes, values: 3000x30 6000x420}
+      - {series: acfl_memory_limit_bytes, values: 8000x450}
       - {series: acfl_storage_write_failures_total, values: 0x450}
       - {series: acfl_storage_read_failures_total, values: 0x30 1+1x420}
       - {series: 'acfl_group_worse_than_local_share{group="1"}', values: 0.1x30 0.9x420}
@@ -43,6 +48,8 @@ tests:
           - {labels: '{alertname="AcflSlowAcknowledgments"}', value: 1}
           - {labels: '{alertname="AcflUploadsRefused"}', value: 1}
           - {labels: '{alertname="AcflStorageFailures"}', value: 1}
+          - {labels: '{alertname="AcflDiskHeadroomLow"}', value: 1}
+          - {labels: '{alertname="AcflMemoryHeadroomLow"}', value: 1}
           - {labels: '{alertname="AcflGroupWorseThanLocal"}', value: 1}
           - {labels: '{alertname="AcflGroupNotLearning"}', value: 2}
           - {labels: '{alertname="AcflReleaseHeld"}', value: 1}

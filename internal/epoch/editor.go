@@ -30,7 +30,7 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 		NextSeedId: sealed.view.Catalog.NextSeedId,
 		Tallies:    advanced.Tallies,
 	}
-	intents := d.reviewer.collectIntents(ctx)
+	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.
 	operations := d.Ledger.GetView().Control.PendingOperations
 	if len(intents)+len(operations) == 0 {

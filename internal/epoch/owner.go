@@ -200,6 +200,9 @@ func (e *sealedEpoch) advanceSeed(ctx context.Context, id uint64, sums engine.Su
 	if err != nil {
 		return nil, err
 	}
+	if group, err = batch.ArchiveFormerModels(ctx, e.state, group); err != nil {
+		return nil, err
+	}
 	var centroidDigest []byte
 	if slices.Equal(seed.Centroid, e.state.Pool.GetSeed(id).Centroid) {
 		centroidDigest = e.view.FindSeed(id).Centroid

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
@@ -51,10 +52,10 @@ func newBackgroundReviewer() *backgroundReviewer {
 	return &backgroundReviewer{reviewer: review.New(rand.Uint64())}
 }
 
-// startReview takes the samples of an epoch that was just published, and starts a review unless one is running.
+// startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
 func (b *backgroundReviewer) startReview(state *catalog.State, published *sealedEpoch, samples []*epochpb.Sample) error {
-	b.intents = nil
-	if err := b.queueSamples(published, samples); err != nil || b.result != nil {
+	_, b.intents = splitIntents(b.intents, published.getModelEditLimit())
+	if err := b.queueSamples(published, samples); err != nil || b.result != nil || len(b.intents) > 0 {
 		return err
 	}
 	result := make(chan []grouping.Intent, 1)
@@ -76,6 +77,24 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 		}
 	})
 	return nil
+}
+
+// getModelEditLimit returns how many merges, splits and retirements the epoch carries out. Each writes about as much as
+// a release, and all of it from the leader, so the dozens of merges of a new task would otherwise stall one epoch.
+func (e *sealedEpoch) getModelEditLimit() int {
+	return e.state.CountMaxReleases(catalog.ConvertToSeconds(e.view.Control.Sealed.ElapsedMilliseconds))
+}
+
+// splitIntents cuts intents before the first one that would exceed modelEditLimit.
+func splitIntents(intents []grouping.Intent, modelEditLimit int) (current, later []grouping.Intent) {
+	for index, intent := range intents {
+		if intent.Type == api.EventMerge || intent.Type == api.EventSplit || intent.Type == api.EventRetire {
+			if modelEditLimit--; modelEditLimit < 0 {
+				return intents[:index], intents[index:]
+			}
+		}
+	}
+	return intents, nil
 }
 
 // getSampleLimit returns the number of signatures that fill maxQueuedSampleBytes.

@@ -14,14 +14,18 @@ const (
 	releaseBytesPerSecond = 4 << 20
 )
 
+// CountMaxReleases returns the number of models that an epoch of that duration may release.
+func (s *State) CountMaxReleases(durationSeconds float64) int {
+	return int(math.Ceil(max(minReleaseBytes, releaseBytesPerSecond*durationSeconds) / float64(4*s.Layout.ParameterCount)))
+}
+
 // planReleases selects the releasable groups that have waited longest. The others stay due.
 func (e *Epoch) planReleases() {
 	s := e.previous
-	budgetBytes := max(minReleaseBytes, releaseBytesPerSecond*(e.taskTime-s.TaskTime))
 	ids := slices.SortedFunc(maps.Keys(s.Groups), func(left, right uint64) int {
 		return cmp.Or(cmp.Compare(s.Groups[left].Check.CandidateVersion, s.Groups[right].Check.CandidateVersion), cmp.Compare(left, right))
 	})
-	maxCount := int(math.Ceil(budgetBytes / float64(4*s.Layout.ParameterCount)))
+	maxCount := s.CountMaxReleases(e.taskTime - s.TaskTime)
 	e.isReleasePlanned = map[uint64]bool{}
 	for _, id := range ids {
 		if batch := e.batches[id]; (batch.IsReleasable() || batch.LacksClients()) && len(e.isReleasePlanned) < maxCount {

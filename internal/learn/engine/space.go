@@ -1,12 +1,10 @@
 package engine
 
-import "math"
-
 // These count the model-sized vectors that StepSeed computes for a group that buffers its updates, and for one that is released.
-// Each includes the model that a trial can release.
+// Each includes the model that a trial can release, and the second the former candidate, which a node stores anew.
 const (
 	bufferedVectorCount = 2
-	releasedVectorCount = 5
+	releasedVectorCount = 6
 )
 
 // BoundEpochBytes returns the most bytes of vectors that StepSeed computes, for all seeds together, in an epoch of that duration.
@@ -15,7 +13,7 @@ func (s *State) BoundEpochBytes(durationSeconds float64) int {
 	layout := s.Layout
 	// The short vectors of a group have a value for each row or statistic, and there are no more of them than of the long ones.
 	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + layout.countStatistics())
-	releaseCount := min(len(s.Groups), int(math.Ceil(max(minReleaseBytes, releaseBytesPerSecond*durationSeconds)/float64(4*layout.ParameterCount))))
+	releaseCount := min(len(s.Groups), s.CountMaxReleases(durationSeconds))
 	vectorCount := releasedVectorCount*releaseCount + bufferedVectorCount*(len(s.Groups)-releaseCount)
 	return vectorCount*vectorBytes + len(s.Pool.ListSeeds())*4*layout.SignatureSize
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -205,6 +206,11 @@ func (d *daemon) registerMetrics() {
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "acfl_build_info", Help: "Always 1; the label is the running version.", ConstLabels: prometheus.Labels{"version": d.Version},
 	}).Set(1)
+	if limitBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		factory.NewGauge(prometheus.GaugeOpts{
+			Name: "acfl_memory_limit_bytes", Help: "The memory of this process's cgroup, or else of its machine, at start-up.",
+		}).Set(float64(limitBytes))
+	}
 	d.reloadFailures = factory.NewCounter(prometheus.CounterOpts{
 		Name: "acfl_reload_failures_total", Help: "SIGHUP reloads that found an invalid file.",
 	})

@@ -31,8 +31,8 @@ const (
 	maxCacheBytes = 256 << 20
 	// segmentBytes gives a large blob a file of its own, which is removed without compaction once the blob is collected.
 	segmentBytes = 1 << 20
-	// maxGarbageFraction bounds disk use at twice the live bytes, plus recent writes.
-	maxGarbageFraction   = 0.5
+	// maxGarbageFraction bounds disk use at 4/3 of the live bytes, plus recent writes.
+	maxGarbageFraction   = 0.25
 	maxConcurrentRepairs = 16
 	// loadTimeout bounds a load that is shared by callers with different contexts.
 	loadTimeout = 30 * time.Second

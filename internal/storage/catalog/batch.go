@@ -52,7 +52,7 @@ func (b *Batch) addVector(values []float32) ([]byte, error) {
 	if b.vectorDigests == nil {
 		b.vectorDigests = map[sliceIdentity][]byte{}
 	}
-	b.vectorDigests[identity] = b.addBlob(encodeVector(values))
+	b.vectorDigests[identity] = b.addBlob(encodeVector(vectorHeader, values))
 	return b.vectorDigests[identity], nil
 }
 

@@ -24,7 +24,7 @@ const (
 
 // GetServedModel returns the trainable tensors that clients of group, a group of state, receive.
 func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerpb.Seed, encoding api.Encoding) (model api.Model, err error) {
-	served := newModelSource(state, blobVector{s, group.ServedModel}, encoding)
+	served := newModelSource(state, blobVector{store: s, digest: group.ServedModel}, encoding)
 	if encoding == api.EncodingPacked {
 		model, err = s.getDifferenceFromCheckpoint(ctx, state, group, served)
 	}
@@ -43,7 +43,7 @@ func (s *Store) getDifferenceFromCheckpoint(ctx context.Context, state *State, g
 		if checkpoint.Merged != nil {
 			continue
 		}
-		base := newModelSource(state, blobVector{s, checkpoint.ServedModel}, api.EncodingPacked)
+		base := newModelSource(state, blobVector{store: s, digest: checkpoint.ServedModel}, api.EncodingPacked)
 		baseBody, err := s.getBaseBody(ctx, state, base)
 		if err != nil || 8*float64(len(baseBody)) < minBaseBitsPerParameter*float64(state.Task.ParameterCount) {
 			return api.Model{}, err

@@ -20,6 +20,8 @@ import (
 type blobVector struct {
 	store  *Store
 	digest []byte
+	// isDownloadable is set if the vector was decoded from such a name, and so is whole on every node.
+	isDownloadable bool
 }
 
 func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
@@ -52,25 +54,28 @@ func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed) ([]*g
 }
 
 func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {
-	return engine.SavedSeed{ID: record.Id, State: record.State, Centroid: blobVector{s, record.Centroid}}
+	return engine.SavedSeed{ID: record.Id, State: record.State, Centroid: blobVector{store: s, digest: record.Centroid}}
 }
 
 func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *engine.Group {
 	group := &engine.Group{
-		Vectors:        map[string]engine.Vector{engine.ReleasedSum: blobVector{s, record.WorkingModel}, engine.ServedModel: blobVector{s, record.ServedModel}},
+		Vectors: map[string]engine.Vector{
+			engine.ReleasedSum: blobVector{store: s, digest: record.WorkingModel},
+			engine.ServedModel: blobVector{store: s, digest: record.ServedModel, isDownloadable: true},
+		},
 		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion, Check: checkState,
 	}
 	// A record omits a candidate that is the served model.
 	group.Vectors[engine.CandidateModel] = group.Vectors[engine.ServedModel]
 	for _, vector := range record.Vectors {
-		group.Vectors[vector.Name] = blobVector{s, vector.Digest}
+		group.Vectors[vector.Name] = blobVector{store: s, digest: vector.Digest, isDownloadable: engine.IsDownloadable(vector.Name)}
 	}
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
-			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedModel: blobVector{s, stored.ServedModel},
+			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedModel: blobVector{store: s, digest: stored.ServedModel},
 		}
 		if stored.Merged != nil {
-			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), ServedModel: blobVector{s, stored.Merged.ServedModel}}
+			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), ServedModel: blobVector{store: s, digest: stored.Merged.ServedModel}}
 			if stored.Successor != nil {
 				checkpoint.Fold.Successor = new(s.decodeSavedSeed(stored.Successor))
 			}
