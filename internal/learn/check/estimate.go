@@ -13,7 +13,7 @@ const (
 	// excluded. It is 4 standard deviations of a normal distribution.
 	outlierDeviations = 6
 	// maxOutlierShare bounds the excluded differences, so that a large minority of a group is not ignored as false.
-	maxOutlierShare = 1.0 / 3
+	maxOutlierShare = 0.25
 )
 
 // Estimate summarizes the clients' loss differences for one model.

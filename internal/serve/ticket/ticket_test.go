@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -30,5 +31,19 @@ func TestVerify(t *testing.T) {
 		modified := []byte(text)
 		modified[index] ^= 1
 		expectInvalid("modified", Keys{oldKey}, string(modified), "task", "client")
+	}
+}
+
+func TestKindsAreNotInterchangeable(t *testing.T) {
+	keys, upload := Keys{[]byte("key")}, Ticket{Base: engine.Base{Group: 7, IsLagging: true, IsEvaluator: true}}
+	evaluation := Evaluation{Request: check.Request{Group: 7, Trial: 9, Comparison: 3, Neighbor: 2, TaskTime: 1.5}, IssueTimeUnixSeconds: 13}
+	uploadText, evaluationText := require.Value(keys.Sign(upload, "task", "client")), require.Value(keys.SignEvaluation(evaluation, "task", "client"))
+	if require.Value(keys.Verify(uploadText, "task", "client")) != upload || require.Value(keys.VerifyEvaluation(evaluationText, "task", "client")) != evaluation {
+		t.Error("a verified ticket differs from the signed one")
+	}
+	_, uploadErr := keys.Verify(evaluationText, "task", "client")
+	_, evaluationErr := keys.VerifyEvaluation(uploadText, "task", "client")
+	if !errors.Is(uploadErr, ErrInvalid) || !errors.Is(evaluationErr, ErrInvalid) {
+		t.Errorf("exchanged tickets gave %v and %v, expected ErrInvalid", uploadErr, evaluationErr)
 	}
 }

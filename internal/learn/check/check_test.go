@@ -1,0 +1,191 @@
+package check
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+const testServedLoss = 4
+
+func newTrialState() *State { return &State{Trial: &Trial{Version: 7}} }
+
+func newReport(client int, differences ...float64) Report {
+	report := Report{Request: Request{Trial: 7}, Client: uint64(client), ServedLoss: testServedLoss}
+	for _, difference := range differences {
+		report.Losses = append(report.Losses, float32(testServedLoss+difference))
+	}
+	return report
+}
+
+// runTrial adds one report at a time, until the trial ends.
+func runTrial(state *State, getReport func(client int) Report) *Result {
+	state.Trial = newTrialState().Trial
+	for client := 0; ; client++ {
+		state.AddReport(getReport(client), 0)
+		if result := state.DecideTrial(0, 8, 0); result != nil {
+			return result
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	for name, test := range map[string]struct {
+		differences []float64
+		expected    *Result
+	}{
+		"gain":       {[]float64{-0.01, -0.02, -0.03}, &Result{Verdict: Result_VERDICT_PASSED, Fraction: 1, ClientCount: 5}},
+		"overshoot":  {[]float64{-0.01, -0.02, 0.1}, &Result{Verdict: Result_VERDICT_PASSED, Fraction: 0.5, ClientCount: 5}},
+		"spike":      {[]float64{-0.01, 0.3, 2}, &Result{Verdict: Result_VERDICT_PASSED, Fraction: 0.25, Diverged: true, ClientCount: 5}},
+		"small rise": {[]float64{0.01, 0.02, 0.03}, &Result{Verdict: Result_VERDICT_WORSE, ClientCount: 5}},
+		"not finite": {[]float64{math.Inf(-1), math.Inf(1), math.NaN()}, &Result{Verdict: Result_VERDICT_WORSE, Diverged: true, ClientCount: 5}},
+		"no change":  {[]float64{0, 0, 0}, &Result{ClientCount: maxClientCount}},
+	} {
+		result := runTrial(&State{}, func(client int) Report { return newReport(client, test.differences...) })
+		if result.LossChange, result.StandardError, result.Version = 0, 0, 0; !proto.Equal(result, test.expected) {
+			t.Errorf("%s: got %v, expected %v", name, result, test.expected)
+		}
+	}
+}
+
+func TestFalseReportsPassNoneOfManyBadCandidates(t *testing.T) {
+	for _, falseDifference := range []float64{-1e9, -0.01} {
+		random, state := rand.New(rand.NewPCG(1, 2)), &State{}
+		for index := range 4000 {
+			result := runTrial(state, func(client int) Report {
+				if random.IntN(5) == 0 {
+					return newReport(client, falseDifference, falseDifference, falseDifference)
+				}
+				rise := 0.1 + 0.02*random.NormFloat64()
+				return newReport(client, rise/4, rise/2, rise)
+			})
+			if result.Verdict == Result_VERDICT_PASSED {
+				t.Fatalf("false differences of %v passed bad candidate %d: %v", falseDifference, index, result)
+			}
+		}
+	}
+}
+
+func TestPassRates(t *testing.T) {
+	const trialCount, deviation = 2000, 0.02
+	for name, test := range map[string]struct{ change, falseShare, falseChange, minRate, maxRate float64 }{
+		"slightly worse":               {change: 0.005, maxRate: 0.05},
+		"better, despite huge reports": {change: -0.02, falseShare: 0.2, falseChange: 1e9, minRate: 0.85, maxRate: 1},
+		"far worse for 45% of clients": {change: -0.05, falseShare: 0.45, falseChange: 1, maxRate: 0.25},
+	} {
+		random, passedCount := rand.New(rand.NewPCG(1, 2)), 0
+		for range trialCount {
+			result := runTrial(&State{}, func(client int) Report {
+				change := test.change + deviation*random.NormFloat64()
+				if random.Float64() < test.falseShare {
+					change = test.falseChange
+				}
+				return newReport(client, change/4, change/2, change)
+			})
+			if result.Verdict == Result_VERDICT_PASSED {
+				passedCount++
+			}
+		}
+		if rate := float64(passedCount) / trialCount; rate < test.minRate || rate > test.maxRate {
+			t.Errorf("%s: %.3f of the trials passed, expected %v to %v", name, rate, test.minRate, test.maxRate)
+		}
+	}
+}
+
+func TestOnlyTheFirstTimelyReportOfAClientCounts(t *testing.T) {
+	state, late := newTrialState(), newReport(2, -1, -1, -1)
+	late.Trial--
+	for _, report := range []Report{newReport(1, 1, 1, 1), newReport(1, -1, -1, -1), late, newReport(3, -1)} {
+		state.AddReport(report, 0)
+	}
+	if votes := state.Trial.Votes; len(votes) != 1 || votes[0].Differences[0] != 1 {
+		t.Errorf("the votes are %v, expected only the first", votes)
+	}
+	if request := state.BuildRequest(1, 1, 0); request.CountModels() != 0 {
+		t.Errorf("a client that has voted gets the request %+v, expected no model", request)
+	}
+}
+
+func TestSmallGroupEndsItsTrials(t *testing.T) {
+	state := newTrialState()
+	for client := range 2 {
+		state.AddReport(newReport(client, -1, -1, -2), 0)
+	}
+	if result := state.DecideTrial(0, 8, timeoutSeconds); result != nil {
+		t.Errorf("two clients decided before the timeout: %v", result)
+	}
+	if result := state.DecideTrial(0, 8, timeoutSeconds+1); result.GetFraction() != 1 {
+		t.Errorf("the result after the timeout is %v, expected the fraction 1", result)
+	}
+	if result := runTrial(state, func(index int) Report { return newReport(index%6+index/100*index, 0, 0, 0) }); result.ClientCount != 6 {
+		t.Errorf("the result is %v, expected the repeats of 6 clients to end the trial", result)
+	}
+}
+
+func TestInstantReportsWaitForTypicalClients(t *testing.T) {
+	const latencySeconds = 60
+	state := newTrialState()
+	for index := range 200 {
+		state.AddReport(Report{}, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
+	}
+	for client := range 5 {
+		state.AddReport(newReport(client, -1, -1, -2), latencySeconds)
+	}
+	if result := state.DecideTrial(0, 8, 1.5*latencySeconds); result != nil {
+		t.Errorf("the trial ended before twice the median latency: %v", result)
+	}
+	if state.DecideTrial(0, 8, 2.5*latencySeconds) == nil {
+		t.Errorf("the trial is still open; the median latency is %v, expected %d", state.MedianLatency, latencySeconds)
+	}
+}
+
+func TestEraseClientRemovesItsVotes(t *testing.T) {
+	state := newTrialState()
+	state.Comparison = &Comparison{Version: 3}
+	for client := range 2 {
+		report := newReport(client, 1, 1, 1, 1)
+		report.Comparison = 3
+		state.AddReport(report, 0)
+	}
+	state.EraseClient(0)
+	state = require.Value(UnmarshalState(MarshalState(state), 0))
+	for _, votes := range [][]*Vote{state.Trial.Votes, state.Comparison.Votes} {
+		if len(votes) != 1 || votes[0].Client != 1 {
+			t.Errorf("the votes are %v, expected only that of client 1", votes)
+		}
+	}
+}
+
+func TestSampleFitsTheBudgetAndFavorsQuietGroups(t *testing.T) {
+	task, states := Traffic{ClientCount: 2_000_000, GroupCount: 50}, make([]State, 50)
+	for rank := range states {
+		for epoch := range 20 {
+			states[rank].RecordEpoch(1500/(rank+1), 10, float64(10*epoch+10))
+		}
+		task.UpdatesPerSecond += states[rank].UpdatesPerSecond
+	}
+	var sampledPerSecond float64
+	for rank := range states {
+		sampledPerSecond += states[rank].UpdatesPerSecond * states[rank].ComputeSampledShare(task)
+	}
+	if quietShare := states[49].ComputeSampledShare(task); math.Abs(sampledPerSecond-16.8) > 0.1 || quietShare < 0.06 {
+		t.Errorf("%.1f check-ins a second are sampled, expected 16.8; the quietest group has the share %.3f, expected 0.06 or more", sampledPerSecond, quietShare)
+	}
+	if task.ClientCount = 79; states[0].ComputeSampledShare(task) != 1 {
+		t.Error("a task of 79 clients does not ask all of them")
+	}
+}
+
+func TestClientCannotRaiseItsChanceOfBeingSampled(t *testing.T) {
+	for applicant, expected := range map[Applicant]bool{
+		{Draw: 0.02, Balance: 1}: true, {Draw: 0.03, Balance: 1}: false, {Draw: 0.02, Balance: 1, HasReported: true}: false, {Draw: 0.02, Balance: 0.25}: false,
+	} {
+		if actual := applicant.IsSampled(0.025); actual != expected {
+			t.Errorf("IsSampled of %+v is %t, expected %t", applicant, actual, expected)
+		}
+	}
+}
