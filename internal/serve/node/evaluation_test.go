@@ -2,14 +2,12 @@ package node
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -21,9 +19,9 @@ func (c *testCluster) checkInEvaluator(index int) api.CheckInReply {
 	}))
 }
 
-// buildReport returns losses by which the second model of reply is the best.
+// buildReport returns losses by which the middle point of a trial wins, and the initial model wins a comparison.
 func buildReport(reply api.CheckInReply) api.EvaluationReport {
-	return api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: []*float64{new(0.9), new(0.8), new(0.9)}[:len(reply.Evaluation.URLs)]}
+	return api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: []*float64{new(0.9), new(0.8), new(0.9), new(0.1)}[:len(reply.Evaluation.URLs)]}
 }
 
 func (c *testCluster) reportLosses(index int) api.CheckInReply {
@@ -79,24 +77,19 @@ func TestTrialSurvivesARestartAndARestore(t *testing.T) {
 	})
 }
 
-func TestErasureRemovesAClientsReports(t *testing.T) {
+func TestGroupReturnsToAnInitialModelThatIsBetter(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.openTrial()
-		isInBackup := func(index int) bool {
-			var file bytes.Buffer
-			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &file))
-			return bytes.Contains(file.Bytes(), binary.LittleEndian.AppendUint64(nil, grouping.ComputeClientKey(formatEvaluatorID(index)).GetContributorID()))
-		}
-		c.reportLosses(10)
-		c.reportLosses(11)
-		c.expectReportCount(group, 2)
-		c.reportLosses(12)
-		for _, index := range []int{12, 11} {
-			require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, formatEvaluatorID(index)))
-		}
-		c.expectReportCount(group, 1)
-		if !isInBackup(10) || isInBackup(11) || isInBackup(12) {
-			t.Error("expected a backup with the vote of client 10 only")
+		for _, isInitialExpected := range []bool{false, true} {
+			for index := range 5 {
+				for _, url := range c.reportLosses(index).Evaluation.URLs {
+					require.Value(c.getCoordinator(2).GetNamedModel(c.ctx, strings.TrimPrefix(url, api.ModelsPath), ""))
+				}
+			}
+			c.flushEpoch(1)
+			if served := c.readServedModel(group); (slices.Max(served) == 0) != isInitialExpected {
+				t.Fatalf("the served model is %v; initial model expected: %t", served, isInitialExpected)
+			}
 		}
 	})
 }

@@ -137,14 +137,11 @@ func formatNameStem(view *ledger.View, vector engine.Vector) string {
 	return fmt.Sprintf("%.16s-%.16x", view.Control.Task.Id, identifyVector(vector))
 }
 
-// initialModel is the engine.Vector of the task's reference model, which has no blob of its own.
-type initialModel struct{ engine.Values }
-
 // identifyVector returns a digest that determines, within the task, the values of a downloadable model.
 func identifyVector(vector engine.Vector) []byte {
 	var digest blob.Digest
 	switch vector := vector.(type) {
-	case initialModel:
+	case engine.Values: // Only the initial model of a decoded state has no blob.
 	case engine.Point:
 		digest = blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
 	default:

@@ -132,7 +132,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	}
 	state.State = &engine.State{
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.Clients,
-		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups, InitialModel: initialModel{state.Task.InitialParameters},
+		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups, InitialModel: engine.Values(state.Task.InitialParameters),
 	}
 	for _, record := range view.Catalog.Seeds {
 		if err := state.MigrateSeed(ctx, record.Id, record.State, record.AppliedUpdateCount); err != nil {
