@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -19,17 +21,16 @@ const (
 	maintenanceTimeout    = 5 * time.Minute
 	maintenanceRetryDelay = 200 * time.Millisecond
 	scrubInterval         = 10 * time.Minute
-	// repairInterval is how long a dispersed blob must last to be worth a repair. Those of a busy group are replaced sooner.
-	repairInterval = 2 * time.Minute
-	// A repair adds only margin, so it pauses for pausePerRepair times its duration, and leaves the links to requests.
-	pausePerRepair = 9
+	// A repair adds only margin, so after a burst it leaves the links to requests. A zone that returns lacks gigabytes.
+	repairBytesPerSecond = 8 << 20
+	repairBurstBytes     = 64 << 20
 )
 
 // Maintain follows the ledger until ctx ends. For each new version it decodes the catalog,
 // fetches missing blobs and collects garbage.
 func (s *Store) Maintain(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.collectAfterPublications, s.prepareVersions, s.repairPeriodically, s.scrubPeriodically} {
+	for _, loop := range []func(context.Context){s.collectAfterPublications, s.prepareVersions, s.repairBlobs, s.scrubPeriodically} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -52,24 +53,35 @@ func (s *Store) prepareVersions(ctx context.Context) {
 	}
 }
 
-// repairPeriodically fetches the dispersed blobs of which this node has no fragment. It leaves the reserve for publication free.
-func (s *Store) repairPeriodically(ctx context.Context) {
+// repairBlobs fetches the dispersed blobs of which this node has no fragment. An owner replaces
+// the vectors of a busy group in every epoch, so only those that outlast one are worth a repair.
+func (s *Store) repairBlobs(ctx context.Context) {
+	limiter := rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)
 	var previous []blob.Digest
-	for syncutil.Sleep(ctx, repairInterval) {
-		view := s.ledger.GetView()
+	for view, err := s.ledger.WaitForVersion(ctx, 0); err == nil; view, err = s.ledger.WaitForVersion(ctx, view.Catalog.Version+1) {
 		_, dispersed := listDigests(view)
-		absent := s.blobs.SelectAbsent(dispersed)
-		for _, digest := range absent {
-			if !slices.Contains(previous, digest) || s.payloads.CheckWritable() != nil {
-				continue
+		for _, digest := range s.blobs.SelectAbsent(dispersed) {
+			// A repair must not take the space that is reserved for publication.
+			if ctx.Err() != nil || s.ledger.GetView().Catalog != view.Catalog || s.payloads.CheckWritable() != nil {
+				break
 			}
-			startTime := time.Now()
-			// A blob that fails is either replaced by now, or tried again in the next round.
-			_ = s.blobs.Ensure(ctx, view.Catalog.Version, []blob.Digest{digest}, view.Control.Voters)
-			syncutil.Sleep(ctx, pausePerRepair*time.Since(startTime))
+			if slices.Contains(previous, digest) {
+				if err := s.repairBlob(ctx, view, digest, limiter); err != nil {
+					s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
+				}
+			}
 		}
-		previous = absent
+		previous = dispersed
 	}
+}
+
+func (s *Store) repairBlob(ctx context.Context, view *ledger.View, digest blob.Digest, limiter *rate.Limiter) error {
+	data, err := s.blobs.Get(ctx, digest, view.Control.Voters)
+	if err != nil {
+		return err
+	}
+	err = s.blobs.Ensure(ctx, view.Catalog.Version, []blob.Digest{digest}, view.Control.Voters)
+	return errors.Join(err, limiter.WaitN(ctx, min(len(data), repairBurstBytes)))
 }
 
 // waitAfterFailure logs the failure only if the version is current. A node that is
