@@ -43,6 +43,27 @@ The costs:
 - The signature comes from the data that `evaluate` uses, usually the smaller part.
 - `evaluate` must be deterministic. Dropout would swamp a difference, so two evaluations are compared first.
 
+## Too little validation data
+
+Finite differences merged communities with conflicting labels. The experiment: 30 clients in three label-shifted communities, a LeNet on smooth 32x32 images,
+160 training and 40 validation examples, 10 rounds on a node of 0.2.0. A run passes if each community is exactly one group.
+
+| Signature | Values | Runs that pass | Size effect |
+|---|---|---|---|
+| Finite differences on the validation data | 256 | 0 of 6 | 0.03 |
+| The exact gradient on the validation data | 256; 4,096 | 0 of 4; 0 of 4 | |
+| The exact gradient on the training data | 256; 4,096 | 4 of 4; 4 of 4 | |
+| Delta of `fit`, of unit length | 4,096 | 4 of 4 | 0.46 |
+| Gradients recorded during `fit` (chosen) | 256 | 11 of 12 | 0.02 |
+
+The length of the signature was a wrong suspect: only the data matters. In the one run that failed, 28 of 30 clients were in a group of their own community, and there was a fourth group.
+
+Only `fit` sees the training data, and its result depends on the step count. So a `TorchFunctionMode` observes `Tensor.backward` during one `fit`, sums the losses and gradients, and hands the optimizer zeros.
+It finds each weight's name by its values. The result is again the gradient of the log of the loss, so it has the same mean as the finite differences, unless training mode changes the model, as BatchNorm does.
+It equalled the plain loop's within 2e-7 with `torch.compile`, `GradScaler`, a hand-written SGD step, float64, a sparse embedding and a proximal term. It misses `torch.autograd.backward(loss)`.
+
+Other frameworks keep the finite differences, and with them this fault. The delta of `fit` would exchange it for a split by size.
+
 ## Against Flower's own class
 
 Tried with `flwr.client.NumPyClient` from the source of Flower 1.28.0, on Python 3.10 and a 3-node cluster. The client was a

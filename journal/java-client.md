@@ -28,3 +28,15 @@ The intended scenario failed for each.
 
 **A wrong guess.** A request's `Connection: close` does not keep the JDK from pooling the connection; the reply's does. Nodes send it.
 Against a test server that did not, one attempt failed on a closed connection.
+
+**Interrupts.** The caller's thread read the reply body, and Android's stream clears the interrupt status before it throws, so the retry loop saw a network failure.
+Treating `InterruptedIOException` as an interrupt was rejected: timeouts have that type too, and a blocked read would still wait for its timeout. The worker thread now makes every blocking call.
+OkHttp 3.13 with Okio 1.16 keeps the status, so it did not reproduce the fault; `SenderTest` and `ClientTest` pass on it. A test stream that clears the status does reproduce it.
+
+**Malformed replies and damaged state.** These were reported for Python. Written as conformance scenarios, they also failed elsewhere.
+
+| Client | Fault |
+|---|---|
+| Python | It resent a damaged outbox, used a damaged reference, and raised `AttributeError` for a header that is not an object. |
+| Go | It resent a damaged outbox, accepted a NaN model and the task `{}`, and read a model of 96 MiB. |
+| Java | It accepted a frozen tensor of another shape. |

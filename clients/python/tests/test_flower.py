@@ -157,6 +157,16 @@ def test_random_evaluation_is_rejected(reference):
         compute_finite_differences(numpy_client, reference)
 
 
+def test_adam_is_prepared_only_inside_learner(reference):
+    numpy_client = create_client(0, 50)
+    start = reference.parameters["0"].copy()
+    trained, _ = FlowerLearner(numpy_client).train(reference.parameters, {"lr": 0.02})
+    plain, _, _ = numpy_client.fit(list(reference.parameters.values()), {"lr": 0.02})
+    # The first step of plain Adam moves every element by the learning rate.
+    assert np.abs(plain[0] - start).min() > 0.019
+    assert 0.005 < np.median(np.abs(trained["0"] - start)) < 0.015
+
+
 def test_round_uploads_result_of_fit(cluster, reference):
     learner = FlowerLearner(create_client(0, 500))
     result = acfl.run_round(acfl.Client(cluster, "device", None), learner)

@@ -1,11 +1,18 @@
 """Adam for the few steps of one round. journal/adam-clients.md has the alternatives."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import cache
 from typing import Any
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 # From this step count on, Adam's bias corrections are 1.
 _CONVERGED_STEP_COUNT = 1_000_000
+
+_seen_optimizers: ContextVar[set[torch.optim.Optimizer]] = ContextVar("seen_optimizers")
 
 
 def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
@@ -36,6 +43,37 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
         state["step"].fill_(_CONVERGED_STEP_COUNT)
     optimizer.register_step_pre_hook(_raise_second_moments)
     return optimizer
+
+
+@contextmanager
+def prepare_new_optimizers() -> Iterator[None]:
+    """Apply prepare_optimizer to each optimizer at its first step in this thread and block."""
+    _register_global_hook()
+    token = _seen_optimizers.set(set())
+    try:
+        yield
+    finally:
+        _seen_optimizers.reset(token)
+
+
+# The hook is never removed, because another thread can be iterating over the hooks.
+@cache
+def _register_global_hook() -> None:
+    register_optimizer_step_pre_hook(_prepare_before_first_step)
+
+
+def _prepare_before_first_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
+    seen = _seen_optimizers.get(None)
+    # A closure computes the gradients after _raise_second_moments has run.
+    if seen is None or optimizer in seen or any(map(callable, (*args, *kwargs.values()))):
+        return
+    seen.add(optimizer)
+    gradients = {
+        weight: weight.grad for group in optimizer.param_groups for weight in group["params"]
+    }
+    prepare_optimizer(optimizer)
+    for weight, gradient in gradients.items():
+        weight.grad = gradient
 
 
 def _raise_second_moments(optimizer: torch.optim.Optimizer, *_: Any) -> None:

@@ -1,8 +1,10 @@
 """Runs an unchanged Flower ClientApp, Client or NumPyClient. The last needs no Flower package."""
 
 import importlib
+import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, Protocol
 
 import numpy as np
@@ -44,7 +46,7 @@ def encode_task(
         frozen_indices: Arrays that are left out of updates.
         statistics: Maps a tensor's name to "mean", "variance" or "none". Without an entry, the
             cluster averages every vector that can be a running statistic.
-        signature_size: The number of evaluations that one signature costs.
+        signature_size: The length of a signature. Without PyTorch, each value costs one evaluation.
         client_config: The config that training and evaluation receive.
     """
     parameters = (
@@ -88,7 +90,10 @@ class FlowerLearner(BlackBoxLearner):
         self._numpy_client = _ClientAdapter(numpy_client) if is_client else numpy_client
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        arrays, example_count, _ = self._numpy_client.fit(_convert_to_arrays(parameters), config)
+        with _prepare_torch_optimizers():
+            arrays, example_count, _ = self._numpy_client.fit(
+                _convert_to_arrays(parameters), config
+            )
         if len(arrays) != len(parameters):
             raise ValueError(f"fit returned {len(arrays)} arrays, expected {len(parameters)}")
         return _convert_to_parameters(arrays), example_count
@@ -148,7 +153,8 @@ class ClientAppLearner(BlackBoxLearner):
         self._count_metric = "num_examples" if self._has_client_fn else "num-examples"
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        content = self._send_message("train", parameters, config)
+        with _prepare_torch_optimizers():
+            content = self._send_message("train", parameters, config)
         records = list(content.array_records.values())
         if len(records) != 1:
             raise ValueError(f"the train reply has {len(records)} ArrayRecords, expected 1")
@@ -199,6 +205,14 @@ class ClientAppLearner(BlackBoxLearner):
                 f"the {message_type} function replied with the error {reply.error.reason!r}"
             )
         return reply.content
+
+
+def _prepare_torch_optimizers() -> AbstractContextManager[None]:
+    if "torch" not in sys.modules:
+        return nullcontext()
+    from acfl._torch_adam import prepare_new_optimizers
+
+    return prepare_new_optimizers()
 
 
 def _get_metric(content: Any, name: str) -> float:
