@@ -33,7 +33,7 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.
 	operations := d.Ledger.GetView().Control.PendingOperations
-	if len(intents)+len(operations) == 0 {
+	if len(intents)+len(operations)+len(sealed.erasedClients) == 0 {
 		return publish, nil
 	}
 	seeds, groups, err := d.Catalog.DecodeSeeds(ctx, publish.Seeds)
@@ -43,6 +43,9 @@ func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced 
 	stepped := sealed.plan.BuildState(seeds, groups)
 	e := &editor{engine: engine.NewEditor(stepped), findSplit: d.reviewer.forceSplit, sealed: sealed, settings: sealed.state.Settings, publish: publish}
 	e.names = newNameEditor(sealed.view)
+	for _, client := range sealed.erasedClients {
+		e.engine.EraseClient(client)
+	}
 	for _, operation := range operations {
 		if err := e.applyOperation(ctx, operation); err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -108,7 +109,10 @@ func TestLaterBackupHoldsNothingOfAnErasedOutlier(t *testing.T) {
 		request.Body = builder.Encode()
 		c.sendUpload(1, request)
 
-		patterns := map[string][]byte{"signature": tensor.EncodeFloats(signature)}
+		patterns := map[string][]byte{
+			"signature":      tensor.EncodeFloats(signature),
+			"contributor ID": binary.LittleEndian.AppendUint64(nil, grouping.ComputeClientKey(request.ClientID).GetContributorID()),
+		}
 		expectInBackup := func(isExpected bool) {
 			t.Helper()
 			var backup bytes.Buffer
