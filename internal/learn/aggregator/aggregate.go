@@ -8,11 +8,10 @@ import (
 )
 
 const (
-	// factorMargin further multiplies the factors that LimitDominance lowers. Lowering one client's share raises
-	// those of the others, so without a margin the iteration would reach the limit only asymptotically.
-	factorMargin = 0.97
-	// maxLimitIterations is reached only if no row factors can satisfy the limit. All are then set to 0.
-	maxLimitIterations = 256
+	// minUncancelledShare is the least squared norm that a row's sum counts for, relative to that of its contributions.
+	// It keeps the factors of LimitDominance positive if all other clients' deltas cancel exactly.
+	minUncancelledShare = 1e-6
+	bisectionCount      = 16
 )
 
 // Aggregate is all that the optimizer learns of the released updates. It is immutable.
@@ -47,50 +46,51 @@ func (b *Buffer) newAggregate(vectors Sums) *Aggregate {
 	return &Aggregate{DeltaSum: deltaSum, SquareSums: vectors[SquareSums], Mass: b.Mass, CoefficientSum: b.CoefficientSum, Bases: b.Bases}
 }
 
-// LimitDominance takes the factors by which a step multiplies each row of DeltaSum, and lowers some until no client supplies more
-// than the allowed share of the step's squared norm. The release condition ensures that only for equal factors and orthogonal deltas.
+// LimitDominance takes the positive factors by which a step multiplies each row of DeltaSum, and lowers the largest until no client
+// supplies more than the allowed share of the step's squared norm. A client supplies the squared norm of its contribution
+// to a row, or its proportion of the row's squared norm if the contributions cancel.
 //
-// A client supplies the squared norm of its contribution to a row, or its proportion of the row's if the contributions cancel.
-// Only the rows in which a dominant client exceeds the share are lowered, so the step keeps what the clients have in common.
+// A row's amplification is its squared factor, times the share of its contributions that does not cancel. The release condition
+// ensures the limit if all amplifications are equal, so some cap between the smallest and the largest always satisfies it.
 func (a *Aggregate) LimitDominance(factors []float64) {
 	if a.maxShare == 1 {
 		return
 	}
 	segments := slices.Collect(slices.Chunk(a.slotSums, len(factors)))
-	// A segment's share of a row is its value times inverseTotals[row].
-	squaredNorms, inverseTotals := make([]float64, len(factors)), make([]float64, len(factors))
+	totals, amplifications := make([]float64, len(factors)), make([]float64, len(factors))
+	low, high := math.Inf(1), 0.0
 	for index, row := range a.geometry.ListRows() {
-		var total float64
 		for _, segment := range segments {
-			total += float64(segment[index])
+			totals[index] += float64(segment[index])
 		}
-		squaredNorms[index] = row.ComputeDot(a.DeltaSum, a.DeltaSum)
-		inverseTotals[index] = 1 / max(total, squaredNorms[index], math.SmallestNonzeroFloat32)
+		if totals[index] == 0 || factors[index] == 0 {
+			continue
+		}
+		squaredNorm := max(row.ComputeDot(a.DeltaSum, a.DeltaSum), minUncancelledShare*totals[index])
+		totals[index] = max(totals[index], squaredNorm)
+		amplifications[index] = factors[index] * factors[index] * squaredNorm / totals[index]
+		low, high = min(low, amplifications[index]), max(high, amplifications[index])
 	}
-	// limitSegment reports whether it changed a factor.
-	limitSegment := func(segment []float32) bool {
-		var total, excess, deficit float64
-		for index, value := range segment {
-			squaredStep := factors[index] * factors[index] * squaredNorms[index]
-			difference := squaredStep * (float64(value)*inverseTotals[index] - a.maxShare)
-			total, excess, deficit = total+squaredStep, excess+max(difference, 0), deficit-min(difference, 0)
-		}
-		// The tolerance covers the rounding of float32 sums that the release condition has just admitted.
-		const tolerance = 1e-5
-		if excess-deficit <= tolerance*total {
-			return false
-		}
-		for index, value := range segment {
-			if float64(value)*inverseTotals[index] > a.maxShare {
-				factors[index] *= factorMargin * math.Sqrt(deficit/excess)
+	isDominated := func(maxAmplification float64) bool {
+		return slices.ContainsFunc(segments, func(segment []float32) bool {
+			var excess float64
+			for index, value := range segment {
+				excess += min(amplifications[index], maxAmplification) * (float64(value) - a.maxShare*totals[index])
 			}
-		}
-		return true
+			return excess > 0
+		})
 	}
-	for range maxLimitIterations {
-		if !slices.ContainsFunc(segments, limitSegment) {
-			return
+	if !isDominated(high) {
+		return
+	}
+	for range bisectionCount {
+		if middle := math.Sqrt(low * high); isDominated(middle) {
+			high = middle
+		} else {
+			low = middle
 		}
 	}
-	clear(factors)
+	for index, amplification := range amplifications {
+		factors[index] *= math.Sqrt(low / max(amplification, low))
+	}
 }

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -153,7 +154,7 @@ func TestSmallContributionsCatchUpWithADominantOne(t *testing.T) {
 	}
 }
 
-func TestLimitDominanceLowersOnlyTheRowsOfDominantClients(t *testing.T) {
+func TestLimitDominanceLowersOnlyTheLargestFactors(t *testing.T) {
 	for _, test := range []struct{ minReleaseClients, clientCount int }{{5, 5}, {5, 200}, {30, 30}, {100, 200}} {
 		g := newTestGroup(test.minReleaseClients)
 		g.addUpdates(newUpdates(0, test.clientCount, 1)...)
@@ -165,7 +166,7 @@ func TestLimitDominanceLowersOnlyTheRowsOfDominantClients(t *testing.T) {
 			total += factor * factor
 		}
 		limit := max(2/float64(test.minReleaseClients), 1.0/16)
-		if share := math.Pow(slices.Max(factors), 2) / total; !(share > limit/2 && share <= limit) || factors[1] != 1 {
+		if share := math.Pow(slices.Max(factors), 2) / total; !(share > limit/2 && share <= limit+1e-6) || factors[1] != 1 {
 			t.Errorf("%+v: the largest share is %v and another client's factor %v, expected just below %v, and 1", test, share, factors[1], limit)
 		}
 	}
@@ -177,6 +178,44 @@ func TestLimitDominanceKeepsEqualFactorsOfManyClients(t *testing.T) {
 	factors := slices.Repeat([]float64{1}, testRowCount)
 	g.Release(g.state, g.vectors).LimitDominance(factors)
 	expectClose(t, "the smallest factor", slices.Min(factors), 1)
+}
+
+// oneHotDelta is 1 at one index.
+type oneHotDelta int
+
+func (d oneHotDelta) VisitValues(visit func(int, []float32)) { visit(int(d), []float32{1}) }
+
+// With few rows, two clients can each dominate one, and only a narrow range of factors satisfies the limit.
+func TestLimitDominanceKeepsOrthogonalUpdatesAboveTheSmallestFactor(t *testing.T) {
+	random, limitedCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 1000 {
+		g, updates, rows, sums := newTestGroup(5), newUpdates(0, 7, 1), make([]int, 7), Sums{}
+		for index := range updates {
+			updates[index].Balance, rows[index] = math.Pow(random.Float64(), 3), random.IntN(3)
+		}
+		batch := g.PlanBatch(g.state, testFreshDivisor, updates)
+		for index, row := range rows {
+			batch.AddDelta(sums, index, oneHotDelta(row*testRowLength+index))
+		}
+		if g.state = batch.Commit(g.vectors, sums); !g.isReleasable() {
+			continue
+		}
+		factors, aggregate := slices.Repeat([]float64{1, 2, 10, 1}, testRowCount/4), g.Release(g.state, g.vectors)
+		if aggregate.LimitDominance(factors); factors[2] < 10 {
+			limitedCount++
+		}
+		var total, largest float64
+		for index, row := range rows {
+			square := math.Pow(factors[row]*float64(aggregate.DeltaSum[row*testRowLength+index]), 2)
+			total, largest = total+square, max(largest, square)
+		}
+		if !(largest/total < 0.4001 && slices.Min(factors) > 0.9999) {
+			t.Fatalf("the factors %v give the share %v, expected factors of at least 1 and at most 0.4", factors[:3], largest/total)
+		}
+	}
+	if limitedCount < 100 {
+		t.Errorf("%d releases were limited, expected at least 100", limitedCount)
+	}
 }
 
 func TestFoldedBuffersAreReleasedLikeOne(t *testing.T) {
