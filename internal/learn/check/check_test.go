@@ -126,6 +126,19 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 	}
 }
 
+func TestOutdatedTrialIsReplaced(t *testing.T) {
+	for _, test := range []struct {
+		voteCount          int
+		candidateMass, now float64
+		expected           bool
+	}{{0, 16, 3600, true}, {0, 16, 60, false}, {3, 16, 3600, false}, {3, 40, 3600, true}} {
+		state := &State{CandidateVersion: 8, Lag: &Lag{ServedMass: 10}, Trial: &Trial{Version: 7, Mass: 15, Votes: make([]*Vote, test.voteCount)}}
+		if state.NeedsTrial(test.candidateMass, 9, test.now) != test.expected {
+			t.Errorf("NeedsTrial differs from the expectation in %+v", test)
+		}
+	}
+}
+
 func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 	const latencySeconds = 60
 	state := newTrialState()

@@ -5,6 +5,19 @@ import "slices"
 // divergedLossShare is the rise of the loss, relative to the served model's, from which a candidate is reset.
 const divergedLossShare = 0.05
 
+// NeedsTrial reports whether a group whose served model lags must freeze its candidate, of candidateMass, at version.
+//
+// Stale updates keep moving the candidate after a community's last check-in of the night. An open trial is then
+// replaced, once no report for it is in transit, if it has no vote or covers less than a third of the unserved mass.
+func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) bool {
+	trial := s.Trial
+	if trial == nil || trial.Version == version {
+		return true
+	}
+	isOutdated := len(trial.Votes) == 0 || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass)
+	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*maxLatencySeconds
+}
+
 // DecideTrial ends the open trial if its reports suffice, and returns the result or nil. support is the group's.
 func (s *State) DecideTrial(support float64, version uint64, now float64) *Result {
 	poll := s.newPoll(s.Trial.GetVotes(), s.Trial.GetStartedAt(), support, now)

@@ -108,7 +108,7 @@ func (g *Group) beginLag(version uint64, servedMass float64) {
 	}
 }
 
-// submitCandidate opens a trial of a candidate that is not served, unless one is open. It passes an unchecked candidate at once.
+// submitCandidate opens a trial of a candidate that is not served, unless a current one is open. It passes an unchecked candidate at once.
 func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version uint64, taskTime float64) {
 	switch {
 	case g.Check.Lag == nil:
@@ -118,7 +118,7 @@ func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version u
 		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {
 			g.Check.Lag = nil
 		}
-	case g.Check.Trial == nil || g.Check.Trial.Version == version:
+	case g.Check.NeedsTrial(candidateMass, version, taskTime):
 		g.Check.Trial, g.Vectors[frozenModel] = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass}, g.Vectors[CandidateModel]
 	}
 }
