@@ -77,6 +77,9 @@ func (s *State) AddReport(report Report, now float64) {
 	}
 	if open.Comparison != 0 && report.Comparison == open.Comparison && report.Neighbor == open.Neighbor {
 		s.Comparison.Votes = append(s.Comparison.Votes, newVote(report, report.Losses[len(report.Losses)-countAlternatives(open.Neighbor):]))
+		s.Comparison.RepeatCount = 0
+	} else if hasVote(s.Comparison.GetVotes(), report.Client) {
+		s.Comparison.RepeatCount++
 	}
 }
 

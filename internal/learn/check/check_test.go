@@ -27,7 +27,7 @@ func runTrial(state *State, getReport func(client int) Report) *Result {
 	state.Trial = newTrialState().Trial
 	for client := 0; ; client++ {
 		state.AddReport(getReport(client), 0)
-		if result := state.DecideTrial(0, 8, 0); result != nil {
+		if result := state.DecideTrial(Population{}, 8, 0); result != nil {
 			return result
 		}
 	}
@@ -111,15 +111,34 @@ func TestOnlyTheFirstTimelyReportOfAClientCounts(t *testing.T) {
 }
 
 func TestSmallGroupEndsItsTrials(t *testing.T) {
+	for name, test := range map[string]struct {
+		population Population
+		roundCount int
+		now        float64
+		isDecided  bool
+	}{
+		"all clients have voted":      {Population{3, []uint64{0, 1, 2}}, 1, 0, true},
+		"the latest of many clients":  {Population{300, []uint64{0, 1, 2}}, 1, 0, false},
+		"the voters repeat at once":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 0, false},
+		"the group is idle for a day": {Population{4, []uint64{0, 1, 2, 3}}, 1, 2 * exhaustionSeconds, false},
+		"the other client has left":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 2 * exhaustionSeconds, true},
+	} {
+		state := newTrialState()
+		for range test.roundCount {
+			for client := range 3 {
+				state.AddReport(newReport(client, 0, 0, -1), 0)
+			}
+		}
+		if result := state.DecideTrial(test.population, 8, test.now); (result != nil) != test.isDecided {
+			t.Errorf("%s: the result is %v; one is expected: %t", name, result, test.isDecided)
+		}
+	}
 	state := newTrialState()
-	for client := range 2 {
-		state.AddReport(newReport(client, -1, -1, -2), 0)
+	for client, difference := range []float64{-1, -1, -1, -1, 1e9} {
+		state.AddReport(newReport(client, 0, 0, difference), 0)
 	}
-	if result := state.DecideTrial(0, 8, timeoutSeconds); result != nil {
-		t.Errorf("two clients decided before the timeout: %v", result)
-	}
-	if result := state.DecideTrial(0, 8, timeoutSeconds+1); result.GetFraction() != 1 {
-		t.Errorf("the result after the timeout is %v, expected the fraction 1", result)
+	if result := state.DecideTrial(Population{5, []uint64{0, 1, 2, 3, 4}}, 8, 0); result.GetFraction() != 1 {
+		t.Errorf("one false report of a group's five gave %v, expected the fraction 1", result)
 	}
 	if result := runTrial(state, func(index int) Report { return newReport(index%6+index/100*index, 0, 0, 0) }); result.ClientCount != 6 {
 		t.Errorf("the result is %v, expected the repeats of 6 clients to end the trial", result)
@@ -148,10 +167,10 @@ func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 	for client := range 5 {
 		state.AddReport(newReport(client, -1, -1, -2), latencySeconds)
 	}
-	if result := state.DecideTrial(0, 8, 1.5*latencySeconds); result != nil {
+	if result := state.DecideTrial(Population{}, 8, 1.5*latencySeconds); result != nil {
 		t.Errorf("the trial ended before twice the median latency: %v", result)
 	}
-	if state.DecideTrial(0, 8, 2.5*latencySeconds) == nil {
+	if state.DecideTrial(Population{}, 8, 2.5*latencySeconds) == nil {
 		t.Errorf("the trial is still open; the median latency is %v, expected %d", state.MedianLatency, latencySeconds)
 	}
 }

@@ -43,17 +43,17 @@ func (s *State) IsComparisonDue(neighbor, revision uint64, ageSeconds, now float
 }
 
 // DecideComparison ends the open comparison if its reports suffice, and returns the result or nil.
-// support is the group's, and releasedVersion is the version at which its served model last changed.
-func (s *State) DecideComparison(support float64, releasedVersion uint64, now float64) *ComparisonResult {
+// releasedVersion is the version at which its served model last changed.
+func (s *State) DecideComparison(population Population, releasedVersion uint64, now float64) *ComparisonResult {
 	comparison := s.Comparison
-	poll := s.newPoll(comparison.GetVotes(), comparison.GetStartedAt(), support, now)
+	poll := s.newPoll(comparison.GetVotes(), comparison.GetRepeatCount(), population, now)
 	if poll == nil {
 		return nil
 	}
 	result := &ComparisonResult{Comparison: comparison, Estimates: poll.estimates}
 	if index := poll.findWinner(); index >= 0 && releasedVersion <= comparison.Version {
 		result.Winner = new(Alternative(index))
-	} else if len(poll.votes) < comparisonClientCount && !poll.isTimedOut {
+	} else if len(poll.votes) < comparisonClientCount && int(comparison.RepeatCount) < maxClientCount && !poll.isComplete {
 		return nil
 	}
 	comparison.Votes, comparison.Finished = nil, true

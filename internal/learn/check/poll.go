@@ -10,41 +10,55 @@ const (
 	marginErrors = 2
 	// maxFalseProbability bounds the probability that false reports alone decide. Five unanimous reports meet it.
 	maxFalseProbability = 1e-3
-	// A decision needs one report for each supportPerClient of the group's support, within these limits.
-	minClientCount, maxClientCount, supportPerClient = 5, 24, 200
-	// timeoutSeconds is the age at which the reports so far decide, as they must in a group of four clients.
-	timeoutSeconds = 24 * 3600
+	// A decision needs the reports of one in clientsPerReport of the group's clients, within these limits.
+	minClientCount, maxClientCount, clientsPerReport = 5, 24, 200
+	// A group consists of its voters if for exhaustionSeconds only they have checked in, twice each on average.
+	exhaustionSeconds = 24 * 3600
 )
+
+// Population describes the clients of a group.
+type Population struct {
+	EstimatedCount float64
+	// RecentClients are the clients of the group's latest updates. In a small group they are all its clients.
+	RecentClients []uint64
+}
 
 // poll holds the votes of a trial or a comparison that count so far, and their estimate for each model.
 type poll struct {
-	votes            []*Vote
-	estimates        []Estimate
-	isTimedOut       bool
+	votes     []*Vote
+	estimates []Estimate
+	// isComplete is set if the group has no further client to ask.
+	isComplete       bool
 	probabilityLimit float64
 }
 
-// newPoll returns nil if too few of votes count for any decision.
-func (s *State) newPoll(votes []*Vote, startedAt, support, now float64) *poll {
+// newPoll returns nil if too few of votes count for any decision. repeatCount is the number of reports since the last vote.
+func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population, now float64) *poll {
+	// Otherwise the fastest clients, and those that evaluate nothing, would make each decision of a busy group.
+	votes = slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return now < vote.RequestedAt+2*s.MedianLatency })
+	if len(votes) == 0 {
+		return nil
+	}
+	lacksClient := len(population.RecentClients) == 0 || slices.ContainsFunc(population.RecentClients, func(client uint64) bool { return !hasVote(votes, client) })
 	p := &poll{
-		// Otherwise the fastest clients, and those that evaluate nothing, would make each decision of a busy group.
-		votes:      slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return now < vote.RequestedAt+2*s.MedianLatency }),
-		isTimedOut: now-startedAt > timeoutSeconds,
+		votes: votes,
+		isComplete: !lacksClient && population.EstimatedCount <= 2*float64(len(votes)) ||
+			int(repeatCount) >= 2*len(votes) && now-votes[len(votes)-1].RequestedAt > exhaustionSeconds,
 		// Each held candidate lowers the limit, so that the probabilities of any number of bad ones have a bounded sum.
 		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2),
 	}
-	if len(p.votes) == 0 || len(p.votes) < min(max(int(support/supportPerClient), minClientCount), maxClientCount) && !p.isTimedOut {
+	if len(votes) < min(max(int(population.EstimatedCount/clientsPerReport), minClientCount), maxClientCount) && !p.isComplete {
 		return nil
 	}
-	for index := range p.votes[0].Differences {
-		p.estimates = append(p.estimates, estimateDifference(p.votes, index))
+	for index := range votes[0].Differences {
+		p.estimates = append(p.estimates, estimateDifference(votes, index))
 	}
 	return p
 }
 
 // hasQuorum reports whether count agreeing votes are too many to be false.
 func (p *poll) hasQuorum(count int) bool {
-	return computeFalseProbability(count, len(p.votes)) <= p.probabilityLimit || count == len(p.votes) && p.isTimedOut
+	return computeFalseProbability(count, len(p.votes)) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
 }
 
 // findWinner returns the index of the best model that is significantly better than the served one, or -1.

@@ -383,8 +383,10 @@ type Comparison struct {
 	// The version at which the comparison began. It identifies the comparison in tickets.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The group's revision at that version.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	Finished      bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Finished bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	// As in Trial.
+	RepeatCount   uint32 `protobuf:"varint,7,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *Comparison) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *Comparison) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
 }
 
 // Vote holds one client's loss under each evaluated model, minus its loss under the served one.
@@ -668,7 +677,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12\x12\n" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
-	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xc1\x01\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xe4\x01\n" +
 	"\n" +
 	"Comparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x1d\n" +
@@ -677,7 +686,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x05votes\x18\x03 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\bR\bfinished\"\x84\x01\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\x12!\n" +
+	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\x84\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +

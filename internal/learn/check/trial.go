@@ -18,15 +18,15 @@ func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) b
 	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*maxLatencySeconds
 }
 
-// DecideTrial ends the open trial if its reports suffice, and returns the result or nil. support is the group's.
-func (s *State) DecideTrial(support float64, version uint64, now float64) *Result {
-	poll := s.newPoll(s.Trial.GetVotes(), s.Trial.GetStartedAt(), support, now)
+// DecideTrial ends the open trial if its reports suffice, and returns the result or nil.
+func (s *State) DecideTrial(population Population, version uint64, now float64) *Result {
+	poll := s.newPoll(s.Trial.GetVotes(), s.Trial.GetRepeatCount(), population, now)
 	if poll == nil {
 		return nil
 	}
 	result := poll.judgePoints()
 	// Many repeats show that a small group has no further clients to ask.
-	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes)+int(s.Trial.RepeatCount) < maxClientCount && !poll.isTimedOut {
+	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes)+int(s.Trial.RepeatCount) < maxClientCount && !poll.isComplete {
 		return nil
 	}
 	result.Version, s.Trial, s.LastResult = version, nil, result

@@ -80,9 +80,10 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 	}
-	e.finishComparison(seed, group)
+	population := e.describePopulation(seed)
+	e.finishComparison(seed, group, population)
 	if trial := state.Trial; trial != nil {
-		if result := state.DecideTrial(seed.GetState().Support, e.version, e.taskTime); result != nil {
+		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
 				return err
 			}
@@ -101,6 +102,21 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	return nil
 }
 
+// describePopulation divides the task's clients among the groups by support.
+func (e *Epoch) describePopulation(seed *grouping.Seed) (population check.Population) {
+	var totalSupport float64
+	for _, group := range e.previous.Pool.ListGroups() {
+		totalSupport += group.GetState().Support
+	}
+	if totalSupport > 0 {
+		population.EstimatedCount = float64(e.previous.ClientCount) * e.previous.Pool.GetSeed(seed.ID).GetState().Support / totalSupport
+	}
+	for _, update := range seed.GetState().Aggregator.RecentUpdates {
+		population.RecentClients = append(population.RecentClients, update.Client)
+	}
+	return population
+}
+
 // beginLag records that the candidate has changed at version. servedMass is the released mass before that change.
 func (g *Group) beginLag(version uint64, servedMass float64) {
 	if g.Check.Lag == nil {
@@ -112,7 +128,8 @@ func (g *Group) beginLag(version uint64, servedMass float64) {
 func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version uint64, taskTime float64) {
 	switch {
 	case g.Check.Lag == nil:
-	case !isChecked:
+	// Reports also cease when the whole fleet is idle, which must not release a candidate that is in a trial.
+	case !isChecked && (g.Check.Trial == nil || g.Check.CandidateVersion == version):
 		g.closeTrial()
 		g.Check.HeldCount, g.Check.ResetCount = 0, 0
 		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {

@@ -135,6 +135,16 @@ func TestFirstReleaseIsChecked(t *testing.T) {
 	}
 }
 
+func TestIdleFleetReleasesNothing(t *testing.T) {
+	c := newCheckedTraining(t, []float32{1})
+	c.runCheckedEpochs(1, 8)
+	for range 30 {
+		c.TaskTime += secondsPerDay
+		c.runEpoch(nil)
+	}
+	c.expectVector(1, ServedModel, c.InitialModel.(Values)...)
+}
+
 func TestMixedFleetsLearn(t *testing.T) {
 	for _, evaluatorShare := range []float64{0.02, 0.3, 0.7} {
 		t.Run(fmt.Sprint(evaluatorShare), func(t *testing.T) {

@@ -2,12 +2,14 @@ package node
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -110,5 +112,27 @@ func TestInvalidReportsAreRefused(t *testing.T) {
 		require.NoError(c, c.getCoordinator(1).SetClientBlocked(c.ctx, formatEvaluatorID(0), true))
 		expectRefusal(api.CodeClientBlocked, func(*api.EvaluationReport) {})
 		c.expectReportCount(group, 0)
+	})
+}
+
+func TestErasureRemovesAClientsReports(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.openTrial()
+		isInBackup := func(index int) bool {
+			var file bytes.Buffer
+			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &file))
+			return bytes.Contains(file.Bytes(), binary.LittleEndian.AppendUint64(nil, grouping.ComputeClientKey(formatEvaluatorID(index)).GetContributorID()))
+		}
+		c.reportLosses(10)
+		c.reportLosses(11)
+		c.expectReportCount(group, 2)
+		c.reportLosses(12)
+		for _, index := range []int{12, 11} {
+			require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, formatEvaluatorID(index)))
+		}
+		c.expectReportCount(group, 1)
+		if !isInBackup(10) || isInBackup(11) || isInBackup(12) {
+			t.Error("expected a backup with the vote of client 10 only")
+		}
 	})
 }
