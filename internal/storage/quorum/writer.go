@@ -20,6 +20,9 @@ const (
 	// spareHolderCount reachable nodes are left out of an encoding, so that a slow
 	// holder is hedged with one more fragment instead of a new encoding.
 	spareHolderCount = 1
+	// The slowest of many holders is slow in most rounds. So a round asks one more
+	// holder than it waits for, for each nodesPerSurplusHolder reachable nodes.
+	nodesPerSurplusHolder = 16
 	// stallMultiplier hedge delays pass before an encoding that has no spare holder
 	// left is replaced. That doubles the cost of the write, so it must stay rare.
 	stallMultiplier     = 3
@@ -128,7 +131,7 @@ func (w *write) allowExtraBytes(size int) bool {
 
 // chooseDataShardCount returns as many data shards as the state of the voters allows, up to limit.
 func (w *write) chooseDataShardCount(rule rule, ranking holder.Ranking, limit int) int {
-	forReachable := min(limit, rule.countDataShards(ranking.ReachableCount-spareHolderCount))
+	forReachable := min(limit, rule.countDataShards(ranking.ReachableCount-spareHolderCount-ranking.ReachableCount/nodesPerSurplusHolder))
 	forHealthy := rule.countDataShards(ranking.HealthyCount)
 	extraBytes := w.computeRoundBytes(forHealthy, rule.countHolders(forHealthy)) - w.computeRoundBytes(forReachable, rule.countHolders(forReachable))
 	// The bytes of a later round are either accounted for by handleTimeout, or required by failures.
@@ -143,7 +146,8 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	rule := newRule(len(w.voters), ranking.ReachableCount)
 	dataShardCount := w.chooseDataShardCount(rule, ranking, maxDataShardCount)
 	// A lagging holder is hedged at once. It is still asked, which shows when it has recovered.
-	askedCount := max(rule.countHolders(dataShardCount), min(rule.countHolders(dataShardCount)+ranking.LaggingCount, ranking.HealthyCount))
+	surplusCount, askedCount := ranking.ReachableCount/nodesPerSurplusHolder+ranking.LaggingCount, rule.countHolders(dataShardCount)
+	askedCount = max(askedCount, min(askedCount+surplusCount, ranking.HealthyCount))
 	switch {
 	case w.request.Fanout == FanoutAll:
 		askedCount = len(w.voters)
