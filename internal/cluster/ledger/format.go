@@ -8,7 +8,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// The format versions. A command that carries a catalog has the latest one, and every other command has the first.
+// The format versions. A command that carries a catalog has the latest one, an abbreviated AcceptBatch has Format3,
+// and every other command has the first.
 // The stored state has the highest version that was applied to it, and a replica stops at one that it does not know.
 //
 // A replica may apply a command long after its peers did, with a later release. So the writes of a command are
@@ -40,7 +41,7 @@ func checkFormatVersion(subject string, version uint32) error {
 	return nil
 }
 
-// EncodeCommand returns the Raft entry of command.
+// EncodeCommand returns the Raft entry of command, without the abbreviation of View.EncodeCommand.
 func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 	command.FormatVersion = Format1
 	if command.GetCreateTask() != nil || command.GetPublish() != nil {

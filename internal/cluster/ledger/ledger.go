@@ -96,6 +96,11 @@ func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
 	if err := checkFormatVersion("ledger command", command.FormatVersion); err != nil {
 		return nil, err
 	}
+	if command.FormatVersion >= Format3 {
+		if err := expandBatch(command.GetAcceptBatch()); err != nil {
+			return nil, err
+		}
+	}
 	var result Result
 	var err error
 	switch kind := command.Kind.(type) {

@@ -140,7 +140,7 @@ func (l *Ledger) WaitForVersion(ctx context.Context, version uint64) (*ledger.Vi
 
 // Propose commits and applies command. An error that does not wrap ledger.ErrRejected leaves the outcome unknown.
 func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger.Result, error) {
-	encoded, err := ledger.EncodeCommand(command)
+	encoded, err := l.GetView().EncodeCommand(command)
 	if err != nil {
 		return ledger.Result{}, err
 	}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func wrapAccepts(accepts ...*ledgerpb.Accept) *ledgerpb.Command {
+	return &ledgerpb.Command{Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: &ledgerpb.AcceptBatch{Accepts: accepts}}}
+}
+
+func TestAbbreviationNeverChangesTheResult(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		abbreviating, plain := newHarness(t), newHarness(t)
+		accepts := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *ledgerpb.Accept {
+			text, number := rapid.SampledFrom([]string{"a", "b", "c"}), rapid.Uint64Range(0, 3)
+			client := text.Draw(t, "client")
+			accept := plain.buildAccept(client, number.Draw(t, "sequence"), text.Draw(t, "body"), 1)
+			accept.Observation, accept.Generation = plain.observeClient(client), min(number.Draw(t, "generation"), 1)
+			accept.Update.Stamp, accept.Update.Ingress = number.Draw(t, "stamp"), number.Draw(t, "ingress")
+			accept.Update.Attempt = rapid.SliceOfN(rapid.ByteMax(1), 0, 4).Draw(t, "attempt")
+			return accept
+		}), 1, 5)
+		for range 5 {
+			command := wrapAccepts(accepts.Draw(t, "accepts")...)
+			verdicts := abbreviating.applyEncoded(require.Value(abbreviating.GetView().EncodeCommand(command))).Verdicts
+			for index, expected := range plain.applyCommand(command).Verdicts {
+				hasReceipt := expected.Decision != Fenced
+				if actual := verdicts[index]; actual.Decision != expected.Decision || hasReceipt && !proto.Equal(actual.Client, expected.Client) {
+					t.Fatalf("verdict is %v, expected %v", actual, expected)
+				}
+			}
+		}
+		if !maps.Equal(abbreviating.dumpStore(), plain.dumpStore()) {
+			t.Fatalf("the stores differ")
+		}
+	})
+}
+
+func TestAcceptsAreAbbreviatedOnlyFromFormat3(t *testing.T) {
+	h := newHarness(t)
+	accepts := make([]*ledgerpb.Accept, 10)
+	for index := range accepts {
+		client := fmt.Sprintf("%016d", index)
+		h.expectDecision(h.buildAccept(client, 1, client, 1), Accepted)
+		accepts[index] = h.buildAccept(client, 2, client, 1)
+		accepts[index].Observation, accepts[index].Update.Attempt = h.observeClient(client), binary.BigEndian.AppendUint64(make([]byte, 8), uint64(index))
+	}
+	command := wrapAccepts(accepts...)
+	plain := require.Value(EncodeCommand(command))
+	if savedBytes := (len(plain) - len(require.Value(h.GetView().EncodeCommand(command)))) / len(accepts); savedBytes < 40 {
+		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least 40", savedBytes)
+	}
+	earlier := &View{Control: &ledgerpb.Control{FormatVersion: Format2}}
+	if !bytes.Equal(require.Value(earlier.EncodeCommand(command)), plain) {
+		t.Error("a view of format 2 abbreviates the command")
+	}
+}
