@@ -17,7 +17,9 @@ const (
 	// baseCost keeps differences of sync time that delay no request from unbalancing the load.
 	baseCost = time.Millisecond
 	// The leader answers sooner than a follower and would attract requests, although all others wait for its link.
-	leaderCostFactor = 2
+	// Its work for each update grows with the voter count, and so does the factor on its cost.
+	minLeaderCostFactor       = 2
+	votersPerLeaderCostFactor = 6
 )
 
 // CheckIn returns the model of the group that is nearest to the client's signature.
@@ -77,7 +79,7 @@ func selectGroup(state *catalog.State, body []byte) (uint64, error) {
 func (c *Coordinator) computeCost() uint64 {
 	cost := baseCost + c.Payloads.GetSyncDuration()
 	if c.Ledger.Replica.GetHealth().LeaderID == c.NodeID {
-		cost *= leaderCostFactor
+		cost *= time.Duration(max(minLeaderCostFactor, len(c.Ledger.GetView().Control.Voters)/votersPerLeaderCostFactor))
 	}
 	return uint64(cost.Microseconds())
 }
