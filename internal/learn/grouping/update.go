@@ -74,22 +74,28 @@ func (u *Update) GetWeight() float64 {
 	return float64(min(max(u.Balance, 1), BalanceOne)) / BalanceOne
 }
 
-// Statistics layout, little-endian. An absent loss is NaN.
+// Statistics layout, little-endian. An absent loss is NaN. A seed ID is a u64 in version 1, and a uvarint in version 2.
 //
-//	offset  0        1       9      17    25        33        37         41    45        49      53
-//	        version  winner  rival  base  BaseMass  Distance  staleness  norm  examples  served  local
-//	        u8       u64     u64    u64   f64       f32       f32        f32   u32       f32     f32
+//	version  winner  rival  base  BaseMass  Distance  staleness  norm  examples  served  local
+//	u8       ID      ID     ID    f64       f32       f32        f32   u32       f32     f32
 const (
-	statisticsVersion = 1
-	statisticsSize    = 57
+	fixedStatisticsVersion   = 1
+	compactStatisticsVersion = 2
+	// statisticsTailBytes follow the seed IDs.
+	statisticsTailBytes = 32
 )
 
-// MarshalStatistics encodes the fields in the statistics layout.
-func (u *Update) MarshalStatistics() []byte {
-	data := append(make([]byte, 0, statisticsSize), statisticsVersion)
-	for _, word := range [...]uint64{u.Winner, u.Rival, u.BaseGroup, math.Float64bits(u.BaseMass)} {
-		data = binary.LittleEndian.AppendUint64(data, word)
+// MarshalStatistics encodes the fields in the statistics layout. Release 0.2.0 cannot read the version that isCompact selects.
+func (u *Update) MarshalStatistics(isCompact bool) []byte {
+	version, appendID := byte(fixedStatisticsVersion), binary.LittleEndian.AppendUint64
+	if isCompact {
+		version, appendID = compactStatisticsVersion, binary.AppendUvarint
 	}
+	data := append(make([]byte, 0, 2*statisticsTailBytes), version)
+	for _, id := range [...]uint64{u.Winner, u.Rival, u.BaseGroup} {
+		data = appendID(data, id)
+	}
+	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(u.BaseMass))
 	for _, word := range [...]uint32{
 		math.Float32bits(u.SquaredDistance), math.Float32bits(u.StalenessSeconds), math.Float32bits(u.DeltaNorm),
 		u.ExampleCount, encodeLoss(u.ServedLoss), encodeLoss(u.LocalLoss),
@@ -101,20 +107,31 @@ func (u *Update) MarshalStatistics() []byte {
 
 // UnmarshalStatistics sets the fields that MarshalStatistics encodes.
 func (u *Update) UnmarshalStatistics(data []byte) error {
-	if len(data) != statisticsSize {
-		return fmt.Errorf("update statistics have %d bytes; expected %d", len(data), statisticsSize)
+	if len(data) == 0 || data[0] != fixedStatisticsVersion && data[0] != compactStatisticsVersion {
+		return fmt.Errorf("update statistics %x do not have version %d or %d", data, fixedStatisticsVersion, compactStatisticsVersion)
 	}
-	if data[0] != statisticsVersion {
-		return fmt.Errorf("update statistics have version %d; expected %d", data[0], statisticsVersion)
+	order, tail := binary.LittleEndian, data[1:]
+	for _, id := range [...]*uint64{&u.Winner, &u.Rival, &u.BaseGroup} {
+		byteCount := 0
+		if data[0] == compactStatisticsVersion {
+			*id, byteCount = binary.Uvarint(tail)
+		} else if len(tail) >= 8 {
+			*id, byteCount = order.Uint64(tail), 8
+		}
+		if byteCount <= 0 {
+			return fmt.Errorf("update statistics %x have a malformed seed ID", data)
+		}
+		tail = tail[byteCount:]
 	}
-	order := binary.LittleEndian
-	u.Winner, u.Rival, u.BaseGroup = order.Uint64(data[1:]), order.Uint64(data[9:]), order.Uint64(data[17:])
-	u.BaseMass = math.Float64frombits(order.Uint64(data[25:]))
-	u.SquaredDistance = math.Float32frombits(order.Uint32(data[33:]))
-	u.StalenessSeconds = math.Float32frombits(order.Uint32(data[37:]))
-	u.DeltaNorm = math.Float32frombits(order.Uint32(data[41:]))
-	u.ExampleCount = order.Uint32(data[45:])
-	u.ServedLoss, u.LocalLoss = decodeLoss(order.Uint32(data[49:])), decodeLoss(order.Uint32(data[53:]))
+	if len(tail) != statisticsTailBytes {
+		return fmt.Errorf("update statistics have %d bytes after the seed IDs; expected %d", len(tail), statisticsTailBytes)
+	}
+	u.BaseMass = math.Float64frombits(order.Uint64(tail))
+	u.SquaredDistance = math.Float32frombits(order.Uint32(tail[8:]))
+	u.StalenessSeconds = math.Float32frombits(order.Uint32(tail[12:]))
+	u.DeltaNorm = math.Float32frombits(order.Uint32(tail[16:]))
+	u.ExampleCount = order.Uint32(tail[20:])
+	u.ServedLoss, u.LocalLoss = decodeLoss(order.Uint32(tail[24:])), decodeLoss(order.Uint32(tail[28:]))
 	return nil
 }
 

@@ -67,7 +67,8 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		expected := rapid.Make[Update]().Draw(t, "update")
 		decoded := Update{Client: expected.Client, Outcome: Outcome{Group: expected.Group}, Balance: expected.Balance, Alignment: expected.Alignment}
 		decoded.BaseVersion, decoded.IsBaseDiscarded = expected.BaseVersion, expected.IsBaseDiscarded
-		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics()); err != nil || !reflect.DeepEqual(decoded, expected) {
+		decoded.IsBaseLagging, decoded.IsEvaluator = expected.IsBaseLagging, expected.IsEvaluator
+		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics(rapid.Bool().Draw(t, "isCompact"))); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)
 		}
 	})
@@ -75,7 +76,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	var update Update
-	data := update.MarshalStatistics()
+	data := update.MarshalStatistics(true)
 	if update.UnmarshalStatistics(data[:len(data)-1]) == nil {
 		t.Error("truncated statistics were accepted")
 	}

@@ -56,6 +56,7 @@ type Coordinator struct {
 	Options
 	// collectorSlot is held by the proposer that reads acceptQueue. Waiting for a mutex would stop the clock of synctest.
 	collectorSlot chan struct{}
+	attempts      attemptGenerator
 	acceptQueue   chan *pendingAccept
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
 	requestsInFlight, requestLoad atomic.Int64

@@ -107,7 +107,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		ServedLoss:       parsed.ServedLoss,
 		LocalLoss:        parsed.LocalLoss,
 	}, state.Pool.Compete(parsed.Signature))
-	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
+	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
 	return nil
@@ -124,7 +124,7 @@ func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
 func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadRequest, update *ledgerpb.Update, observation *ledgerpb.Observation) (ledger.Verdict, error) {
 	for {
 		view := c.Ledger.GetView()
-		update.Attempt, update.Stamp = generateID(), view.GetOpenEpoch()
+		update.Attempt, update.Stamp = c.attempts.generateAttemptID(), view.GetOpenEpoch()
 		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
@@ -135,7 +135,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 	}
 }
 
-// generateID returns a random 128-bit ID for an attempt or an operation.
+// generateID returns a random 128-bit ID for an operation.
 func generateID() []byte {
 	id := make([]byte, 16)
 	rand.Read(id)
