@@ -32,11 +32,9 @@ func (t *Task) SketchUpdate(update *Update) []float32 {
 				addTerms(sketch, buffer[:length], terms[termIndex:])
 			})
 		case *tensor.Packed:
-			delta.VisitBlocks(overlapsSample, func(begin int, scale float32, integers []float32) {
-				visitSample(begin, begin+len(integers), func(offset, length, termIndex int) {
-					values := integers[offset-begin:][:length]
-					tensor.Scale(scale, values)
-					addTerms(sketch, values, terms[termIndex:])
+			delta.VisitSelectedValues(overlapsSample, func(begin int, values []float32) {
+				visitSample(begin, begin+len(values), func(offset, length, termIndex int) {
+					addTerms(sketch, values[offset-begin:][:length], terms[termIndex:])
 				})
 			})
 		}

@@ -112,6 +112,14 @@ func decodeBF16(destination []float32, data []byte) {
 	decodeBF16Portable(destination[n:], tail)
 }
 
+func lookUpDigits(destination []float32, data []byte, table *[256][paddedDigitCount]float32, stride int, alpha float32) {
+	if !hasAVX2 {
+		lookUpDigitsPortable(destination, data, table, stride, alpha)
+		return
+	}
+	lookUpDigitsAVX2(&destination[0], &data[0], len(data), table, stride, alpha)
+}
+
 // The I8 kernels loop over the rows in assembly, since a call would cost more than a row of typical length.
 
 func findMaxMagnitudes(magnitudes, x []float32) {
@@ -190,3 +198,8 @@ func encodeI8AVX2(destination *byte, source *float32, rowLength int, scales *flo
 
 //go:noescape
 func decodeI8AVX2(destination *float32, source *byte, rowLength int, scales *float32, rowCount int)
+
+// lookUpDigitsAVX2 takes any positive byteCount.
+//
+//go:noescape
+func lookUpDigitsAVX2(destination *float32, source *byte, byteCount int, table *[256][paddedDigitCount]float32, stride int, alpha float32)

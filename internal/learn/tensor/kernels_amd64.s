@@ -367,3 +367,26 @@ row:
 	ADDQ         CX, SI
 	LEAQ         (DI)(CX*4), DI
 	NEXT_ROW
+
+// func lookUpDigitsAVX2(destination *float32, source *byte, byteCount int, table *[256][8]float32, stride int, alpha float32)
+TEXT ·lookUpDigitsAVX2(SB), NOSPLIT, $0-44
+	MOVQ         destination+0(FP), DI
+	MOVQ         source+8(FP), SI
+	MOVQ         byteCount+16(FP), CX
+	MOVQ         table+24(FP), DX
+	MOVQ         stride+32(FP), R8
+	VBROADCASTSS alpha+40(FP), Y7
+	XORQ         AX, AX
+	PCALIGN      $32
+
+loop:
+	MOVBLZX (SI)(AX*1), BX
+	SHLQ    $5, BX
+	VMULPS  (DX)(BX*1), Y7, Y0
+	VMOVUPS Y0, (DI)
+	LEAQ    (DI)(R8*4), DI
+	INCQ    AX
+	CMPQ    AX, CX
+	JLT     loop
+	VZEROUPPER
+	RET

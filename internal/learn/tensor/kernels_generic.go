@@ -31,3 +31,7 @@ func encodeI8(destination []byte, x, scales []float32) { encodeI8Portable(destin
 func decodeI8(destination []float32, data []byte, scales []float32) {
 	decodeI8Portable(destination, data, scales)
 }
+
+func lookUpDigits(destination []float32, data []byte, table *[256][paddedDigitCount]float32, stride int, alpha float32) {
+	lookUpDigitsPortable(destination, data, table, stride, alpha)
+}

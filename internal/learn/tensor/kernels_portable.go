@@ -127,3 +127,13 @@ func decodeI8Portable(destination []float32, data []byte, scales []float32) {
 		}
 	}
 }
+
+// lookUpDigitsPortable writes alpha times the table row of each byte of data, at intervals of stride values.
+func lookUpDigitsPortable(destination []float32, data []byte, table *[256][paddedDigitCount]float32, stride int, alpha float32) {
+	for index, encoded := range data {
+		// The local copy cannot overlap destination, so this compiles to vector moves.
+		row := table[encoded]
+		*(*[paddedDigitCount]float32)(destination[index*stride:]) = row
+	}
+	scale(alpha, destination[:len(data)*stride])
+}

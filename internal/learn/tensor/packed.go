@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -67,18 +68,9 @@ func (p *packing) encodeIntegers(data []byte, integers []int8) {
 	}
 }
 
-// decodeIntegers writes up to paddedDigitCount values beyond the end of the block.
-// It is not inlined, so that its loop keeps all variables in registers.
-//
-//go:noinline
-func (p *packing) decodeIntegers(destination *[maxBlockLength + paddedDigitCount]float32, data []byte) {
-	offset, digitCount := 0, p.digitCount
-	for _, encoded := range data {
-		// The local copy cannot overlap destination, and the remainder proves the bounds, so this compiles to four moves.
-		integers := p.integers[encoded]
-		*(*[paddedDigitCount]float32)(destination[uint(offset)%maxBlockLength:]) = integers
-		offset += digitCount
-	}
+// decodeValues writes scale times the integers of data, and up to paddedDigitCount values beyond them.
+func (p *packing) decodeValues(destination []float32, data []byte, scale float32) {
+	lookUpDigits(destination[:(len(data)-1)*p.digitCount+paddedDigitCount], data, &p.integers, p.digitCount, scale)
 }
 
 // findMaxMagnitude is not inlined, because the compiler uses branches instead of conditional moves for a value that indexes memory.
@@ -157,8 +149,9 @@ type Packed struct {
 	length, blockLength int
 	limits, data        []byte
 	scales              []float32
-	// starts locates the first block of each packing.
-	starts [len(packings)]blockCursor
+	// blockBytes is the size of a block of blockLength values in each packing, and starts locates its first block.
+	blockBytes [len(packings)]int
+	starts     [len(packings)]blockCursor
 }
 
 // blockCursor is a position in Packed.scales and Packed.data.
@@ -197,21 +190,12 @@ func (f *File) GetPacked(name string, length int) (_ *Packed, err error) {
 		return nil, api.NewProblem(api.CodeShapeMismatch, "tensor %q has %d elements, but %d values do not fill that many blocks of 1 to %d values",
 			limitsName, len(view.limits), length, maxBlockLength)
 	}
-	var sizes [len(packings)]blockCursor
-	for index, limit := range view.limits {
-		if limit == 0 {
-			continue
-		}
-		packingIndex := packingIndexes[min(limit, maxI8)]
-		if packings[packingIndex].limit != int(limit) {
-			return nil, api.NewProblem(api.CodeMalformedBody, "tensor %q holds %d at index %d, expected 0, 1, 2, 7 or 127", limitsName, limit, index)
-		}
-		sizes[packingIndex].scaleIndex++
-		sizes[packingIndex].byteIndex += packings[packingIndex].countBytes(view.countValues(index))
-	}
-	var end blockCursor
-	for index, size := range sizes {
-		view.starts[index], end = end, blockCursor{end.scaleIndex + size.scaleIndex, end.byteIndex + size.byteIndex}
+	end := view.locateBlocks()
+	if end.scaleIndex+bytes.Count(view.limits, []byte{0}) != len(view.limits) {
+		index := slices.IndexFunc(view.limits, func(limit byte) bool {
+			return limit != 0 && packings[packingIndexes[min(limit, maxI8)]].limit != int(limit)
+		})
+		return nil, api.NewProblem(api.CodeMalformedBody, "tensor %q holds %d at index %d, expected 0, 1, 2, 7 or 127", limitsName, view.limits[index], index)
 	}
 	if len(view.data) != end.byteIndex {
 		return nil, api.NewProblem(api.CodeShapeMismatch, "tensor %q has %d bytes, but its limits require %d", api.PackedPrefix+name, len(view.data), end.byteIndex)
@@ -227,6 +211,32 @@ func (f *File) GetPacked(name string, length int) (_ *Packed, err error) {
 	return view, nil
 }
 
+// locateBlocks sets blockBytes and starts, and returns the position after the blocks that have a valid limit.
+func (v *Packed) locateBlocks() (end blockCursor) {
+	for index, p := range packings {
+		limit := []byte{byte(p.limit)}
+		v.blockBytes[index], v.starts[index] = p.countBytes(v.blockLength), end
+		blockCount := bytes.Count(v.limits, limit)
+		end = blockCursor{end.scaleIndex + blockCount, end.byteIndex + blockCount*v.blockBytes[index]}
+		if bytes.HasSuffix(v.limits, limit) {
+			end.byteIndex -= v.blockBytes[index] - p.countBytes(v.countValues(len(v.limits)-1))
+		}
+	}
+	return end
+}
+
+// readBlock returns the next block of a packing, which has length values, and advances that packing's cursor.
+func (v *Packed) readBlock(cursor *blockCursor, packingIndex uint8, length int) (data []byte, scale float32) {
+	byteCount := v.blockBytes[packingIndex]
+	if length < v.blockLength {
+		byteCount = packings[packingIndex].countBytes(length)
+	}
+	data, scale = v.data[cursor.byteIndex:][:byteCount], v.scales[cursor.scaleIndex]
+	cursor.scaleIndex++
+	cursor.byteIndex += byteCount
+	return data, scale
+}
+
 func (v *Packed) countValues(blockIndex int) int {
 	return min(v.blockLength, v.length-blockIndex*v.blockLength)
 }
@@ -237,32 +247,41 @@ func (v *Packed) Len() int { return v.length }
 // GetBlockLength returns the number of values in each block but the last.
 func (v *Packed) GetBlockLength() int { return v.blockLength }
 
-// VisitBlocks calls visit for each nonzero block in order, with the index of its first value. integers is valid only
-// during the call. If isSelected is not nil, it skips the blocks for whose range of indexes that returns false.
-func (v *Packed) VisitBlocks(isSelected func(begin, end int) bool, visit func(offset int, scale float32, integers []float32)) {
+// VisitSelectedValues calls visit in order for runs of consecutive nonzero blocks, with the index of the first value. values is
+// valid only during the call. If isSelected is not nil, it skips the blocks for whose range of indexes that returns false.
+func (v *Packed) VisitSelectedValues(isSelected func(begin, end int) bool, visit func(offset int, values []float32)) {
 	var buffer [maxBlockLength + paddedDigitCount]float32
-	cursors := v.starts
+	cursors, runBegin, runEnd := v.starts, 0, 0
 	for index, limit := range v.limits {
 		if limit == 0 {
 			continue
 		}
-		p, cursor := packings[packingIndexes[limit]], &cursors[packingIndexes[limit]]
-		offset, length := index*v.blockLength, v.countValues(index)
-		next := blockCursor{cursor.scaleIndex + 1, cursor.byteIndex + p.countBytes(length)}
-		if isSelected == nil || isSelected(offset, offset+length) {
-			p.decodeIntegers(&buffer, v.data[cursor.byteIndex:next.byteIndex])
-			visit(offset, v.scales[cursor.scaleIndex], buffer[:length])
+		offset, length, packingIndex := index*v.blockLength, v.countValues(index), packingIndexes[limit]
+		data, scale := v.readBlock(&cursors[packingIndex], packingIndex, length)
+		if isSelected != nil && !isSelected(offset, offset+length) {
+			continue
 		}
-		*cursor = next
+		if offset != runEnd || offset+length-runBegin > maxBlockLength {
+			if runEnd > runBegin {
+				visit(runBegin, buffer[:runEnd-runBegin])
+			}
+			runBegin = offset
+		}
+		packings[packingIndex].decodeValues(buffer[offset-runBegin:], data, scale)
+		runEnd = offset + length
+	}
+	if runEnd > runBegin {
+		visit(runBegin, buffer[:runEnd-runBegin])
 	}
 }
 
 // Measure returns the norms of the values.
 func (v *Packed) Measure() (norms Norms) {
-	v.VisitBlocks(nil, func(_ int, scale float32, integers []float32) {
-		unscaled := Measure(integers)
-		norms = norms.Combine(Norms{max(scale, -scale) * unscaled.MaxMagnitude, scale * (scale * unscaled.SumOfSquares)})
-	})
+	// An infinite scale times a zero would be reported as NaN.
+	if !IsFinite(v.scales) {
+		return Measure(v.scales)
+	}
+	v.VisitValues(func(_ int, values []float32) { norms = norms.Combine(Measure(values)) })
 	return norms
 }
 
@@ -272,24 +291,26 @@ func (v *Packed) AddTo(sum []float32, coefficient float32) {
 	v.VisitValues(func(offset int, values []float32) { axpy(coefficient, values, sum[offset:][:len(values)]) })
 }
 
-// VisitValues is VisitBlocks for the scaled values.
+// VisitValues is VisitSelectedValues for all blocks.
 func (v *Packed) VisitValues(visit func(offset int, values []float32)) {
-	v.VisitBlocks(nil, func(offset int, blockScale float32, integers []float32) {
-		// Measure does not bound the scale of a block of zeros, so its product with a caller's coefficient could overflow.
-		scale(blockScale, integers)
-		visit(offset, integers)
-	})
+	v.VisitSelectedValues(nil, visit)
 }
 
 // DecodeBlocks is the inverse of Builder.AddPacked.
 func (v *Packed) DecodeBlocks() []Block {
-	blocks, storage := make([]Block, len(v.limits)), make([]int8, v.length)
-	v.VisitBlocks(nil, func(offset int, scale float32, integers []float32) {
-		block := Block{scale, storage[offset:][:len(integers)]}
-		for index, integer := range integers {
-			block.Integers[index] = int8(integer)
+	var buffer [maxBlockLength + paddedDigitCount]float32
+	blocks, storage, cursors := make([]Block, len(v.limits)), make([]int8, v.length), v.starts
+	for blockIndex, limit := range v.limits {
+		if limit == 0 {
+			continue
 		}
-		blocks[offset/v.blockLength] = block
-	})
+		integers, packingIndex := storage[blockIndex*v.blockLength:][:v.countValues(blockIndex)], packingIndexes[limit]
+		data, scale := v.readBlock(&cursors[packingIndex], packingIndex, len(integers))
+		packings[packingIndex].decodeValues(buffer[:], data, 1)
+		for index, integer := range buffer[:len(integers)] {
+			integers[index] = int8(integer)
+		}
+		blocks[blockIndex] = Block{scale, integers}
+	}
 	return blocks
 }
