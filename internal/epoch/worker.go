@@ -103,11 +103,15 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 
 func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
 	sum := newSliceSum(sealed, updateIndexes)
-	isSampled := review.SelectSamples(sealed.state.Pool, sealed.updates)
+	isSampled := sealed.selectSamples(updateIndexes)
+	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups are first, and so get the memory for sums.
+	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
+		leftGroup, rightGroup := sealed.updates[left].Group, sealed.updates[right].Group
+		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
+	})
 	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
 	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, body []byte) error {
-		isErased := slices.Contains(sealed.erasedClients, sealed.updates[updateIndex].Client)
-		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex] && !isErased)
+		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex])
 	})
 	if err == nil && !isDiscardAllowed {
 		err = checkPayloads(missing, corrupt)
@@ -119,6 +123,18 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 		sum.seeds.getSum(sealed.updates[updateIndex].Group).countUpdate(sealed, updateIndex).DiscardedCount++
 	}
 	return sum, nil
+}
+
+// selectSamples returns the set of those updateIndexes whose signatures go to the reviewer.
+func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
+	isNeeded, isSampled := review.SelectSamples(e.state.Pool, e.updates), map[int]bool{}
+	for _, updateIndex := range updateIndexes {
+		// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
+		if isNeeded[updateIndex] && len(isSampled) < e.getSampleLimit() && !slices.Contains(e.erasedClients, e.updates[updateIndex].Client) {
+			isSampled[updateIndex] = true
+		}
+	}
+	return isSampled
 }
 
 func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, isSampled bool) error {
@@ -137,8 +153,7 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, 
 			sum.deferredBytes += len(body)
 		}
 		sealed.plan.AddSignature(s.seeds.getVectors, updateIndex, update.Signature)
-		// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
-		if isSampled && len(s.samples) < sealed.getSampleLimit() {
+		if isSampled {
 			s.samples = append(s.samples, encodeSample(updateIndex, update.Signature))
 		}
 	})
