@@ -6,11 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 )
 
 const (
@@ -55,24 +52,7 @@ func (n *Node) canCatchUp() bool {
 func (n *Node) prepareToServe(ctx context.Context) error {
 	view, err := n.ledger.ReadView(ctx)
 	if err == nil && view.HasTask() {
-		err = n.prepareModels(ctx, view)
+		err = n.catalog.PrepareVersion(ctx, view)
 	}
 	return cmp.Or(err, n.Coordinator.CheckReady())
-}
-
-// prepareModels also packs the served models if clients ask for that by default. The first check-ins would otherwise pack them all at once.
-func (n *Node) prepareModels(ctx context.Context, view *ledger.View) error {
-	if err := n.catalog.PrepareVersion(ctx, view); err != nil {
-		return err
-	}
-	state := n.catalog.GetLoaded()
-	if state.Task.ParameterCount < client.MinPackedParameterCount {
-		return nil
-	}
-	for id := range state.Groups {
-		if _, err := n.catalog.GetServedModel(ctx, state, state.View.FindSeed(id), api.EncodingPacked); err != nil {
-			return err
-		}
-	}
-	return nil
 }

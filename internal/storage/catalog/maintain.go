@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -95,15 +98,30 @@ func (s *Store) waitAfterFailure(ctx context.Context, version uint64, failure er
 	_, _ = s.ledger.WaitForVersion(ctx, version+1)
 }
 
-// PrepareVersion decodes view, and stores the blobs of it that every node reads.
+// PrepareVersion decodes view, packs its served models, and stores the blobs of it that every node reads.
 func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
-	if _, err := s.Load(ctx, view); err != nil {
+	state, err := s.Load(ctx, view)
+	if err != nil {
 		return err
 	}
 	common, _ := listDigests(view)
-	return s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters)
+	return cmp.Or(s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters), s.packServedModels(ctx, state))
+}
+
+// packServedModels does nothing unless clients ask for packed models by default. The first check-in
+// of each release on each node would otherwise wait for the encoding, and those are over 1% of all.
+func (s *Store) packServedModels(ctx context.Context, state *State) error {
+	if state.Task.ParameterCount < client.MinPackedParameterCount {
+		return nil
+	}
+	for id := range state.Groups {
+		if _, err := s.GetServedModel(ctx, state, state.View.FindSeed(id), api.EncodingPacked); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EnsureBlobs returns once every blob of view is whole on this node's disk.
