@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/base/bufferpool"
 )
 
 // messagePointer constrains a type parameter to *Message, which must be a protobuf message.
@@ -39,6 +41,7 @@ func CallProto(ctx context.Context, t *Transport, to uint64, m Method, request, 
 	if encoded, err = t.Call(ctx, to, m, encoded); err != nil {
 		return err
 	}
+	defer bufferpool.Put(encoded) // proto.Unmarshal copies every field.
 	if err := proto.Unmarshal(encoded, reply); err != nil {
 		return fmt.Errorf("decode %s reply of node %d: %w", m.Name, to, err)
 	}
