@@ -22,9 +22,9 @@ import (
 type smallDiskCluster struct {
 	*testCluster
 	diskBytes [testNodeCount + 1]atomic.Int64
-	// areBlobsFailing makes the writes of a node's blob store fail.
-	areBlobsFailing [testNodeCount + 1]atomic.Bool
-	uploadCount     uint64
+	// These apply to the writes of a node's blob store.
+	areBlobsFailing, areBlobsBlocked [testNodeCount + 1]atomic.Bool
+	uploadCount                      uint64
 }
 
 func runWithSmallDisks(t *testing.T, test func(*smallDiskCluster)) {
@@ -32,7 +32,13 @@ func runWithSmallDisks(t *testing.T, test func(*smallDiskCluster)) {
 		c := &smallDiskCluster{testCluster: newCluster(t, testNodeCount)}
 		for id, options := range c.options {
 			options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, TotalBytes: &c.diskBytes[id]}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, blobDirectory) && c.areBlobsFailing[id].Load() {
+				if operation.Kind != errorfs.OpFileWrite || !strings.Contains(operation.Path, blobDirectory) {
+					return nil
+				}
+				for c.areBlobsBlocked[id].Load() {
+					time.Sleep(time.Second)
+				}
+				if c.areBlobsFailing[id].Load() {
 					return syscall.EIO
 				}
 				return nil
@@ -159,6 +165,15 @@ func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
 		_, err = coordinator.AdmitUpload(c.ctx, "new client", 1)
 		c.expectCode(err, api.CodeOverloaded)
 
+		// The many attempts that failed at once must not have raised the timeout of one that gets no reply.
+		c.areBlobsBlocked[first].Store(true)
+		time.Sleep(3 * time.Second)
+		failureCount := c.readMetric(leader, "acfl_epoch_failures_total")
+		if time.Sleep(15 * time.Second); c.readMetric(leader, "acfl_epoch_failures_total") == failureCount {
+			c.Error("an attempt did not end within 15 s")
+		}
+
+		c.areBlobsBlocked[first].Store(false)
 		c.areBlobsFailing[first].Store(false)
 		time.Sleep(5 * time.Second)
 		if status := coordinator.GetStatus(); status.StalledEpoch != 0 || status.AppliedUpdateCount != 1 {
