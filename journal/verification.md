@@ -44,6 +44,11 @@ releases that apply earlier buffers again, a merge that drops a served model, an
 A buffer that is applied exactly once more is indistinguishable from momentum by these checks. Only the ledger's counts and the engine's tests cover it.
 Judging each group separately left 0 and 9 observations in two schedules, since the operator ends most groups early; the steps of all groups are now pooled.
 
+The check found a real loss in 1 of its first 20 schedules. The bound on one client's share of a step gave up on sparse deltas and set the whole step to zero,
+while the seven updates counted as released. The counts and the working model were right.
+
+A child that releases its parent's buffer escaped in 1 of 3 runs, since it showed only if the child released first. Two groups that release one mark at the same version are now a violation too.
+
 For the release check, three communities report a loss that is a hash of the model's body. So all clients agree, the verdict does not depend on training,
 and a checker can recompute it from the digest of any served body. The differences are too small for a reset, which would drop marks, so `verify` does not exercise resets.
 

@@ -33,7 +33,7 @@ func listMutations() []mutation {
 		{"early collection", verify.CheckRecovery, "kill-leader", 90, bothSizes},
 		{"no deduplication", verify.CheckMarkWeights, "kill-leader", 30, fiveNodes},
 		{"refusal of an accepted update", verify.CheckRefusedUpdates, "kill-leader", 20, fiveNodes},
-		{"local reads", verify.CheckReads, "partition-leader", 90, fiveNodes},
+		{"local reads", verify.CheckReads, "partition-leader", 180, fiveNodes},
 		{"late publish alone is harmless", "", "kill-leader", 30, fiveNodes},
 		{"unconditional publish", verify.CheckMarks, "kill-leader", 40, fiveNodes},
 		// The ledger's tallies and counts stay right under the remaining bugs, so only the parameters show them.
@@ -80,8 +80,9 @@ func TestMutationIsDetected(t *testing.T) {
 }
 
 func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
+	// Many of the bugs take effect only at a merge or a split, or when the version changes during a fault.
 	command := exec.CommandContext(t.Context(), binary, "-test.run=^TestSchedule$", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
-		"-faults="+m.faults, fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
+		"-operation-interval=2s", "-faults="+m.faults, fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
 	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
 	output, err := command.CombinedOutput()
 	if m.expectedCheck == "" {

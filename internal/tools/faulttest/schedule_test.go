@@ -22,11 +22,12 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	seedCount    = flag.Uint64("seeds", 2, "number of schedules")
-	nodeCount    = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
-	loadDuration = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
-	faultNames   = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
+	firstSeed         = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	seedCount         = flag.Uint64("seeds", 2, "number of schedules")
+	nodeCount         = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
+	loadDuration      = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
+	operationInterval = flag.Duration("operation-interval", 4*time.Second, "mean simulated time between the operator's merges and splits")
+	faultNames        = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
 )
 
 // runWithEachSeed runs test in a synctest bubble for each seed that the flags select.
@@ -42,7 +43,7 @@ func runWithEachSeed(t *testing.T, test func(t *testing.T, seed uint64, nodeCoun
 
 func TestSchedule(t *testing.T) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: 4 * time.Second})
+		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: *operationInterval})
 		c.injector.InjectFaults(c.listFaults())
 		if report := c.checkHistory(t); len(report.Faults) == 0 {
 			t.Errorf("no fault matches -faults=%q", *faultNames)

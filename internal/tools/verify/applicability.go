@@ -66,8 +66,8 @@ func (h *History) hasManyReleases() bool {
 func (h *History) hasPreferredModels() bool {
 	const minReportCount, minModelCount = 5, 10
 	modelCount := 0
-	for digest, reportCount := range h.ReportCounts {
-		if isBetterModel(digest) && reportCount >= minReportCount {
+	for digest, reports := range h.LossReports {
+		if isBetterModel(digest) && len(reports) >= minReportCount {
 			modelCount++
 		}
 	}

@@ -53,7 +53,7 @@ func checkReads(history *History, result *CheckResult) {
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
-// and a body that was replaced never returns, because the load requests no rollback.
+// and a body that was replaced returns only if the group's clients have reported it as better since. The load requests no rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
 		group uint64
@@ -64,21 +64,23 @@ func checkModelBodies(history *History, result *CheckResult) {
 		digest uint64
 	}
 	latest := map[model]Read{}
-	isReplaced := map[modelBody]bool{}
+	// lastVersions holds the last version at which each replaced body was read.
+	lastVersions := map[modelBody]uint64{}
 	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
 		key := model{read.Group, read.Kind}
 		previous, found := latest[key]
+		lastVersion, isReplaced := lastVersions[modelBody{key, read.BodyDigest}]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:
 			latest[key] = read
 		case read.Version == previous.Version:
 			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
 				previous.EndpointIndex, read.EndpointIndex, read.Group, read.Version)
-		case isReplaced[modelBody{key, read.BodyDigest}]:
+		case isReplaced && !history.isPreferredSince(read, lastVersion):
 			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, read.Group, read.Version)
 		default:
-			isReplaced[modelBody{key, previous.BodyDigest}] = true
+			lastVersions[modelBody{key, previous.BodyDigest}] = previous.Version
 			latest[key] = read
 		}
 	}

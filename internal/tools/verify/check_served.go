@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
+
+	"github.com/acfl/acfl/api"
 )
 
 // ServedModel summarizes one group's served model at the version of a group list.
@@ -48,15 +50,21 @@ func summarizeServedModel(working, served, previous []float32) ServedModel {
 // A step is a linear combination of the released deltas and of models that some group has served. So, whatever its
 // coefficients, a mark is zero in every served model until the release by its own group, and is in that group's from then on.
 // A release takes the whole buffer, so the marks that a group lacks are its latest ones, and are counted as unreleased.
+// A step reads the other groups at the previous version, so at the version of that release only a new child shares the mark.
 func checkServedMarks(history *History, result *CheckResult) {
 	updates := slices.DeleteFunc(history.listAcknowledged(), func(update *Update) bool { return update.Mark == noMark })
 	slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Epoch, b.Receipts[0].Epoch) })
 	groups := history.buildLineage()
+	wasServedAnywhere := new(big.Int)
 	for index, list := range history.GroupLists {
 		served, isServedAnywhere := history.ServedModels[index], new(big.Int)
 		for _, model := range served {
 			isServedAnywhere.Or(isServedAnywhere, model.Marks)
 		}
+		if index > 0 && history.GroupLists[index-1].Version+1 == list.Version {
+			checkFirstReleases(list, served, wasServedAnywhere, result)
+		}
+		wasServedAnywhere = isServedAnywhere
 		presentCounts, absent := map[uint64]uint64{}, map[uint64][]*Update{}
 		for _, update := range updates {
 			receipt := update.Receipts[0]
@@ -84,6 +92,21 @@ func checkServedMarks(history *History, result *CheckResult) {
 			}
 		}
 		result.ObservationCount = max(result.ObservationCount, releasedCount)
+	}
+}
+
+// checkFirstReleases reports the marks that no group served at the version before list, and that two of its older groups serve.
+func checkFirstReleases(list api.GroupList, served map[uint64]ServedModel, wasServed *big.Int, result *CheckResult) {
+	isReleased := new(big.Int)
+	for _, group := range list.Groups {
+		if group.CreatedVersion == list.Version {
+			continue
+		}
+		newMarks := new(big.Int).AndNot(served[group.ID].Marks, wasServed)
+		if shared := new(big.Int).And(newMarks, isReleased); shared.Sign() != 0 {
+			result.addViolation("group %d and another group both released mark %d at version %d", group.ID, shared.TrailingZeroBits(), list.Version)
+		}
+		isReleased.Or(isReleased, newMarks)
 	}
 }
 

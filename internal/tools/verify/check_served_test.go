@@ -18,6 +18,7 @@ func TestMisreleasedUpdateIsFoundInServedModels(t *testing.T) {
 		"merge drops a mark":      {mergeVersion, func(served map[uint64][]float32) { served[2][mark] = 0 }},
 		"served before its epoch": {0, func(served map[uint64][]float32) { served[3][mark] = 1 }},
 		"another group serves it": {1, func(served map[uint64][]float32) { served[3][mark], served[1][mark] = 0, 1 }},
+		"two groups release it":   {mergeVersion, func(served map[uint64][]float32) { served[1][mark] = 1 }},
 	} {
 		builder := newHistoryBuilder()
 		builder.modifyServed = func(version uint64, served map[uint64][]float32) {

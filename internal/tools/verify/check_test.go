@@ -49,7 +49,7 @@ func (b historyBuilder) buildHistory() *History {
 			{Sequence: 2, Type: api.EventSplit, Version: mergeVersion + 1, Source: operatorSource, Group: 2, Child: childGroup},
 		},
 		OperationCount: 2,
-		ReportCounts:   map[uint64]int{21: 5, 22: 5},
+		LossReports:    map[uint64][]groupEpoch{21: {{2, 1}}, 22: {{2, 1}}},
 		FinalModels:    map[uint64][]float32{},
 		Refusals:       map[Refusal]int{{Request: RequestUpload, Status: http.StatusServiceUnavailable, HasRetryAfter: true}: 1},
 		StateHashes:    []StateHash{{1, 7, "a"}, {2, 7, "a"}, {2, 8, "b"}},
@@ -82,7 +82,10 @@ func (b historyBuilder) buildHistory() *History {
 		}
 		list := api.GroupList{Version: epoch}
 		for id := range models {
-			list.Groups = append(list.Groups, api.Group{ID: id, AppliedUpdateCount: counts[id], ReleasedVersion: mergeVersion, Release: api.Release{State: api.ReleaseCurrent}})
+			list.Groups = append(list.Groups, api.Group{
+				ID: id, AppliedUpdateCount: counts[id], CreatedVersion: map[uint64]uint64{childGroup: mergeVersion + 1}[id],
+				ReleasedVersion: mergeVersion, Release: api.Release{State: api.ReleaseCurrent},
+			})
 		}
 		served := cloneModels(models)
 		b.modifyServed(epoch, served)
@@ -232,7 +235,7 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 		{"two bodies at one version", CheckReads, func(h *History) { h.Reads[1].Version = 2 }},
 		{"merged group served", CheckRedirects, func(h *History) { h.Reads[2].Group = 3 }},
 		{"redirect to another group", CheckRedirects, func(h *History) { h.Reads[2].Group = 1 }},
-		{"unevaluated model released", CheckReleases, func(h *History) { delete(h.ReportCounts, 21) }},
+		{"unevaluated model released", CheckReleases, func(h *History) { delete(h.LossReports, 21) }},
 		{"worse model released", CheckReleases, func(h *History) { h.Reads[2].BodyDigest = 22 }},
 		{"no Retry-After", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusServiceUnavailable}]++ }},
 		{"definite refusal", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusForbidden, Code: api.CodeInvalidTicket}]++ }},
@@ -248,6 +251,19 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 				t.Errorf("failed checks are %v, expected %s among them", failed, test.expected)
 			}
 		})
+	}
+}
+
+func TestReplacedModelReturnsOnlyAfterAReportOfItsGroup(t *testing.T) {
+	for origin, isViolation := range map[groupEpoch]bool{{1, 2}: false, {1, 1}: true, {1, 3}: true, {2, 2}: true} {
+		history := &History{
+			Reads:       []Read{{Group: 1, Version: 1, BodyDigest: 21}, {Group: 1, Version: 2, BodyDigest: 24}, {Group: 1, Version: 3, BodyDigest: 21}},
+			LossReports: map[uint64][]groupEpoch{21: {origin}},
+		}
+		var result CheckResult
+		if checkModelBodies(history, &result); result.ViolationCount > 0 != isViolation {
+			t.Errorf("a report from %+v gives %+v; a violation is expected: %t", origin, result, isViolation)
+		}
 	}
 }
 

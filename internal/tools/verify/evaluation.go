@@ -20,11 +20,11 @@ const lossChange = 1e-4
 // isBetterModel is every client's verdict on a model. With three models in a trial, about one trial in three releases none.
 func isBetterModel(bodyDigest uint64) bool { return bodyDigest%3 == 0 }
 
-// reportLosses answers the evaluation that the header of a check-in asks for. Like a real client, it gives up after a failure.
-func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, header http.Header) error {
-	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), ServedLoss: new(1.0)}
+// reportLosses answers the evaluation that checkIn asks for. Like a real client, it gives up after a failure.
+func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, checkIn reply) error {
+	report := api.EvaluationReport{Ticket: checkIn.header.Get(api.HeaderEvaluationTicket), ServedLoss: new(1.0)}
 	var digests []uint64
-	for url := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
+	for url := range strings.FieldsSeq(checkIn.header.Get(api.HeaderEvaluationURLs)) {
 		digest, err := r.readModelDigest(endpointIndex, client, url)
 		if err != nil {
 			return err
@@ -39,9 +39,10 @@ func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, header ht
 	if err != nil {
 		return err
 	}
+	origin := groupEpoch{checkIn.parseHeader(api.HeaderGroup), checkIn.parseHeader(api.HeaderVersion)}
 	r.recordHistory(func(history *History) {
 		for _, digest := range digests {
-			history.ReportCounts[digest]++
+			history.LossReports[digest] = append(history.LossReports[digest], origin)
 		}
 	})
 	_, err = r.sendRequest(r.runContext, endpointIndex, request{
@@ -73,6 +74,13 @@ func isChecked(group api.Group) bool {
 	return hasUnservedCandidate(group) || group.Release.State == api.ReleaseCurrent
 }
 
+// isPreferredSince reports whether a client of the group of read reported its model as better, after version and before read.
+func (h *History) isPreferredSince(read Read, version uint64) bool {
+	return isBetterModel(read.BodyDigest) && slices.ContainsFunc(h.LossReports[read.BodyDigest], func(origin groupEpoch) bool {
+		return origin.group == read.Group && origin.epoch > version && origin.epoch < read.Version
+	})
+}
+
 // checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
 func checkReleases(history *History, result *CheckResult) {
 	servedDigests := map[groupEpoch]uint64{}
@@ -90,7 +98,7 @@ func checkReleases(history *History, result *CheckResult) {
 				continue
 			}
 			result.ObservationCount++
-			if reportCount := history.ReportCounts[digest]; reportCount == 0 || !isBetterModel(digest) {
+			if reportCount := len(history.LossReports[digest]); reportCount == 0 || !isBetterModel(digest) {
 				result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse", group.ID, list.Version, reportCount)
 			}
 		}

@@ -26,8 +26,8 @@ type History struct {
 	FinalModels map[uint64][]float32
 	// ServedModels has an element for each of GroupLists, keyed by group. A candidate that awaits its trial stands in for the served model.
 	ServedModels []map[uint64]ServedModel
-	// ReportCounts holds the number of reported losses for the body digest of each evaluated model.
-	ReportCounts map[uint64]int
+	// LossReports holds, for the body digest of each evaluated model, the group and version of each check-in that asked for its loss.
+	LossReports map[uint64][]groupEpoch
 
 	// Events is the longest event list that any node returned.
 	Events     []api.Event

@@ -112,7 +112,7 @@ func (r *Run) runArrival(a arrival) {
 	}
 	if base.header.Get(api.HeaderEvaluationTicket) != "" {
 		endpointIndex := r.chooseReadyEndpoint()
-		r.startAttempt(endpointIndex, func() { _ = r.reportLosses(endpointIndex, a.client, base.header) })
+		r.startAttempt(endpointIndex, func() { _ = r.reportLosses(endpointIndex, a.client, base) })
 	}
 	syncutil.Sleep(r.runContext, a.trainingDelay)
 	update := &Update{

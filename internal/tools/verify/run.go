@@ -99,7 +99,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		startTime: time.Now(),
 		loadDone:  make(chan struct{}),
 		endpoints: make([]endpointState, len(options.Endpoints)),
-		history:   History{Refusals: map[Refusal]int{}, ReportCounts: map[uint64]int{}},
+		history:   History{Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{}},
 	}
 	if err := errors.Join(r.issueTokens(), r.createTask(ctx)); err != nil {
 		return nil, err
