@@ -158,4 +158,6 @@ type Receipt struct {
 	// Balance is the weight in (0, 1] that offsets frequent reporting.
 	Balance   float64 `json:"balance"`
 	Duplicate bool    `json:"duplicate"`
+	// IsEvaluationRequested stands for HeaderEvaluate in the reply.
+	IsEvaluationRequested bool `json:"-"`
 }

@@ -3,6 +3,7 @@ package api
 // HTTP headers of the release check. docs/api.md describes the exchange.
 const (
 	// HeaderEvaluate with the value EvaluateOffer states that the client follows the other three headers.
+	// In the reply to an upload, it asks the client to check in and evaluate once more.
 	HeaderEvaluate = "Acfl-Evaluate"
 	// HeaderEvaluationTicket asks the client for an EvaluationReport.
 	HeaderEvaluationTicket = "Acfl-Evaluation-Ticket"

@@ -52,6 +52,8 @@ type Assignment struct {
 
 	// candidate is the model of TrainingParameters, or nil if that is the served one.
 	candidate *Model
+	// evaluate is the argument of CheckInAndEvaluate, or nil.
+	evaluate EvaluateFunc
 }
 
 // NewClient returns the client with the given ID, in the state that options.Store holds.

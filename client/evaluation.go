@@ -22,9 +22,16 @@ type EvaluateFunc func(parameters Parameters) (float32, error)
 func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.checkInAndEvaluate(ctx, signature, evaluate)
+}
+
+func (c *Client) checkInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
 	assignment, header, err := c.checkIn(ctx, signature, evaluate != nil && len(signature) > 0)
-	if err != nil || evaluate == nil || header.Get(api.HeaderEvaluationTicket) == "" {
-		return assignment, err
+	if err != nil {
+		return nil, err
+	}
+	if assignment.evaluate = evaluate; evaluate == nil || header.Get(api.HeaderEvaluationTicket) == "" {
+		return assignment, nil
 	}
 	if err := c.reportLosses(ctx, assignment, header, evaluate); err != nil {
 		return nil, err

@@ -35,7 +35,8 @@ type Update struct {
 }
 
 // Upload stores update in the outbox, sends it, and returns its receipt. The cluster applies it
-// exactly once, however often it is resent.
+// exactly once, however often it is resent. After a late upload the cluster may ask for another evaluation,
+// for which Upload calls the function that CheckInAndEvaluate was given.
 func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Update) (api.Receipt, error) {
 	if assignment == nil || assignment.Ticket == "" {
 		return api.Receipt{}, errors.New("an upload requires the assignment of a check-in with a signature")
@@ -56,7 +57,12 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	if err := c.saveState(next); err != nil {
 		return api.Receipt{}, err
 	}
-	return c.sendPending(ctx)
+	receipt, err := c.sendPending(ctx)
+	if err == nil && receipt.IsEvaluationRequested && assignment.evaluate != nil {
+		// The update is acknowledged, so no failure of the evaluation may hide its receipt.
+		_, _ = c.checkInAndEvaluate(ctx, update.Signature, assignment.evaluate)
+	}
+	return receipt, err
 }
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.
@@ -108,6 +114,7 @@ func (c *Client) putUpdate(ctx context.Context, sequence uint64, upload *Pending
 		if err := decodeJSONInto(&receipt)(reply); err != nil {
 			return err
 		}
+		receipt.IsEvaluationRequested = reply.Header.Get(api.HeaderEvaluate) == api.EvaluateOffer
 		// A captive portal also answers 200.
 		if receipt.Sequence != sequence {
 			return fmt.Errorf("the reply is not a receipt for sequence %d", sequence)

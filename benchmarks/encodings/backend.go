@@ -59,10 +59,7 @@ func (b *encodedBackend) setEncodings(triple string) (err error) {
 }
 
 func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
-	checkIn.Signature = b.signature.roundTrip(checkIn.Signature)
-	if evaluate := checkIn.Evaluate; evaluate != nil {
-		checkIn.Evaluate = func(parameters []float32) float32 { return evaluate(b.downloadModel(parameters)) }
-	}
+	b.encodeCheckIn(&checkIn)
 	assignment, err := b.Backend.CheckIn(ctx, checkIn)
 	if err != nil {
 		return assignment, err
@@ -76,6 +73,13 @@ func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) 
 	return assignment, nil
 }
 
+func (b *encodedBackend) encodeCheckIn(checkIn *simulate.CheckIn) {
+	checkIn.Signature = b.signature.roundTrip(checkIn.Signature)
+	if evaluate := checkIn.Evaluate; evaluate != nil {
+		checkIn.Evaluate = func(parameters []float32) float32 { return evaluate(b.downloadModel(parameters)) }
+	}
+}
+
 func (b *encodedBackend) downloadModel(parameters []float32) []float32 {
 	if b.packsDownloads {
 		return roundTripPackedModel(b.task, parameters)
@@ -84,7 +88,7 @@ func (b *encodedBackend) downloadModel(parameters []float32) []float32 {
 }
 
 func (b *encodedBackend) Upload(ctx context.Context, upload simulate.Upload) error {
-	upload.Signature = b.signature.roundTrip(upload.Signature)
+	b.encodeCheckIn(&upload.CheckIn)
 	if b.packsUploads {
 		upload.Delta = roundTripPackedDelta(b.task, upload.Delta)
 	} else {

@@ -56,14 +56,17 @@ func (f *checkedFleet) computeLoss(model []float32) float32 {
 func (f *checkedFleet) runEpochs(epochCount int) (served []float32) {
 	for range epochCount {
 		for index := range 8 {
-			served = f.runRound(fmt.Sprint("client", index))
+			var upload func()
+			served, upload = f.trainClient(index)
+			upload()
 		}
 		queryCluster[api.FlushReply](f.testCluster, "epoch", "flush")
 	}
 	return served
 }
 
-func (f *checkedFleet) runRound(id string) (served []float32) {
+func (f *checkedFleet) trainClient(index int) (served []float32, upload func()) {
+	id := fmt.Sprint("client", index)
 	device, signature, earlier := require.Value(f.cluster.NewClient(id, client.ClientOptions{Token: f.newTokenFunc(id)})), newSignature(0).values, f.evaluated
 	assignment := require.Value(device.CheckInAndEvaluate(f.t.Context(), signature, func(parameters client.Parameters) (float32, error) {
 		f.evaluated = append(f.evaluated, parameters["weight"])
@@ -81,8 +84,9 @@ func (f *checkedFleet) runRound(id string) (served []float32) {
 		tensor.Axpy(settings["learning_rate"], f.optimum, trained)
 	}
 	tensor.Axpy(1, tensor.DrawNormal(f.random, len(trained), 0.1), trained)
-	require.Value(device.Upload(f.t.Context(), assignment, client.Update{Trained: client.Parameters{"weight": trained}, Signature: signature, ExampleCount: 1}))
-	return served
+	return served, func() {
+		require.Value(device.Upload(f.t.Context(), assignment, client.Update{Trained: client.Parameters{"weight": trained}, Signature: signature, ExampleCount: 1}))
+	}
 }
 
 func TestExcessiveLearningRateIsHeld(t *testing.T) {
@@ -102,6 +106,24 @@ func TestExcessiveLearningRateIsHeld(t *testing.T) {
 			t.Errorf("%s: the release is %+v, expected the 2 resets that raise the alert", encoding, release)
 		}
 	}
+}
+
+func TestStaleUploadsAreCheckedWithoutAnotherRound(t *testing.T) {
+	t.Parallel()
+	f := startCheckedFleet(t, api.EncodingF32)
+	var uploads []func()
+	for index := range 16 {
+		_, upload := f.trainClient(index)
+		uploads = append(uploads, upload)
+	}
+	for index, upload := range uploads {
+		if index%8 == 0 {
+			queryCluster[api.FlushReply](f.testCluster, "epoch", "flush", "--advance", "3h")
+		}
+		upload()
+	}
+	queryCluster[api.FlushReply](f.testCluster, "epoch", "flush")
+	f.requireOutput("passed", "release", "status")
 }
 
 func TestOperatorPausesAndApprovesReleases(t *testing.T) {

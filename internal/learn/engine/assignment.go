@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/acfl/acfl/internal/learn/check"
+import (
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
 
 // Assignment is what a check-in gives a client that offers to evaluate, apart from the served model.
 type Assignment struct {
@@ -33,6 +36,14 @@ func (s *State) AssignApplicant(id uint64, applicant check.Applicant) Assignment
 		assignment.Models = append(assignment.Models, s.listAlternatives(group)...)
 	}
 	return assignment
+}
+
+// NeedsEvaluation reports whether the client of update must check in and evaluate again after its upload.
+// Nobody else would report on the steps that stale updates cause after a community's last check-in of the night.
+func (s *State) NeedsEvaluation(update *grouping.Update) bool {
+	const quietSeconds = 600
+	state := s.Groups[update.Group].Check
+	return update.IsEvaluator && update.StalenessSeconds > quietSeconds && state.Lag != nil && s.TaskTime-state.GetReportedAt() >= quietSeconds
 }
 
 // ListDownloadableModels returns every model that a check-in can name, apart from the checkpoints.

@@ -39,7 +39,7 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if request.Sequence <= verdict.Client.Sequence {
 		return buildReply(verdict, request.Sequence)
 	}
-	refusal := c.evaluateUpload(ctx, state, request, update)
+	needsEvaluation, refusal := c.evaluateUpload(ctx, state, request, update)
 	if refusal != nil || verdict.Decision == ledger.Blocked {
 		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted.
 		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
@@ -55,7 +55,9 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if verdict, err = c.commitUpload(ctx, request, update, observation); err != nil {
 		return api.Receipt{}, err
 	}
-	return buildReply(verdict, request.Sequence)
+	receipt, err := buildReply(verdict, request.Sequence)
+	receipt.IsEvaluationRequested = needsEvaluation
+	return receipt, err
 }
 
 func classifyUpload(client *ledgerpb.Client, update *ledgerpb.Update, sequence uint64) ledger.Verdict {
@@ -73,27 +75,27 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 }
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
-func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, update *ledgerpb.Update) error {
+func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, update *ledgerpb.Update) (needsEvaluation bool, _ error) {
 	base, err := c.TicketKeys.Verify(request.Ticket, state.Task.ID, request.ClientID)
 	if err != nil {
-		return api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
+		return false, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}
 	if err := c.checkTicketAge(base.IssueTimeUnixSeconds); err != nil {
-		return err
+		return false, err
 	}
 	if request.ExampleCount == 0 {
-		return api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
+		return false, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
 	}
 	parsed, err := state.Task.ParseUpdate(request.Body)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
 	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
-		return err
+		return false, err
 	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
-		return err
+		return false, err
 	}
 	sketch := state.Task.SketchUpdate(parsed)
 	defer bufferpool.PutFloats(sketch)
@@ -110,7 +112,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
-	return nil
+	return state.NeedsEvaluation(&evaluated), nil
 }
 
 func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {

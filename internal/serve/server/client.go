@@ -69,7 +69,11 @@ func (s *Server) uploadUpdate(e *exchange) error {
 	}
 	return e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
 		request.Body = body
-		return e.writeResult(s.coordinator.Upload(e.ctx, request))
+		receipt, err := s.coordinator.Upload(e.ctx, request)
+		if err == nil && receipt.IsEvaluationRequested {
+			e.Header().Set(api.HeaderEvaluate, api.EvaluateOffer)
+		}
+		return e.writeResult(receipt, err)
 	})
 }
 

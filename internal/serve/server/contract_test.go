@@ -101,7 +101,7 @@ func TestOpenAPISchemasMatchTheWireTypes(t *testing.T) {
 		wireType := reflect.TypeOf(value)
 		var expected []string
 		for _, field := range reflect.VisibleFields(wireType) {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" && name != "-" {
 				expected = append(expected, name)
 			}
 		}

@@ -220,11 +220,11 @@ func (r *replay) runActions(ctx context.Context, actions []action) error {
 func (r *replay) runAction(ctx context.Context, a action) error {
 	row := r.population.Workload.Trace[a.row]
 	checkIn := r.population.NewCheckIn(row.Client, row.FetchSeconds)
+	// Multiples of the golden ratio spread the unchecked clients evenly over any range of indexes.
+	if math.Mod(float64(row.Client)*math.Phi, 1) >= r.uncheckedShare {
+		checkIn.Evaluate = r.population.newEvaluator(row.Client, row.FetchSeconds)
+	}
 	if !a.isUpload {
-		// Multiples of the golden ratio spread the unchecked clients evenly over any range of indexes.
-		if math.Mod(float64(row.Client)*math.Phi, 1) >= r.uncheckedShare {
-			checkIn.Evaluate = r.population.newEvaluator(row.Client, row.FetchSeconds)
-		}
 		assignment, err := r.backend.CheckIn(ctx, checkIn)
 		r.servedGroups[a.row] = assignment.Group
 		if !row.IsDropOut {

@@ -102,7 +102,7 @@ func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (assign
 }
 
 // Upload queues the update for the next Flush.
-func (b *Backend) Upload(_ context.Context, upload simulate.Upload) error {
+func (b *Backend) Upload(ctx context.Context, upload simulate.Upload) error {
 	base, _ := upload.Ticket.(engine.Base)
 	parsed := engine.Upload{
 		Base: base, StalenessSeconds: upload.UploadSeconds - upload.AtSeconds, Signature: upload.Signature,
@@ -114,6 +114,11 @@ func (b *Backend) Upload(_ context.Context, upload simulate.Upload) error {
 	}
 	update := b.state.EvaluateUpdate(parsed, b.computeOutcome(upload.CheckIn))
 	binary.LittleEndian.PutUint64(update.Client[:], uint64(upload.Client))
+	if b.state.NeedsEvaluation(&update) {
+		if _, err := b.CheckIn(ctx, upload.CheckIn); err != nil {
+			return err
+		}
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pending = append(b.pending, pendingUpload{upload, update})
