@@ -23,7 +23,9 @@ type CheckInRequest struct {
 	Encoding Encoding
 	// IsEvaluator is set if the request has HeaderEvaluate.
 	IsEvaluator bool
-	Body        []byte
+	// Locale is the text of HeaderLocale.
+	Locale string
+	Body   []byte
 }
 
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.

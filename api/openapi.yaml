@@ -112,6 +112,7 @@ paths:
         - {name: Acfl-Have, in: header, description: "The ETag of the model that the client holds, with its quotes", schema: {type: string}}
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/Frozen"
+        - {name: Acfl-Locale, in: header, description: "A BCP 47 language tag, which selects the model if the body is empty", schema: {type: string, maxLength: 128}}
         - {name: Acfl-Evaluate, in: header, description: "The client follows Acfl-Evaluation-Ticket, Acfl-Evaluation-Urls and Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
         - {name: Prefer, in: header, description: Omits a body that has an Acfl-Model-Url, schema: {type: string, enum: [return=minimal]}}
       requestBody:
@@ -660,6 +661,7 @@ components:
         excluded_share: {type: number, description: Recent updates that were all zeros or trained from a discarded model}
         unreleased_update_count: {type: integer, description: Applied updates that the served model lacks}
         release: {$ref: "#/components/schemas/Release"}
+        locales: {type: array, items: {$ref: "#/components/schemas/LocaleShare"}, description: "The hints of at least 20 distinct clients, largest first"}
         map_position: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         checkpoints: {type: array, items: {$ref: "#/components/schemas/Checkpoint"}}
     Checkpoint:
@@ -674,6 +676,11 @@ components:
         id: {type: integer}
         short_id: {type: string, description: "Present if the group was created after a restore; r2.5 is the fifth group after the second restore"}
         name: {type: string}
+    LocaleShare:
+      type: object
+      properties:
+        locale: {type: string}
+        share: {type: number, description: "Of the group's active clients that send a hint, rounded to 5%"}
     GroupMatchList:
       type: object
       properties:

@@ -26,6 +26,8 @@ type Group struct {
 	Pinned          bool   `json:"pinned"`
 	GroupStatistics
 	Release Release `json:"release"`
+	// Locales has the locales that enough distinct clients have sent, largest first.
+	Locales []LocaleShare `json:"locales,omitempty"`
 	// MapPosition is the centroid projected on the two leading principal components of all groups.
 	MapPosition [2]float64   `json:"map_position"`
 	Checkpoints []Checkpoint `json:"checkpoints"`

@@ -20,6 +20,8 @@ type ClientOptions struct {
 	Token TokenFunc
 	// Store makes the outbox survive a crash. Nil keeps the state in memory.
 	Store Store
+	// Locale is an optional language tag, such as "de-CH". It selects the model of a client without data.
+	Locale string
 }
 
 // Client is one participant in training. It is cheap to create, and safe for concurrent use:
@@ -109,6 +111,9 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
 	r.header.Set(api.HeaderTask, c.state.TaskID)
+	if c.options.Locale != "" {
+		r.header.Set(api.HeaderLocale, url.PathEscape(c.options.Locale))
+	}
 	if len(signature) > 0 {
 		var builder tensor.Builder
 		if err := c.cluster.addSignature(&builder, signature); err != nil {

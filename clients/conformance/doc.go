@@ -14,5 +14,5 @@
 //	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each value of the training model, in place
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
-// A failed command answers "error MESSAGE". The client is created by the first command.
+// A failed command answers "error MESSAGE". The client is created by the first command, with the locale de-CH.
 package conformance

@@ -129,3 +129,10 @@ func sumMagnitudes(values []float32) (sum float64) {
 	}
 	return sum
 }
+
+func checkLocale(t *testing.T, d *device) {
+	d.checkIn()
+	if locale := d.listAttempts(http.MethodPost)[0].Header.Get(api.HeaderLocale); locale != "de-CH" {
+		t.Errorf("%s is %q, expected de-CH", api.HeaderLocale, locale)
+	}
+}

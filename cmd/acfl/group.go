@@ -23,6 +23,7 @@ func newGroupsCommand() *cobra.Command {
   LOCAL LOSS   held-out loss that they report for a model trained on their own data alone
   WORSE SHARE  share of reports whose served loss exceeds their local loss
   IDLE         time since the group's last update
+  LOCALES      the most frequent locale hints of its clients
   CHECKPOINTS  versions that "acfl group rollback" accepts
 
 The losses and the share are running means over about the last 100 clients, so they lag behind
@@ -32,7 +33,7 @@ a model that improves quickly.`,
 }
 
 func printGroups(output io.Writer, list api.GroupList) {
-	fmt.Fprintln(output, "GROUP\tNAME\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tIDLE\tPINNED\tCHECKPOINTS")
+	fmt.Fprintln(output, "GROUP\tNAME\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tIDLE\tPINNED\tLOCALES\tCHECKPOINTS")
 	for _, group := range list.Groups {
 		var checkpoints []string
 		for _, checkpoint := range group.Checkpoints {
@@ -42,11 +43,20 @@ func printGroups(output io.Writer, list api.GroupList) {
 			}
 			checkpoints = append(checkpoints, text)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\n", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
+		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
 			formatEstimate(group.ServedLoss), formatEstimate(group.LocalLoss), formatEstimate(group.WorseThanLocalShare),
-			formatSeconds(group.IdleSeconds), group.Pinned, cmp.Or(strings.Join(checkpoints, ","), "-"))
+			formatSeconds(group.IdleSeconds), group.Pinned, formatLocales(group.Locales), cmp.Or(strings.Join(checkpoints, ","), "-"))
 	}
 	fmt.Fprintf(output, "Version %d: %d groups, %d spare seeds\n", list.Version, len(list.Groups), list.SpareSeedCount)
+}
+
+func formatLocales(shares []api.LocaleShare) string {
+	const maxLocaleCount = 3
+	var texts []string
+	for _, share := range shares[:min(len(shares), maxLocaleCount)] {
+		texts = append(texts, fmt.Sprintf("%s:%.0f%%", share.Locale, 100*share.Share))
+	}
+	return cmp.Or(strings.Join(texts, ","), "-")
 }
 
 func formatEstimate(value *float64) string {

@@ -87,7 +87,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		update.Client = grouping.ClientKey(record.Client)
 		update.Group = view.ResolveGroup(record.Group).Id
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
-		update.IsBaseLagging, update.IsEvaluator = record.BaseLagging, record.Evaluator
+		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	for _, erasure := range view.ListSealedErasures() {

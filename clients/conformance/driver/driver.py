@@ -31,6 +31,7 @@ class Driver:
             Path(state_directory, "state"),
             upload_encoding=encoding,
             download_encoding=encoding,
+            locale="de-CH",
             use_model_urls=sys.argv[9] == "true",
         )
 

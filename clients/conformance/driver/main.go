@@ -52,7 +52,7 @@ func (d *driver) createClient(ctx context.Context) error {
 		return err
 	}
 	d.signature = require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
-	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Store: client.FileStore{Path: filepath.Join(os.Args[3], "state")}})
+	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Locale: "de-CH", Store: client.FileStore{Path: filepath.Join(os.Args[3], "state")}})
 	return err
 }
 

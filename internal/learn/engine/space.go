@@ -12,7 +12,7 @@ const (
 func (s *State) BoundEpochBytes(durationSeconds float64) int {
 	layout := s.Layout
 	// The short vectors of a group have a value for each row or statistic, and there are no more of them than of the long ones.
-	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + layout.countStatistics())
+	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + layout.countSlotValues())
 	releaseCount := min(len(s.Groups), s.CountMaxReleases(durationSeconds))
 	vectorCount := releasedVectorCount*releaseCount + bufferedVectorCount*(len(s.Groups)-releaseCount)
 	return vectorCount*vectorBytes + len(s.Pool.ListSeeds())*4*layout.SignatureSize

@@ -101,6 +101,7 @@ func (s *State) ListGroups(getAppliedCount func(group uint64) uint64) api.GroupL
 			Pinned:             seed.Pinned,
 			GroupStatistics:    seed.Summarize(s.TaskTime),
 			Release:            s.DescribeRelease(seed.ID),
+			Locales:            seed.ListLocales(),
 			Checkpoints:        checkpoints,
 		})
 	}

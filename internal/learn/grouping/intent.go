@@ -163,6 +163,9 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	to.Support += from.Support
 	to.Revision++
 	to.addDiscardedRanges(from.DiscardedRanges...)
+	for _, count := range from.Locales {
+		to.addLocale(count.Locale, count.Mass, count.ClientMask)
+	}
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)
 		isDistant := float64(tensor.SquaredDistance(group.GetCentroid(), successor.GetCentroid())) > to.SquaredRadius.GetValue()
@@ -212,7 +215,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++
-	parent.state.Composite = false
+	parent.state.Composite, parent.state.Locales = false, nil
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),
 		p.setEstimate(child, intent.ChildEstimate), setFits(child, intent.Fits))
 	if err != nil {

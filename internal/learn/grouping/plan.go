@@ -154,6 +154,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	decay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.SupportHalfLifeSeconds)
 	state.Support *= decay
 	state.FadedAt = p.now
+	p.recordLocales(seed, decay)
 	indexes := seed.served
 	if seed.next.Spare {
 		indexes = seed.won

@@ -102,6 +102,7 @@ func (p *Pool) EraseClient(client ClientKey) *Pool {
 	for index, seed := range p.seeds {
 		seeds[index] = seed.clone()
 		seeds[index].state.Aggregator.EraseClient(id)
+		seeds[index].state.eraseLocale(client)
 	}
 	return NewPool(p.config, seeds)
 }

@@ -62,7 +62,7 @@ func (s *Seed) MarshalState() []byte {
 	state.Version, state.Spare, state.Pinned = seedStateVersion, s.Spare, s.Pinned
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	if err != nil {
-		panic(fmt.Sprintf("marshal seed %d, whose state holds only numbers: %v", s.ID, err))
+		panic(fmt.Sprintf("marshal seed %d, whose state holds only numbers and ASCII: %v", s.ID, err))
 	}
 	return data
 }
@@ -90,7 +90,7 @@ func (s *Seed) clone() *Seed {
 // StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
-	stripped.state.Aggregator, stripped.state.StatisticsRound = nil, nil
+	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Locales = nil, nil, nil
 	return stripped
 }
 

@@ -68,8 +68,10 @@ type SeedState struct {
 	StatisticsRound *StatisticsRound `protobuf:"bytes,61,opt,name=statistics_round,json=statisticsRound,proto3" json:"statistics_round,omitempty"`
 	// Set by the engine, in a task whose clients report losses.
 	NeighborComparison *NeighborComparison `protobuf:"bytes,70,opt,name=neighbor_comparison,json=neighborComparison,proto3" json:"neighbor_comparison,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The locale hints since the group's last split.
+	Locales       []*LocaleCount `protobuf:"bytes,62,rep,name=locales,proto3" json:"locales,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SeedState) Reset() {
@@ -291,6 +293,73 @@ func (x *SeedState) GetNeighborComparison() *NeighborComparison {
 	return nil
 }
 
+func (x *SeedState) GetLocales() []*LocaleCount {
+	if x != nil {
+		return x.Locales
+	}
+	return nil
+}
+
+type LocaleCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locale        string                 `protobuf:"bytes,1,opt,name=locale,proto3" json:"locale,omitempty"`
+	Mass          float64                `protobuf:"fixed64,2,opt,name=mass,proto3" json:"mass,omitempty"`
+	ClientMask    uint64                 `protobuf:"fixed64,3,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocaleCount) Reset() {
+	*x = LocaleCount{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocaleCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocaleCount) ProtoMessage() {}
+
+func (x *LocaleCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocaleCount.ProtoReflect.Descriptor instead.
+func (*LocaleCount) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LocaleCount) GetLocale() string {
+	if x != nil {
+		return x.Locale
+	}
+	return ""
+}
+
+func (x *LocaleCount) GetMass() float64 {
+	if x != nil {
+		return x.Mass
+	}
+	return 0
+}
+
+func (x *LocaleCount) GetClientMask() uint64 {
+	if x != nil {
+		return x.ClientMask
+	}
+	return 0
+}
+
 // NeighborComparison is the last finished measurement of a group's served model against that of its neighbor.
 type NeighborComparison struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +375,7 @@ type NeighborComparison struct {
 
 func (x *NeighborComparison) Reset() {
 	*x = NeighborComparison{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +387,7 @@ func (x *NeighborComparison) String() string {
 func (*NeighborComparison) ProtoMessage() {}
 
 func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +400,7 @@ func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
 func (*NeighborComparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NeighborComparison) GetNeighbor() uint64 {
@@ -381,7 +450,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +462,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +475,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -443,7 +512,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +524,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +537,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -506,7 +575,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +587,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +600,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -566,7 +635,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +647,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +660,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -619,7 +688,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +700,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +713,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -665,8 +734,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xe1\n" +
-	"\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x97\v\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -702,9 +770,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\tcomposite\x18\x17 \x01(\bR\tcomposite\x12H\n" +
 	"\x10discarded_ranges\x18< \x03(\v2\x1d.acfl.grouping.DiscardedRangeR\x0fdiscardedRanges\x12I\n" +
 	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRound\x12R\n" +
-	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparisonJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparison\x124\n" +
+	"\alocales\x18> \x03(\v2\x1a.acfl.grouping.LocaleCountR\alocalesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\xb6\x01\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"Z\n" +
+	"\vLocaleCount\x12\x16\n" +
+	"\x06locale\x18\x01 \x01(\tR\x06locale\x12\x12\n" +
+	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12\x1f\n" +
+	"\vclient_mask\x18\x03 \x01(\x06R\n" +
+	"clientMask\"\xb6\x01\n" +
 	"\x12NeighborComparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12\x1b\n" +
@@ -744,38 +818,40 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
-	(*NeighborComparison)(nil), // 1: acfl.grouping.NeighborComparison
-	(*DiscardedRange)(nil),     // 2: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 3: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 4: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 5: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),      // 6: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 7: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 8: acfl.aggregator.State
+	(*LocaleCount)(nil),        // 1: acfl.grouping.LocaleCount
+	(*NeighborComparison)(nil), // 2: acfl.grouping.NeighborComparison
+	(*DiscardedRange)(nil),     // 3: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 4: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 5: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 6: acfl.grouping.RunningMean
+	(*RunningMedian)(nil),      // 7: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 8: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 9: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	6,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	7,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	8,  // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	5,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	5,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	5,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	5,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	5,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	5,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	5,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	4,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	2,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	3,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	1,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	8,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	9,  // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	6,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	6,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	6,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	6,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	6,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	6,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	6,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	5,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	3,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	4,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	2,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	1,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -789,7 +865,7 @@ func file_internal_learn_grouping_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

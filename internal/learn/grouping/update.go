@@ -67,6 +67,8 @@ type Update struct {
 	Alignment *int32
 	// ServedLoss and LocalLoss are nil unless the client reported them.
 	ServedLoss, LocalLoss *float32
+	// Locale is the client's normalized hint, or empty.
+	Locale string
 }
 
 // GetWeight returns Balance as a number in (0, 1].

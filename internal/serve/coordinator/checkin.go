@@ -41,7 +41,11 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, newBlockedProblem()
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
-	group, err := selectGroup(state, request.Body)
+	locale, err := normalizeLocale(request.Locale)
+	if err != nil {
+		return api.CheckInReply{}, err
+	}
+	group, err := selectGroup(state, request.Body, locale)
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
@@ -58,13 +62,16 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		base = assignment.Base
 	}
 	reply.Ticket, err = c.issueTicket(state, base, request.ClientID)
+	if locale != "" && state.View.IsFormatActive(ledger.Format3) {
+		reply.Ticket += ticketLocaleSeparator + locale
+	}
 	return reply, err
 }
 
-// selectGroup returns the group that serves the client whose check-in has that body.
-func selectGroup(state *catalog.State, body []byte) (uint64, error) {
+// selectGroup returns the group that serves the client whose check-in has that body and locale.
+func selectGroup(state *catalog.State, body []byte, locale string) (uint64, error) {
 	if len(body) == 0 {
-		return state.Pool.GetDefaultGroup(), nil
+		return state.Pool.FindLocaleGroup(locale), nil
 	}
 	signature, err := state.Task.ParseSignature(body)
 	if err != nil {

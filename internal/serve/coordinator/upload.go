@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -76,7 +77,11 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
 func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, update *ledgerpb.Update) (needsEvaluation bool, _ error) {
-	base, err := c.TicketKeys.Verify(request.Ticket, state.Task.ID, request.ClientID)
+	signedTicket, locale, _ := strings.Cut(request.Ticket, ticketLocaleSeparator)
+	base, err := c.TicketKeys.Verify(signedTicket, state.Task.ID, request.ClientID)
+	if err == nil {
+		update.Locale, err = normalizeLocale(locale)
+	}
 	if err != nil {
 		return false, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}

@@ -121,18 +121,20 @@ func TestPageShowsClusterState(t *testing.T) {
 	p.waitForTexts("#events b", "settings", "merge", "split")
 }
 
-func TestPageShowsHeldAndPausedReleases(t *testing.T) {
+func TestPageShowsReleaseStatesAndLocales(t *testing.T) {
 	t.Parallel()
+	locales := []api.LocaleShare{{Locale: "de-CH", Share: 0.8}, {Locale: "it", Share: 0.15}}
 	trial := &api.Trial{Version: 40, Verdict: "worse", ClientCount: 12, LossChange: 1.25, StandardError: 0.03}
 	node := &fakeNode{groups: api.GroupList{Groups: []api.Group{
 		{ID: 3, Release: api.Release{State: api.ReleasePaused, Reason: "An operator paused it."}},
-		{ID: 4, Release: api.Release{State: api.ReleaseEvaluating}},
-		{ID: 9, Release: api.Release{State: api.ReleaseHeld, Reason: markup, LastTrial: trial}},
+		{ID: 4, Locales: locales, Release: api.Release{State: api.ReleaseEvaluating}},
+		{ID: 9, Locales: locales, Release: api.Release{State: api.ReleaseHeld, Reason: markup, LastTrial: trial}},
 	}}}
 	p := openPage(t, node.startServer(t))
 	p.waitForTexts("#alarms li:has(a)", "Releases are held in 1 of 3 groups: 9. "+markup, "Releases are paused in 1 of 3 groups: 3. An operator paused it.")
-	p.waitForTexts("#groups td:first-child", "3 paused", "4", "9 held")
+	p.waitForTexts("#groups td:first-child", "3 paused", "4 de-CH", "9 held")
 	p.runActions(chromedp.Click("#alarms .error a"))
+	p.waitForMatch("#group-state", "de-CH 80% · it 15%$")
 	p.waitForTexts("#release p", "Held: "+markup, "Last trial, at version 40: worse. The candidate changed the held-out loss of 12 clients by 1.25 ± 0.03.")
 	p.expectReadableLayout()
 }

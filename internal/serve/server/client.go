@@ -11,7 +11,7 @@ func (s *Server) getTask(e *exchange) error {
 }
 
 func (s *Server) checkIn(e *exchange) (err error) {
-	request := api.CheckInRequest{ClientID: e.clientID, TaskID: e.request.Header.Get(api.HeaderTask)}
+	request := api.CheckInRequest{ClientID: e.clientID, TaskID: e.request.Header.Get(api.HeaderTask), Locale: e.request.Header.Get(api.HeaderLocale)}
 	if request.TaskID == "" {
 		return api.NewProblem(api.CodeInvalidRequest, "the header %s is required; it is the task_id of GET /v1/task", api.HeaderTask)
 	}

@@ -97,6 +97,8 @@ class Client:
         upload_encoding: The encoding of updates. None selects "packed" for a model of at least
             500,000 trainable parameters, and otherwise "i8".
         download_encoding: The encoding of the trainable tensors of models, with the same default.
+        locale: An optional language tag, such as "de-CH". It selects the model of a device
+            without data.
         use_model_urls: Download each model from its immutable URL instead of in the check-in's
             reply. It is off because it adds a request. Set it if an HTTP cache is in front of the
             nodes. See journal/packed-encoding.md.
@@ -110,6 +112,7 @@ class Client:
         *,
         upload_encoding: Encoding | None = None,
         download_encoding: Encoding | None = None,
+        locale: str | None = None,
         use_model_urls: bool = False,
     ) -> None:
         for encoding in (upload_encoding, download_encoding):
@@ -121,6 +124,7 @@ class Client:
         self._path = "/v1/clients/" + quote(client_id, safe="")
         task = cluster.get_task()
         self._upload_encoding = upload_encoding or task.select_default_encoding()
+        self._locale = locale
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
         self._state = State(state_file)
@@ -162,6 +166,8 @@ class Client:
         """
         task = self.cluster.get_task()
         headers = {"Acfl-Task": task.task_id, **self._model_reader.get_request_headers()}
+        if self._locale:
+            headers["Acfl-Locale"] = quote(self._locale)
         if self._use_model_urls:
             headers["Prefer"] = "return=minimal"
         if self._last_model is not None:

@@ -613,8 +613,10 @@ type Update struct {
 	// Opaque to the ledger: grouping.Update.BaseVersion.
 	BaseVersion uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Opaque to the ledger: grouping.Update.IsBaseLagging and IsEvaluator.
-	BaseLagging   bool `protobuf:"varint,13,opt,name=base_lagging,json=baseLagging,proto3" json:"base_lagging,omitempty"`
-	Evaluator     bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
+	BaseLagging bool `protobuf:"varint,13,opt,name=base_lagging,json=baseLagging,proto3" json:"base_lagging,omitempty"`
+	Evaluator   bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
+	// Opaque to the ledger: grouping.Update.Locale.
+	Locale        string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *Update) GetEvaluator() bool {
 		return x.Evaluator
 	}
 	return false
+}
+
+func (x *Update) GetLocale() string {
+	if x != nil {
+		return x.Locale
+	}
+	return ""
 }
 
 // UpdateBatch stores the updates that one AcceptBatch added to an epoch.
@@ -2498,7 +2507,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xf0\x02\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x88\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2514,7 +2523,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\talignment\x18\x0f \x01(\x11H\x00R\talignment\x88\x01\x01\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12!\n" +
 	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
-	"\tevaluator\x18\x0e \x01(\bR\tevaluatorB\f\n" +
+	"\tevaluator\x18\x0e \x01(\bR\tevaluator\x12\x16\n" +
+	"\x06locale\x18\f \x01(\tR\x06localeB\f\n" +
 	"\n" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +

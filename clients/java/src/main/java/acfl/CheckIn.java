@@ -15,7 +15,7 @@ final class CheckIn {
   private record Reply(
       Assignment assignment, List<String> trainingPaths, EvaluationRequest evaluation) {}
 
-  private final boolean usesModelUrls;
+  private final Map<String, String> optionHeaders;
   private final Sender sender;
   private final TaskCache taskCache;
   private final Task task;
@@ -32,9 +32,9 @@ final class CheckIn {
       Sender sender,
       TaskCache taskCache,
       Encoding encoding,
-      boolean usesModelUrls)
+      Map<String, String> optionHeaders)
       throws IOException {
-    this.usesModelUrls = usesModelUrls;
+    this.optionHeaders = optionHeaders;
     this.sender = sender;
     this.taskCache = taskCache;
     task = taskCache.getTask();
@@ -46,19 +46,27 @@ final class CheckIn {
     versionFloor = floor != null && floor.key().equals(task.id()) ? floor.body().getLong(0) : 0;
   }
 
+  static Map<String, String> buildOptionHeaders(Options options) {
+    Map<String, String> headers = new HashMap<>();
+    if (options.usesModelUrls) {
+      headers.put("Prefer", "return=minimal");
+    }
+    if (options.locale != null) {
+      headers.put("Acfl-Locale", options.locale.toLanguageTag());
+    }
+    return headers;
+  }
+
   /** signature and evaluator may be null. */
   Assignment requestAssignment(
       String clientPath, float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
       throws IOException {
-    Map<String, String> headers = new HashMap<>();
+    Map<String, String> headers = new HashMap<>(optionHeaders);
     headers.put("Acfl-Task", task.id());
     headers.put("Acfl-Encoding", decoder.encoding().name().toLowerCase(Locale.ROOT));
     headers.put("Acfl-Frozen", "omit");
     if (lastModel != null) {
       headers.put("Acfl-Have", lastModel.key());
-    }
-    if (usesModelUrls) {
-      headers.put("Prefer", "return=minimal");
     }
     if (evaluator != null) {
       headers.put("Acfl-Evaluate", "1");

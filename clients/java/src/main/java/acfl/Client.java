@@ -31,7 +31,7 @@ public final class Client implements Closeable {
 
   private final String clientPath;
   private final Encoding configuredEncoding;
-  private final boolean usesModelUrls;
+  private final Map<String, String> checkInHeaders;
   private final Sender sender;
   private final StateDirectory directory;
   private final TaskCache taskCache;
@@ -50,7 +50,7 @@ public final class Client implements Closeable {
         clientId, MAX_CLIENT_ID_BYTES);
     clientPath = "/v1/clients/" + Request.escapeComponent(clientId);
     configuredEncoding = options.encoding;
-    usesModelUrls = options.usesModelUrls;
+    checkInHeaders = CheckIn.buildOptionHeaders(options);
     sender = new Sender(options);
     directory = new StateDirectory(stateDirectory);
     taskCache = new TaskCache(directory, sender);
@@ -99,7 +99,7 @@ public final class Client implements Closeable {
     return runExclusively(
         () -> {
           Encoding encoding = selectEncoding(taskCache.getTask());
-          return new CheckIn(directory, sender, taskCache, encoding, usesModelUrls)
+          return new CheckIn(directory, sender, taskCache, encoding, checkInHeaders)
               .requestAssignment(clientPath, signatureCopy, signature == null ? null : evaluator);
         });
   }

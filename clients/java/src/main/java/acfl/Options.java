@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import javax.net.ssl.SSLSocketFactory;
 
 /** The settings of a {@link Client}, which reads them once, when it is created. */
@@ -22,6 +23,7 @@ public final class Options {
   SSLSocketFactory sslSocketFactory;
   Encoding encoding;
   boolean usesModelUrls;
+  Locale locale;
   Duration requestTimeout = Duration.ofSeconds(15);
   Duration retryTimeout = Duration.ofMinutes(2);
 
@@ -56,6 +58,12 @@ public final class Options {
    */
   public Options setUseModelUrls(boolean usesModelUrls) {
     this.usesModelUrls = usesModelUrls;
+    return this;
+  }
+
+  /** Sets the hint that selects the model of a device without data. The default is none. */
+  public Options setLocale(Locale locale) {
+    this.locale = locale;
     return this;
   }
 

@@ -1,0 +1,100 @@
+package grouping
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/acfl/acfl/api"
+)
+
+// A group counts the locale hints of its updates by mass, which decays like its support. One busy client can gather
+// any mass, so each count also has a 64-bit mask with one bit for each client. A locale is disclosed, to operators and
+// through the default model, only once its mask proves minLocaleClientCount distinct clients.
+const (
+	minLocaleClientCount = 20
+	// maxLocaleCount bounds a group's counts. A further locale replaces the smallest.
+	maxLocaleCount = 16
+	// localeShareSteps is the inverse of the precision of a disclosed share.
+	localeShareSteps = 20
+)
+
+func (k ClientKey) getLocaleMask() uint64 { return 1 << (k.GetContributorID() % 64) }
+
+// recordLocales multiplies the seed's counts by decay, and adds the hints of the epoch.
+func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
+	state := seed.next.state
+	for _, count := range state.Locales {
+		count.Mass *= decay
+	}
+	for _, index := range seed.served {
+		if update := &p.updates[index]; update.Locale != "" {
+			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask())
+		}
+	}
+}
+
+func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64) {
+	if index := slices.IndexFunc(s.Locales, func(count *LocaleCount) bool { return count.Locale == locale }); index >= 0 {
+		s.Locales[index].Mass += mass
+		s.Locales[index].ClientMask |= clientMask
+		return
+	}
+	slices.SortStableFunc(s.Locales, compareByFallingMass)
+	s.Locales = append(s.Locales[:min(len(s.Locales), maxLocaleCount-1)], &LocaleCount{Locale: locale, Mass: mass, ClientMask: clientMask})
+}
+
+func compareByFallingMass(left, right *LocaleCount) int { return cmp.Compare(right.Mass, left.Mass) }
+
+func (c *LocaleCount) isDisclosed() bool {
+	return bits.OnesCount64(c.ClientMask) >= minLocaleClientCount
+}
+
+// eraseLocale removes each count that can be, for the most part, that of client.
+func (s *SeedState) eraseLocale(client ClientKey) {
+	s.Locales = slices.DeleteFunc(s.Locales, func(count *LocaleCount) bool {
+		return !count.isDisclosed() && count.ClientMask&client.getLocaleMask() != 0
+	})
+}
+
+// ListLocales returns the group's disclosed locales, largest first.
+func (s *Seed) ListLocales() (shares []api.LocaleShare) {
+	for _, count := range slices.SortedStableFunc(slices.Values(s.state.Locales), compareByFallingMass) {
+		share := s.state.computeLocaleShare(func(locale string) bool { return locale == count.Locale })
+		if share = math.Round(share*localeShareSteps) / localeShareSteps; share > 0 {
+			shares = append(shares, api.LocaleShare{Locale: count.Locale, Share: share})
+		}
+	}
+	return shares
+}
+
+// computeLocaleShare returns the share of the disclosed locales that satisfy isMatch in the mass of all locales.
+func (s *SeedState) computeLocaleShare(isMatch func(locale string) bool) float64 {
+	var matchingMass, totalMass float64
+	for _, count := range s.Locales {
+		if totalMass += count.Mass; count.isDisclosed() && isMatch(count.Locale) {
+			matchingMass += count.Mass
+		}
+	}
+	return matchingMass / max(totalMass, minDivisor)
+}
+
+// FindLocaleGroup returns the group with the most active clients of locale. If no group discloses it,
+// subtags are removed from its end, so de-LI matches any de. The last resort is GetDefaultGroup.
+func (p *Pool) FindLocaleGroup(locale string) uint64 {
+	for ; locale != ""; locale = locale[:max(strings.LastIndexByte(locale, '-'), 0)] {
+		bestGroup, bestSupport, prefix := uint64(0), 0.0, locale+"-"
+		isMatch := func(candidate string) bool { return candidate == locale || strings.HasPrefix(candidate, prefix) }
+		for _, seed := range p.ListGroups() {
+			if support := seed.state.Support * seed.state.computeLocaleShare(isMatch); support > bestSupport {
+				bestGroup, bestSupport = seed.ID, support
+			}
+		}
+		if bestGroup != 0 {
+			return bestGroup
+		}
+	}
+	return p.GetDefaultGroup()
+}
