@@ -67,7 +67,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		expected := rapid.Make[Update]().Draw(t, "update")
 		decoded := Update{Client: expected.Client, Outcome: Outcome{Group: expected.Group}, Balance: expected.Balance, Alignment: expected.Alignment}
 		decoded.BaseVersion, decoded.IsBaseDiscarded = expected.BaseVersion, expected.IsBaseDiscarded
-		decoded.IsBaseLagging, decoded.IsEvaluator = expected.IsBaseLagging, expected.IsEvaluator
+		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
 		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics(rapid.Bool().Draw(t, "isCompact"))); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)
 		}
