@@ -265,3 +265,59 @@ func TestErasedClientLeavesNoKeyAndCountsOnlyOnce(t *testing.T) {
 		t.Error("the buffer of 4 clients is releasable after one of them was erased and returned")
 	}
 }
+
+func TestLimitDominanceDependsOnWhatTheOthersAddUpTo(t *testing.T) {
+	// Four clients contribute norm 1 each to row 0, and a fifth to row 1, which has the factor 2.
+	for sum, expected := range map[float32]float64{4: 2, 2: 2 * math.Sqrt(2.0/3), 0: 2e-3 * math.Sqrt(2.0/3)} {
+		g := newTestGroup(5)
+		aggregate := Aggregate{DeltaSum: make([]float32, g.Geometry.Length), slotSums: make([]float32, 5*testRowCount), geometry: g.Geometry, maxShare: 0.4}
+		aggregate.DeltaSum[0], aggregate.DeltaSum[testRowLength] = sum, 1
+		for client := range 5 {
+			aggregate.slotSums[client*testRowCount+client/4] = 1
+		}
+		factors := slices.Repeat([]float64{1, 2}, testRowCount/2)
+		if aggregate.LimitDominance(factors); math.Abs(factors[1]/expected-1) > 1e-3 {
+			t.Errorf("with a sum of %v from the others, the factor is %v, expected %v", sum, factors[1], expected)
+		}
+	}
+}
+
+func TestLimitDominanceKeepsARowOnWhichTwoClientsAgree(t *testing.T) {
+	g, sums := newTestGroup(5), Sums{}
+	batch := g.PlanBatch(g.state, testFreshDivisor, newUpdates(0, 5, 1))
+	for index, row := range []int{0, 0, 1, 2, 3} {
+		batch.AddDelta(sums, index, oneHotDelta(row*testRowLength))
+	}
+	factors := slices.Repeat([]float64{10, 1, 1, 1}, testRowCount/4)
+	g.Release(batch.Commit(g.vectors, sums), g.vectors).LimitDominance(factors)
+	expectClose(t, "the factor of the common row", factors[0], 10)
+}
+
+func TestClippingLimitSurvivesTinyDeltasASplitAndARollback(t *testing.T) {
+	for name, change := range map[string]func(*testGroup){
+		"tiny deltas": func(g *testGroup) { g.addUpdates(newUpdates(0, 15, 1e-9)...) },
+		"a split":     func(g *testGroup) { g.state = g.state.NewChild() },
+		"a rollback":  func(g *testGroup) { g.state = g.state.Restart() },
+	} {
+		g := newTestGroup(5)
+		g.addUpdates(newUpdates(0, 15, 1)...)
+		change(g)
+		if g.addUpdates(newUpdates(0, 15, 1e5)...); g.state.TypicalNorm < 1 || g.state.TypicalNorm > 2 {
+			t.Errorf("after %s, huge deltas give the typical norm %v, expected 1 to 2", name, g.state.TypicalNorm)
+		}
+	}
+}
+
+func TestExtremeNormsGivePositiveFiniteContributions(t *testing.T) {
+	g := newTestGroup(5)
+	g.addUpdates(newUpdates(0, 1, 2*minNorm)...)
+	g.addUpdates(append(newUpdates(0, 5, 2*minNorm), Update{Client: 5, Balance: 1e-5, Norm: 3e9, ExampleCount: 1, IsExcluded: true})...)
+	for range 120 {
+		g.addUpdates(newUpdates(0, 5, 3e10)...)
+	}
+	g.ClipMultiple = 1
+	g.addUpdates(newUpdates(10, 15, minNorm)...)
+	if sum := g.vectors[DeltaSum]; !tensor.IsFinite(sum) || !(sum[5*testRowLength] > 0) {
+		t.Errorf("the contributions of clients 0 and 5 are %v and %v, expected positive finite values", sum[0], sum[5*testRowLength])
+	}
+}

@@ -181,3 +181,12 @@ func TestBurstOfHugeDeltasDoesNotDamageItsOwnGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestMisalignedUpdateLosesWeight(t *testing.T) {
+	c := newTestTask(t, make(Values, 2), []float32{1})
+	c.Pool.GetSeed(1).GetState().StrongAlignmentShare = &grouping.RunningMean{Value: 1, Mass: 100}
+	updates := slices.Concat(c.newMarkedUpdate(0, 1), c.newMarkedUpdate(1, 1))
+	updates[0].Alignment, updates[1].Alignment = new(int32(30)), new(int32(-30))
+	c.runEpoch(updates)
+	c.expectVector(1, BufferedSum, 0.2, 0.002)
+}

@@ -54,7 +54,8 @@ func (e *Epoch) followPrediction(ctx context.Context, seed *grouping.Seed, group
 	}
 	reader := &vectorReader{ctx: ctx}
 	release := e.readRelease(reader, seed, group, evidence)
-	if reader.err == nil && release.Prior.Share > 0 && release.FollowPrediction(e.previous.Pool.GetConfig().GetOptimizerSettings()) {
+	if reader.err == nil && release.Prior.Share > 0 && release.FollowPrediction(e.previous.Pool.GetConfig().GetOptimizerSettings()) &&
+		e.previous.Layout.areStatisticsSupported(reader, group, release.Served) {
 		group.replaceCandidate(seed.GetState().Optimizer, Values(release.Served), e.version, e.taskTime)
 	}
 	return reader.err

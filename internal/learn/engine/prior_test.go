@@ -106,3 +106,36 @@ func TestTaskOfFourClientsExplainsItsWaitAndReleasesOnceTheSettingAllows(t *test
 	c.runEpoch(nil)
 	c.expectErrorBelow(1, 0.6)
 }
+
+func TestPriorKeepsASmallGroupFromFittingItsClientsNoise(t *testing.T) {
+	const large, small, clientCount = 1, 2, 6
+	c := newTraining(t, []float32{10, 0}, []float32{10, 1})
+	c.ClientCount, c.clientRate, c.clientNoise = 100, 0.3, 0
+	c.Pool.GetSeed(small).GetState().SquaredRadius = &grouping.RunningMedian{Value: 10}
+	personalOffsets := tensor.DrawNormal(c.random, clientCount*trainingParameterCount, 0.5)
+	for range 100 {
+		updates := c.trainClients(clientCount, small)
+		for index := range updates {
+			tensor.Axpy(c.clientRate, personalOffsets[index*trainingParameterCount:][:trainingParameterCount], updates[index].delta.(Values))
+			updates[index].scaleDelta(1)
+		}
+		c.runEpoch(append(updates, c.trainClients(50, large)...))
+	}
+	// The mean of the personal optima has the error 0.5 / sqrt(6) = 0.2.
+	c.expectErrorBelow(small, 0.15)
+}
+
+func TestGroupTooSmallToReleaseTakesOnlyStatisticsNearItsOwn(t *testing.T) {
+	const large, tiny = 2, 3
+	for largeVariance, isTaken := range map[float32]bool{4: true, 1e6: false} {
+		c := newVarianceTask(t, 1)
+		for range 40 {
+			updates := c.newVarianceUpdates(1, tiny, 5)
+			updates[0].Client = grouping.ClientKey{byte(c.Version % 4)}
+			c.runEpoch(append(updates, c.newVarianceUpdates(20, large, largeVariance)...))
+		}
+		if model := c.readVector(tiny, ServedModel); (model[0] > 0) != isTaken || (model[1] > 1.2) != isTaken || model[1] > 4 {
+			t.Errorf("beside a group with the variance %v the model is %v; expected a mix with that group's: %t", largeVariance, model, isTaken)
+		}
+	}
+}

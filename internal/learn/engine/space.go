@@ -15,5 +15,6 @@ func (s *State) BoundEpochBytes(durationSeconds float64) int {
 	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + layout.countSlotValues())
 	releaseCount := min(len(s.Groups), s.CountMaxReleases(durationSeconds))
 	vectorCount := releasedVectorCount*releaseCount + bufferedVectorCount*(len(s.Groups)-releaseCount)
-	return vectorCount*vectorBytes + len(s.Pool.ListSeeds())*4*layout.SignatureSize
+	rowSumBytes := 4 * (s.newAggregator().CountSumValues() - layout.Geometry.Length)
+	return vectorCount*vectorBytes + len(s.Groups)*rowSumBytes + len(s.Pool.ListSeeds())*4*layout.SignatureSize
 }

@@ -83,6 +83,11 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		group.Vectors[statisticsSum] = make(Values, layout.countSlotValues())
 		delete(group.Vectors, format2StatisticsSum)
 	}
+	// A mix of other groups' models needs the same mix of their statistics.
+	if group.Check.CandidateVersion == e.version && e.batches[seed.ID].LacksClients() {
+		delete(group.Vectors, statisticsSum)
+		return nil
+	}
 	minClientCount := e.previous.Pool.GetConfig().MinReleaseClients
 	hasEnoughClients := len(round.Contributors) >= minClientCount
 	// If clients change only the statistics, the optimizer has nothing to release.
@@ -110,6 +115,29 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		return nil
 	}
 	return group.serveStatistics(ctx, layout, model, e.version)
+}
+
+// areStatisticsSupported reports whether the statistics of model are, up to rounding, no further than the candidate's from the values of the group's round.
+func (l Layout) areStatisticsSupported(reader *vectorReader, group *Group, model []float32) bool {
+	if len(l.Statistics) == 0 {
+		return true
+	}
+	candidate, slots := reader.readVector(group.Vectors[CandidateModel]), reader.readVector(group.Vectors[statisticsSum])
+	if slots == nil {
+		return false
+	}
+	reported := slices.Clone(candidate)
+	l.addRobustDelta(reported, slots, 1)
+	const tolerance = 1e-6
+	var increase float64
+	for _, statistic := range l.Statistics {
+		for index := statistic.Begin; index < statistic.End; index++ {
+			value := float64(reported[index])
+			before, after := float64(candidate[index])-value, float64(model[index])-value
+			increase += after*after - before*before - tolerance*value*value
+		}
+	}
+	return increase <= 0
 }
 
 // eraseStatistics restarts each round that holds a value of client. The seeds and groups must be clones.
