@@ -130,10 +130,10 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	if err != nil {
 		return nil, err
 	}
-	if err := r.arithmetic.Acquire(ctx, 1); err != nil {
+	if err := r.stepping.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer r.arithmetic.Release(1)
+	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	for _, id := range seeds {
 		sum := sums.getSum(id)
@@ -200,7 +200,7 @@ func (e *sealedEpoch) advanceSeed(ctx context.Context, id uint64, sums engine.Su
 	if err != nil {
 		return nil, err
 	}
-	if group, err = batch.ArchiveFormerModels(ctx, e.state, group); err != nil {
+	if group, err = batch.ArchiveFormerModels(ctx, e.state, id, group); err != nil {
 		return nil, err
 	}
 	var centroidDigest []byte

@@ -63,6 +63,8 @@ type Runner struct {
 
 	// arithmetic keeps an owner's work on one core at a time, so that requests have the others. It also guards the owner's sums.
 	arithmetic *semaphore.Weighted
+	// stepping lets one seed be stepped at a time. A step mostly waits for blobs, so it overlaps the arithmetic.
+	stepping *semaphore.Weighted
 }
 
 // NewRunner registers the peer handlers. The caller runs Run.
@@ -71,6 +73,7 @@ func NewRunner(options Options) *Runner {
 	runner := &Runner{
 		Options:    options,
 		arithmetic: semaphore.NewWeighted(1),
+		stepping:   semaphore.NewWeighted(1),
 		planning:   semaphore.NewWeighted(1),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name:    "acfl_epoch_duration_seconds",

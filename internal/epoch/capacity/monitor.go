@@ -76,7 +76,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer following.Wait()
 	following.Go(func() { m.followEpochs(ctx) })
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
-		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded())
+		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace().LiveBytes)
 		m.reclaimFullDisk(ctx)
 		m.pollVoters(ctx)
 	}
@@ -130,11 +130,11 @@ func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Repo
 }
 
 func (m *Monitor) handleGetReport(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
-	health, counters := m.Ledger.Replica.GetHealth(), m.Ledger.GetView().Counters
+	health := m.Ledger.Replica.GetHealth()
 	return &capacitypb.Report{
 		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
-		UpdateCapacity: max(0, float64(counters.Accepted-counters.Applied-counters.Discarded)+countFreeFragments(m.Payloads.GetSpace())),
+		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
 	}, nil
 }
 
@@ -173,6 +173,14 @@ func (m *Monitor) GetLimit() Limit {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.limiter.computeLimit(time.Now(), m.Ledger.GetView().Counters.Accepted)
+}
+
+// ChargeFailedUpload counts an upload that was not accepted, but may have left fragments. While one disk is full, the retries
+// would otherwise fill the others unchecked. The other nodes' failures are unknown, and are taken to be as many.
+func (m *Monitor) ChargeFailedUpload() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.limiter.excessCount += float64(len(m.reports))
 }
 
 // GetTimeSinceProgress returns the time since this node saw the task for the first time, or an epoch sealed or published.

@@ -13,13 +13,11 @@ const (
 	baseReserveBytes = 192 << 20
 	// A compaction or a snapshot of the ledger writes a second copy of the client table.
 	clientRecordBytes = 100
-	// unpublishedEpochCount epochs can hold acknowledged updates: the sealed one and the open one.
-	unpublishedEpochCount = 2
 )
 
 // Reserve is the free space that each store leaves on the disk. The zero value is valid, and a Monitor keeps it current.
 type Reserve struct {
-	clientTableBytes, epochBytes atomic.Int64
+	clientTableBytes, blobBytes atomic.Int64
 }
 
 // GetLedgerBytes returns what blobs leave free.
@@ -27,13 +25,23 @@ func (r *Reserve) GetLedgerBytes() int64 { return baseReserveBytes + r.clientTab
 
 // GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
 func (r *Reserve) GetPublicationBytes() int64 {
-	return r.GetLedgerBytes() + unpublishedEpochCount*r.epochBytes.Load()
+	return r.GetLedgerBytes() + r.blobBytes.Load()
 }
 
-// update accepts a nil state, which a node has until it has decoded a catalog.
-func (r *Reserve) update(view *ledger.View, state *catalog.State) {
+// update reserves the blobs of the two epochs that can hold acknowledged updates. The second may use the space of the first one's payloads.
+// state is nil until the node has decoded a catalog.
+func (r *Reserve) update(view *ledger.View, state *catalog.State, payloadBytes int64) {
 	r.clientTableBytes.Store(int64(view.Counters.Clients) * clientRecordBytes)
-	if state != nil {
-		r.epochBytes.Store(int64(state.BoundEpochBytes(targetEpochDuration.Seconds())))
+	if state == nil {
+		return
 	}
+	if view.Control.Sealed != nil {
+		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, countUnpublishedUpdates(view)))
+	}
+	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
+	r.blobBytes.Store(epochBytes + max(0, epochBytes-payloadBytes))
+}
+
+func countUnpublishedUpdates(view *ledger.View) uint64 {
+	return view.Counters.Accepted - view.Counters.Applied - view.Counters.Discarded
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -57,6 +58,22 @@ func (g *Group) dropUnlistedSnapshots(history modelHistory) {
 		}
 		return strings.HasPrefix(name, history.snapshotPrefix) && !slices.ContainsFunc(history.snapshots, hasName)
 	})
+}
+
+// ListDownloadableNames returns the names of the vectors that a client can still ask for: those that IsDownloadable accepts, and the last candidate.
+func (g *Group) ListDownloadableNames() []string {
+	var names, snapshotNames []string
+	for name := range g.Vectors {
+		if IsDownloadable(name) {
+			names = append(names, name)
+		} else if strings.HasPrefix(name, snapshotPrefix) {
+			snapshotNames = append(snapshotNames, name)
+		}
+	}
+	if len(snapshotNames) == 0 {
+		return names
+	}
+	return append(names, slices.MaxFunc(snapshotNames, func(left, right string) int { return cmp.Or(len(left)-len(right), strings.Compare(left, right)) }))
 }
 
 // replaceCandidate makes model the candidate from version on. Only the release check serves it.

@@ -133,6 +133,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 		view := c.Ledger.GetView()
 		update.Attempt, update.Stamp = c.attempts.generateAttemptID(), view.GetOpenEpoch()
 		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
+			c.Capacity.ChargeFailedUpload()
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation})

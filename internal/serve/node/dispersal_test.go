@@ -73,12 +73,13 @@ func TestFormerModelsAreStoredAsFragments(t *testing.T) {
 			}
 			return copyCount
 		}
-		// After the first release, several vectors can be equal and share a blob.
-		releaseModel(0)
-		releaseModel(1)
+		// After the first releases, several vectors can be equal and share a blob.
+		for marker := range 3 {
+			releaseModel(marker)
+		}
 		before := countModelCopies()
 		for marker := range releaseCount {
-			releaseModel(marker + 2)
+			releaseModel(marker + 3)
 		}
 		// The owner has a copy, and each other node half of one.
 		if copyCount := (countModelCopies() - before) / releaseCount; copyCount < 2 || copyCount > 4 {

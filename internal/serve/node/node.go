@@ -148,7 +148,9 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.closers = append(n.closers, payloads.Close)
 	blobs, err := blob.Open(blob.Options{
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
-		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
+		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
+		CheckRepairSpace: payloads.CheckWritable,
+		Transport:        n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
 		return fmt.Errorf("open the blob store: %w", err)

@@ -31,7 +31,7 @@ func runWithSmallDisks(t *testing.T, test func(*smallDiskCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &smallDiskCluster{testCluster: newCluster(t, testNodeCount)}
 		for id, options := range c.options {
-			options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, TotalBytes: &c.diskBytes[id]}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, GetTotalBytes: c.diskBytes[id].Load}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind != errorfs.OpFileWrite || !strings.Contains(operation.Path, blobDirectory) {
 					return nil
 				}
@@ -179,5 +179,20 @@ func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
 		if status := coordinator.GetStatus(); status.StalledEpoch != 0 || status.AppliedUpdateCount != 1 {
 			c.Errorf("epoch %d is stalled, and %d updates are applied", status.StalledEpoch, status.AppliedUpdateCount)
 		}
+	})
+}
+
+func TestRepairLeavesTheSpaceForPublicationFree(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, full, _ := c.listNodes()
+		c.areBlobsFailing[full].Store(true)
+		c.contributeUpdate(leader, 0, 0)
+		c.flushEpoch(leader)
+		reserve := c.getCoordinator(full).Capacity.Reserve
+		c.setFreeBytes(full, reserve.GetPublicationBytes()-1)
+		c.areBlobsFailing[full].Store(false)
+		require.ErrorContains(c, c.nodes[full].ensureBlobs(c.ctx), "the payload store must leave")
+		c.setFreeBytes(full, 2*reserve.GetPublicationBytes())
+		require.NoError(c, c.nodes[full].ensureBlobs(c.ctx))
 	})
 }

@@ -18,8 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/base/bytecache"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/holder"
 	"github.com/acfl/acfl/internal/storage/quorum"
@@ -33,7 +35,9 @@ const (
 	segmentBytes = 1 << 20
 	// maxGarbageFraction bounds disk use at 4/3 of the live bytes, plus recent writes.
 	maxGarbageFraction   = 0.25
-	maxConcurrentRepairs = 16
+	maxConcurrentRepairs = 4
+	// repairBytesPerSecond keeps the nodes of a returning zone from saturating the links of those that carry its clients.
+	repairBytesPerSecond = 32 << 20
 	// loadTimeout bounds a load that is shared by callers with different contexts.
 	loadTimeout = 30 * time.Second
 	// rebuildDelay bounds the wait for the only copy of a dispersed blob, whose node may have a stalled disk.
@@ -70,6 +74,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// GetReservedBytes is segment.Options.GetReservedBytes.
 	GetReservedBytes func() int64
+	// CheckRepairSpace, if set, keeps Ensure from storing a blob while it returns an error.
+	CheckRepairSpace func() error
 }
 
 // Store is safe for concurrent use.
@@ -82,9 +88,11 @@ type Store struct {
 	writer                                *quorum.Writer
 	loads                                 singleflight.Group
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
-	backgroundBytes *semaphore.Weighted
-	ctx             context.Context
-	cancel          context.CancelFunc
+	backgroundBytes  *semaphore.Weighted
+	repairLimiter    *rate.Limiter
+	checkRepairSpace func() error
+	ctx              context.Context
+	cancel           context.CancelFunc
 }
 
 // Open recovers the blobs in options.Directory and registers the store's transport handlers.
@@ -97,14 +105,16 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		transport:       options.Transport,
-		nodeID:          options.NodeID,
-		records:         records,
-		cache:           bytecache.New[Digest](maxCacheBytes),
-		copySources:     holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
-		fragmentSources: holder.NewSelector(options.Transport, options.NodeID, fetchFragmentsMethod),
-		holders:         holder.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
-		backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
+		transport:        options.Transport,
+		nodeID:           options.NodeID,
+		records:          records,
+		cache:            bytecache.New[Digest](maxCacheBytes),
+		copySources:      holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
+		fragmentSources:  holder.NewSelector(options.Transport, options.NodeID, fetchFragmentsMethod),
+		holders:          holder.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
+		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
+		checkRepairSpace: options.CheckRepairSpace,
+		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.writer = quorum.NewWriter(s.ctx.Done(), s.holders, func() time.Duration { return hedgeDelay })
@@ -224,10 +234,16 @@ func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, vote
 			if err := ctx.Err(); err != nil {
 				return err
 			}
+			if s.checkRepairSpace != nil {
+				if err := s.checkRepairSpace(); err != nil {
+					return err
+				}
+			}
 			data, err := s.Get(ctx, d, voters)
 			if err != nil {
 				return err
 			}
+			syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(len(data), repairBytesPerSecond)).Delay())
 			return s.records.Put(ctx, segment.Record{Key: segment.Key(d), Stamp: stamp, Body: data})
 		})
 	}

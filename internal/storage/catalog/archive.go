@@ -14,17 +14,18 @@ const (
 	minArchivingVoterCount = 5
 )
 
-// ArchiveFormerModels returns group, a result of stepping state, with a dispersed copy in place of each model that clients could
+// ArchiveFormerModels returns group, the result of stepping the group id of state, with a dispersed copy in place of each model that clients could
 // download in state and that only the owner will read from now on. A group keeps up to a dozen of them, each whole on every node otherwise.
 // The copy has another digest, so the whole ones are collected by the usual rule, and only after the fragments are durable.
-func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, group *engine.Group) (*engine.Group, error) {
+func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, id uint64, group *engine.Group) (*engine.Group, error) {
 	if group == nil || 4*state.Layout.ParameterCount < minArchivedModelBytes || len(state.View.Control.Voters) < minArchivingVoterCount {
 		return group, nil
 	}
 	archived := *group
 	archived.Vectors = maps.Clone(group.Vectors)
+	wasDownloadable, isDownloadable := indexDownloadableDigests(state.Groups[id]), indexDownloadableDigests(group)
 	for name, vector := range group.Vectors {
-		if stored, _ := vector.(blobVector); stored.isDownloadable && !engine.IsDownloadable(name) {
+		if stored, _ := vector.(blobVector); wasDownloadable[string(stored.digest)] && !isDownloadable[string(stored.digest)] {
 			values, err := stored.ReadValues(ctx)
 			if err != nil {
 				return nil, err
@@ -33,4 +34,14 @@ func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, group *en
 		}
 	}
 	return &archived, nil
+}
+
+func indexDownloadableDigests(group *engine.Group) map[string]bool {
+	digests := map[string]bool{}
+	for _, name := range group.ListDownloadableNames() {
+		if stored, isStored := group.Vectors[name].(blobVector); isStored {
+			digests[string(stored.digest)] = true
+		}
+	}
+	return digests
 }

@@ -47,8 +47,7 @@ func (s *Store) prepareVersions(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		// A full disk has its own alarm, and only another publication frees space.
-		if err := s.PrepareVersion(ctx, view); err != nil && ctx.Err() == nil && !errors.Is(err, segment.ErrNoSpace) {
+		if err := s.PrepareVersion(ctx, view); err != nil && ctx.Err() == nil {
 			s.waitAfterFailure(ctx, view.Catalog.Version, err)
 			continue
 		}
@@ -64,7 +63,6 @@ func (s *Store) repairBlobs(ctx context.Context) {
 	for view, err := s.ledger.WaitForVersion(ctx, 0); err == nil; view, err = s.ledger.WaitForVersion(ctx, view.Catalog.Version+1) {
 		_, dispersed := listDigests(view)
 		for _, digest := range s.blobs.SelectAbsent(dispersed) {
-			// A repair must not take the space that is reserved for publication.
 			if ctx.Err() != nil || s.ledger.GetView().Catalog != view.Catalog || s.payloads.CheckWritable() != nil {
 				break
 			}
@@ -106,8 +104,13 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	if err != nil {
 		return err
 	}
+	packErr := s.packServedModels(ctx, state)
 	common, _ := listDigests(view)
-	return cmp.Or(s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters), s.packServedModels(ctx, state))
+	// A full disk has its own alarm, and the node can serve the blobs of its peers.
+	if err = s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters); errors.Is(err, segment.ErrNoSpace) {
+		err = nil
+	}
+	return cmp.Or(packErr, err)
 }
 
 // packServedModels does nothing unless clients ask for packed models by default. The first check-in

@@ -20,8 +20,6 @@ import (
 type blobVector struct {
 	store  *Store
 	digest []byte
-	// isDownloadable is set if the vector was decoded from such a name, and so is whole on every node.
-	isDownloadable bool
 }
 
 func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
@@ -61,14 +59,14 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	group := &engine.Group{
 		Vectors: map[string]engine.Vector{
 			engine.ReleasedSum: blobVector{store: s, digest: record.WorkingModel},
-			engine.ServedModel: blobVector{store: s, digest: record.ServedModel, isDownloadable: true},
+			engine.ServedModel: blobVector{store: s, digest: record.ServedModel},
 		},
 		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion, Check: checkState,
 	}
 	// A record omits a candidate that is the served model.
 	group.Vectors[engine.CandidateModel] = group.Vectors[engine.ServedModel]
 	for _, vector := range record.Vectors {
-		group.Vectors[vector.Name] = blobVector{store: s, digest: vector.Digest, isDownloadable: engine.IsDownloadable(vector.Name)}
+		group.Vectors[vector.Name] = blobVector{store: s, digest: vector.Digest}
 	}
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{

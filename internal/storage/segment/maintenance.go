@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -72,9 +73,12 @@ func (s *Store) reclaimSegments() error {
 	if len(reclaimable) == 0 {
 		return nil
 	}
+	// The copies get files of their own. Among newer records they would soon be garbage again, and those would have to be copied too.
+	compactor := &writer{store: s}
+	defer compactor.sealActive()
 	var failures error
 	for _, g := range reclaimable {
-		err := s.evacuateSegment(g)
+		err := s.evacuateSegment(g, compactor)
 		if err == nil {
 			err = s.removeSegment(g)
 		}
@@ -83,8 +87,8 @@ func (s *Store) reclaimSegments() error {
 	return errors.Join(failures, syncDirectory(s.options.FS, s.options.Directory))
 }
 
-// evacuateSegment seals g and durably copies its live records to the active segment.
-func (s *Store) evacuateSegment(g *segment) error {
+// evacuateSegment seals g and durably copies its live records through compactor.
+func (s *Store) evacuateSegment(g *segment, compactor *writer) error {
 	s.mutex.Lock()
 	isSealed, isEmpty := g.isSealed, g.liveBytes == 0
 	s.mutex.Unlock()
@@ -112,7 +116,7 @@ func (s *Store) evacuateSegment(g *segment) error {
 		if len(request.records) == 0 {
 			continue
 		}
-		if err := s.submitRequest(s.ctx, request); err != nil {
+		if err := cmp.Or(s.ctx.Err(), compactor.commitBatch([]*writeRequest{request})); err != nil {
 			return err
 		}
 	}

@@ -78,14 +78,14 @@ func (s *Store) refreshAvailableBytes() {
 }
 
 // admitRequests answers the puts of batch that would take reserved space, and returns the other requests.
-// Compaction may take that space, because it frees more.
+// Compaction does not pass through here, because it frees more than it takes.
 func (s *Store) admitRequests(batch []*writeRequest) (admitted []*writeRequest) {
 	s.refreshAvailableBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var admittedBytes int64
 	for _, request := range batch {
-		if len(request.records) > 0 && request.records[0].source == (location{}) {
+		if len(request.records) > 0 {
 			if err := s.checkSpace(admittedBytes + request.size); err != nil {
 				s.refusedBytes = request.size
 				syncutil.Notify(s.hasReclaimable)

@@ -160,7 +160,7 @@ func Open(options Options) (*Store, error) {
 	s.metrics = newMetrics(s)
 	s.refreshAvailableBytes()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go((&writer{store: s}).commitBatches)
+	s.goroutines.Go((&writer{store: s, recyclesSpares: true}).commitBatches)
 	s.goroutines.Go(s.runMaintenance)
 	return s, nil
 }

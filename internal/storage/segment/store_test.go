@@ -343,3 +343,27 @@ func FuzzScanRecords(f *testing.F) {
 		}
 	})
 }
+
+// Only the file at the boundary of two epochs has both garbage and live records.
+func TestLongEpochsCompactOneFileEach(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *storetest.Disk, s *Store) {
+		var copiedCount atomic.Int32
+		disk.SetFault(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				copiedCount.Add(1)
+			}
+			return nil
+		})
+		const epochCount, epochSize, recordsPerFile = 20, 101, 4
+		for number := range epochCount * epochSize {
+			if stamp := uint64(number / epochSize); number%epochSize == 0 && stamp >= 2 {
+				s.Collect(stamp-2, nil)
+			}
+			putRecords(t, s, makeRecord(number, uint64(number/epochSize)))
+			time.Sleep(2 * CompactionDelay / epochSize)
+		}
+		if copiedCount.Load() > epochCount*(recordsPerFile-1) {
+			t.Errorf("%d epochs copied %d records", epochCount, copiedCount.Load())
+		}
+	})
+}

@@ -79,9 +79,10 @@ func (s *Store) submitRequest(ctx context.Context, request *writeRequest) error 
 	return <-request.done
 }
 
-// A writer is the state of the goroutine that appends to the active segment.
+// A writer is the state of a goroutine that appends to a segment. One serves the puts, and one each compaction.
 type writer struct {
-	store *Store
+	store          *Store
+	recyclesSpares bool
 	// active is nil until the first write after a seal.
 	active *segment
 	file   blockWriter
@@ -219,7 +220,10 @@ func (w *writer) startSegment() (err error) {
 	s := w.store
 	started := &segment{salt: generateSalt()}
 	var file vfs.File
-	spare := s.takeSpare()
+	var spare *segment
+	if w.recyclesSpares {
+		spare = s.takeSpare()
+	}
 	if spare == nil {
 		w.staleBytes = 0
 		file, err = s.options.FS.Create(s.getPath(started), vfs.WriteCategoryUnspecified)

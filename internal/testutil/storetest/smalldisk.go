@@ -2,7 +2,6 @@ package storetest
 
 import (
 	"cmp"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,11 +9,11 @@ import (
 
 const largeDiskBytes = 1 << 40
 
-// SmallDisk is a file system whose writes fail with ENOSPC once its files would exceed TotalBytes.
+// SmallDisk is a file system whose writes fail with ENOSPC once its files would exceed GetTotalBytes.
 // While that is 0, the disk is large and empty.
 type SmallDisk struct {
 	vfs.FS
-	TotalBytes *atomic.Int64
+	GetTotalBytes func() int64
 }
 
 // CountFileBytes returns the size of the files under path. It skips those that are removed meanwhile.
@@ -34,7 +33,7 @@ func CountFileBytes(fs vfs.FS, path string) (byteCount int64) {
 }
 
 func (d SmallDisk) countAvailableBytes() int64 {
-	if totalBytes := d.TotalBytes.Load(); totalBytes != 0 {
+	if totalBytes := d.GetTotalBytes(); totalBytes != 0 {
 		return max(0, totalBytes-CountFileBytes(d.FS, "/"))
 	}
 	return largeDiskBytes
@@ -42,7 +41,7 @@ func (d SmallDisk) countAvailableBytes() int64 {
 
 // GetDiskUsage implements vfs.FS.
 func (d SmallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: uint64(cmp.Or(d.TotalBytes.Load(), largeDiskBytes)), AvailBytes: uint64(d.countAvailableBytes())}, nil
+	return vfs.DiskUsage{TotalBytes: uint64(cmp.Or(d.GetTotalBytes(), largeDiskBytes)), AvailBytes: uint64(d.countAvailableBytes())}, nil
 }
 
 // Create implements vfs.FS.

@@ -180,8 +180,8 @@ func TestLatencyCountsFromDueTime(t *testing.T) {
 	at := func(milliseconds int) time.Time {
 		return r.startTime.Add(time.Duration(milliseconds) * time.Millisecond)
 	}
-	r.recordReceipt("warm-up", api.Receipt{Epoch: 1}, timeline{at(0), at(0), at(1), at(900)})
-	r.recordReceipt("late", api.Receipt{Epoch: 2}, timeline{at(1000), at(1400), at(1450), at(1500)})
+	r.recordReceipt("warm-up", api.Receipt{Epoch: 1}, timeline{at(0), at(0), at(1), at(900), 0})
+	r.recordReceipt("late", api.Receipt{Epoch: 2}, timeline{at(1000), at(1400), at(1450), at(1500), 0})
 	r.recordVersion(1, at(2000))
 	r.recordVersion(2, at(4500))
 	report := newReport(&r.measurements)
@@ -272,5 +272,17 @@ func TestWorkloadHasSkewedClientsAndSeparableZipfGroups(t *testing.T) {
 	}
 	if share, ratio := float64(busyCount)/drawCount, groupSizes[0]/groupSizes[3]; math.Abs(share-0.7) > 0.03 || math.Abs(ratio-4) > 0.5 {
 		t.Errorf("busy share = %v, group sizes = %v", share, groupSizes)
+	}
+}
+
+func TestEvaluationIsTimedApartAndAlsoIncluded(t *testing.T) {
+	r := newRecorder(Config{DurationSeconds: 1, ShardCount: 1}, 0)
+	r.startTime = time.Now()
+	r.recordCounts(r.startTime, Counts{OfferedCount: 1})
+	evaluated := r.startTime.Add(time.Second)
+	r.recordReceipt("client", api.Receipt{}, timeline{r.startTime, r.startTime, evaluated, evaluated.Add(time.Millisecond), time.Second})
+	report := require.Value(MergeReports([]*Report{newReport(&r.measurements)}))
+	if report.OnTimeShare != 1 || math.Round(report.AckP99) != 1 || report.OnTimeShareWithEvaluation != 0 || min(report.AckP99WithEvaluation, report.EvaluationP99) < 1000 {
+		t.Errorf("got %+v, expected 1 ms without the evaluation and 1 s with it", report)
 	}
 }

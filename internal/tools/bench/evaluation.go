@@ -14,6 +14,7 @@ func (s *shard) newEvaluator(scope *connectionScope) client.EvaluateFunc {
 	const alternativeLoss = 2
 	trialLosses, callCount := [1 + len(check.Fractions)]float32{1, 0.9, 0.8, 0.9}, 0
 	return func(client.Parameters) (float32, error) {
+		scope.startEvaluation()
 		if callCount++; callCount == 1 || callCount <= len(trialLosses) && scope.requestedModelCount >= len(check.Fractions) {
 			return trialLosses[callCount-1], nil
 		}

@@ -94,6 +94,7 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	id, state := FormatClientID(globalIndex), &s.clients[index]
 	ctx, closeConnections := s.transport.scopeConnections(ctx)
 	defer closeConnections()
+	scope := ctx.Value(scopeKey{}).(*connectionScope)
 	signature, _ := s.workload.drawSignature(globalIndex)
 
 	downloadContext, cancel := context.WithTimeout(ctx, downloadTimeout)
@@ -101,7 +102,7 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	var assignment *client.Assignment
 	participant, err := s.newClient(id)
 	if err == nil {
-		assignment, err = participant.CheckInAndEvaluate(context.WithValue(downloadContext, abandonKey{}, cancel), signature, s.newEvaluator(ctx.Value(scopeKey{}).(*connectionScope)))
+		assignment, err = participant.CheckInAndEvaluate(context.WithValue(downloadContext, abandonKey{}, cancel), signature, s.newEvaluator(scope))
 	}
 	if err != nil {
 		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
@@ -110,7 +111,9 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 		}
 		return
 	}
-	times.downloaded = time.Now()
+	if times.downloaded = time.Now(); !scope.evaluationStart.IsZero() {
+		times.evaluationDuration = times.downloaded.Sub(scope.evaluationStart)
+	}
 	s.recorder.recordVersion(assignment.Version, times.downloaded)
 	if assignment.Version < state.versionFloor {
 		s.recorder.recordViolation("client %s: version fell from %d to %d", id, state.versionFloor, assignment.Version)
@@ -136,7 +139,7 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 		}
 		state.lastSequence = receipt.Sequence
 		s.recorder.recordReceipt(id, receipt, times)
-		s.recorder.recordCounts(times.acknowledged, ctx.Value(scopeKey{}).(*connectionScope).byteCounts)
+		s.recorder.recordCounts(times.acknowledged, scope.byteCounts)
 	}
 }
 

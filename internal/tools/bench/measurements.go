@@ -22,6 +22,10 @@ type Measurements struct {
 	UploadLatency   Histogram `json:"upload_latency"`
 	ScheduleDelay   Histogram `json:"schedule_delay"`
 	OnTimeCount     uint64    `json:"on_time_count"`
+	// EvaluationLatency covers only those of them that evaluated.
+	EvaluationLatency         Histogram `json:"evaluation_latency"`
+	AckLatencyWithEvaluation  Histogram `json:"ack_latency_with_evaluation"`
+	OnTimeCountWithEvaluation uint64    `json:"on_time_count_with_evaluation"`
 
 	// FailedAttempts counts by problem code, or "network".
 	FailedAttempts map[string]uint64 `json:"failed_attempts"`

@@ -20,6 +20,8 @@ const (
 // timeline holds the times of one check-in.
 type timeline struct {
 	due, started, downloaded, acknowledged time.Time
+	// evaluationDuration is the time before downloaded in which the client fetched further models and reported their losses.
+	evaluationDuration time.Duration
 }
 
 // recorder collects the measurements of one shard. It is safe for concurrent use.
@@ -99,14 +101,21 @@ func (r *recorder) recordReceipt(clientID string, receipt api.Receipt, times tim
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	m := &r.measurements
-	latency := times.acknowledged.Sub(times.due)
+	latencyWithEvaluation := times.acknowledged.Sub(times.due)
+	latency := latencyWithEvaluation - times.evaluationDuration
 	r.getSecond(times.due).AckLatency.recordDuration(latency)
 	if times.due.Sub(r.startTime) >= time.Duration(m.Config.WarmUpSeconds)*time.Second {
 		m.ScheduleDelay.recordDuration(times.started.Sub(times.due))
-		m.DownloadLatency.recordDuration(times.downloaded.Sub(times.started))
+		m.DownloadLatency.recordDuration(times.downloaded.Sub(times.started) - times.evaluationDuration)
 		m.UploadLatency.recordDuration(times.acknowledged.Sub(times.downloaded))
 		if latency <= onTimeLatency {
 			m.OnTimeCount++
+		}
+		if m.AckLatencyWithEvaluation.recordDuration(latencyWithEvaluation); latencyWithEvaluation <= onTimeLatency {
+			m.OnTimeCountWithEvaluation++
+		}
+		if times.evaluationDuration > 0 {
+			m.EvaluationLatency.recordDuration(times.evaluationDuration)
 		}
 	}
 	second := r.getSecond(times.acknowledged)

@@ -18,6 +18,10 @@ type Report struct {
 	// OnTimeShare is the share of all arrivals that were acknowledged within 250 ms. Unlike the
 	// percentiles, it counts the dropped and abandoned ones. A rate is sustained if it is 0.99 or more.
 	OnTimeShare float64 `json:"on_time_share"`
+	// Only these include the time in which a sampled client evaluates models, between its download and its upload.
+	OnTimeShareWithEvaluation float64 `json:"on_time_share_with_evaluation"`
+	AckP99WithEvaluation      float64 `json:"ack_p99_with_evaluation_ms"`
+	EvaluationP99             float64 `json:"evaluation_p99_ms"`
 	// The parts of a check-in's latency. A high schedule delay means that the generator is the limit.
 	ScheduleDelayP99 float64 `json:"schedule_delay_p99_ms"`
 	DownloadP99      float64 `json:"download_p99_ms"`
@@ -70,18 +74,21 @@ func newReport(m *Measurements) *Report {
 	// Check-ins that were due before the end can be acknowledged after it, so their lags lie beyond it.
 	afterWarmUp := m.sumSeconds(begin, len(m.Seconds))
 	report := &Report{
-		FormatVersion:     reportFormatVersion,
-		CheckInsPerSecond: float64(m.sumSeconds(begin, end).AcknowledgedCount) / float64(end-begin),
-		Latencies:         afterWarmUp.computeLatencies(),
-		OnTimeShare:       float64(m.OnTimeCount) / float64(max(afterWarmUp.OfferedCount, 1)),
-		ScheduleDelayP99:  m.ScheduleDelay.getMilliseconds(99),
-		DownloadP99:       m.DownloadLatency.getMilliseconds(99),
-		UploadP99:         m.UploadLatency.getMilliseconds(99),
-		Counts:            m.sumSeconds(0, len(m.Seconds)).Counts,
-		AppliedCount:      m.AppliedAfter - m.AppliedBefore,
-		IsComplete:        len(m.Shards) == m.Config.ShardCount,
-		Violations:        append([]string{}, m.Violations...),
-		Measurements:      m,
+		FormatVersion:             reportFormatVersion,
+		CheckInsPerSecond:         float64(m.sumSeconds(begin, end).AcknowledgedCount) / float64(end-begin),
+		Latencies:                 afterWarmUp.computeLatencies(),
+		OnTimeShare:               float64(m.OnTimeCount) / float64(max(afterWarmUp.OfferedCount, 1)),
+		OnTimeShareWithEvaluation: float64(m.OnTimeCountWithEvaluation) / float64(max(afterWarmUp.OfferedCount, 1)),
+		AckP99WithEvaluation:      m.AckLatencyWithEvaluation.getMilliseconds(99),
+		EvaluationP99:             m.EvaluationLatency.getMilliseconds(99),
+		ScheduleDelayP99:          m.ScheduleDelay.getMilliseconds(99),
+		DownloadP99:               m.DownloadLatency.getMilliseconds(99),
+		UploadP99:                 m.UploadLatency.getMilliseconds(99),
+		Counts:                    m.sumSeconds(0, len(m.Seconds)).Counts,
+		AppliedCount:              m.AppliedAfter - m.AppliedBefore,
+		IsComplete:                len(m.Shards) == m.Config.ShardCount,
+		Violations:                append([]string{}, m.Violations...),
+		Measurements:              m,
 	}
 	for index, second := range m.Seconds {
 		report.TimeSeries = append(report.TimeSeries, Sample{index, second.Counts, second.computeLatencies()})
@@ -152,6 +159,9 @@ func (m *Measurements) addShards(other *Measurements) {
 	m.UploadLatency.addHistogram(other.UploadLatency)
 	m.ScheduleDelay.addHistogram(other.ScheduleDelay)
 	m.OnTimeCount += other.OnTimeCount
+	m.EvaluationLatency.addHistogram(other.EvaluationLatency)
+	m.AckLatencyWithEvaluation.addHistogram(other.AckLatencyWithEvaluation)
+	m.OnTimeCountWithEvaluation += other.OnTimeCountWithEvaluation
 	for code, count := range other.FailedAttempts {
 		m.FailedAttempts[code] += count
 	}
@@ -176,6 +186,8 @@ func (r *Report) WriteSummary(w io.Writer) {
 		r.CheckInsPerSecond, m.Config.Rate*float64(len(m.Shards))/float64(m.Config.ShardCount), 100*r.OnTimeShare, onTimeLatency)
 	fmt.Fprintf(w, "latency:    p50 %.1f ms, p99 %.1f ms, max %.1f ms; p99 of download %.1f ms, upload %.1f ms, apply lag %.0f ms\n",
 		r.AckP50, r.AckP99, r.AckMax, r.DownloadP99, r.UploadP99, r.ApplyLagP99)
+	fmt.Fprintf(w, "evaluation: p99 %.1f ms; with it, %.2f%% of all check-ins on time, p99 %.1f ms\n",
+		r.EvaluationP99, 100*r.OnTimeShareWithEvaluation, r.AckP99WithEvaluation)
 	fmt.Fprintf(w, "counts:     %d acknowledged, %d applied, %d refusals, %d dropped, %d abandoned; failed attempts %v\n",
 		r.AcknowledgedCount, r.AppliedCount, r.RefusedCount, r.DroppedCount, r.AbandonedCount, m.FailedAttempts)
 	fmt.Fprintf(w, "bodies:     %d bytes sent and %d received for each check-in\n", r.SentBytes/max(1, r.AcknowledgedCount), r.ReceivedBytes/max(1, r.AcknowledgedCount))

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/acfl/acfl/api"
 )
@@ -31,6 +33,16 @@ type connectionScope struct {
 	byteCounts Counts
 	// requestedModelCount is the length of the last api.HeaderEvaluationURLs.
 	requestedModelCount int
+	// evaluationStart is when the client had the served model, if the cluster asked it to evaluate.
+	evaluationStart time.Time
+	// trainingURL names the candidate, whose download is the first step of an evaluation.
+	trainingURL string
+}
+
+func (s *connectionScope) startEvaluation() {
+	if s.evaluationStart.IsZero() {
+		s.evaluationStart = time.Now()
+	}
 }
 
 type scopeKey struct{}
@@ -52,6 +64,9 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	if !found {
 		scope = &connectionScope{transport: t.shared}
 	}
+	if scope.trainingURL != "" && request.URL.RequestURI() == scope.trainingURL {
+		scope.startEvaluation()
+	}
 	if t.randomHosts == nil {
 		reply, err = scope.transport.RoundTrip(request)
 	} else {
@@ -59,6 +74,7 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	}
 	if err == nil {
 		scope.byteCounts.addCounts(Counts{SentBytes: uint64(request.ContentLength), ReceivedBytes: uint64(max(0, reply.ContentLength))})
+		scope.trainingURL = cmp.Or(reply.Header.Get(api.HeaderTrainingURL), scope.trainingURL)
 		if urls := reply.Header.Get(api.HeaderEvaluationURLs); urls != "" {
 			scope.requestedModelCount = len(strings.Fields(urls))
 		}

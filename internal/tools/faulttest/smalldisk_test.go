@@ -11,15 +11,23 @@ import (
 	"github.com/acfl/acfl/internal/tools/verify"
 )
 
+// getDiskBytes adds the node's present reserve to machine.diskBytes, unless that is 0 for an unlimited disk.
+func (p *process) getDiskBytes() int64 {
+	diskBytes := p.machine.diskBytes.Load()
+	if diskBytes == 0 || !p.isStarted.Load() {
+		return 0
+	}
+	return diskBytes + p.node.Coordinator.Capacity.Reserve.GetPublicationBytes()
+}
+
 // holdPayloadSpace keeps payloadBytes of each disk for payloads, for duration. The
 // other files grow throughout a short test, so each disk is resized every second.
 func (c *cluster) holdPayloadSpace(t *testing.T, payloadBytes int64, duration time.Duration) {
 	for range duration / time.Second {
 		for _, m := range c.founders {
 			otherBytes := storetest.CountFileBytes(m.disk, dataDirectory) - storetest.CountFileBytes(m.disk, dataDirectory+"/payloads")
-			coordinator := m.process.Load().node.Coordinator
-			m.diskBytes.Store(otherBytes + coordinator.Capacity.Reserve.GetPublicationBytes() + payloadBytes)
-			if epoch := coordinator.GetStatus().StalledEpoch; epoch != 0 && c.IsRunning(m.nodeID) {
+			m.diskBytes.Store(otherBytes + payloadBytes)
+			if epoch := m.process.Load().node.Coordinator.GetStatus().StalledEpoch; epoch != 0 && c.IsRunning(m.nodeID) {
 				t.Errorf("node %d reports epoch %d as stalled", m.nodeID, epoch)
 			}
 		}
