@@ -47,6 +47,13 @@ The gate above kept two plans out of one epoch, but said nothing of what an upgr
 | One predicate on the ledger's stored format, `View.IsFormatActive`, at each place that accepts or writes something new | Chosen. It is deterministic inside `Apply`, and a stale view errs on the safe side |
 
 The predicate is only as good as its call sites, so the upgrade is run against the released binary.
+Five local nodes were upgraded in turn under `acfl verify` at 100 check-ins a second:
+
+| Run | Acknowledged | Violations | Longest gap in acknowledgments |
+|---|---|---|---|
+| All five in turn (2 runs) | 8,500 of 8,500 | 0 | 0.20 s |
+| One node down throughout; it returns as 0.2.0, stops, and is upgraded | 7,000 of 7,000 | 0 | 0.20 s |
+| Four nodes are upgraded and go back to 0.2.0; then all are upgraded | 12,600 of 12,600 | 0 | 0.20 s |
 
 ## Rollbacks
 

@@ -47,7 +47,9 @@ Judging each group separately left 0 and 9 observations in two schedules, since 
 The check found a real loss in 1 of its first 20 schedules. The bound on one client's share of a step gave up on sparse deltas and set the whole step to zero,
 while the seven updates counted as released. The counts and the working model were right.
 
-A child that releases its parent's buffer escaped in 1 of 3 runs, since it showed only if the child released first. Two groups that release one mark at the same version are now a violation too.
+A child that releases its parent's buffer escaped in 2 of 4 runs, since it showed only if the child released first. Two groups that release one mark at the same version are now a violation too.
+It still escaped in 1 of 6 runs: the parent usually releases first, and the operator merges most children back within a few epochs.
+Delaying the parent's uploads for 9 s after each split did not help (1 of 5), and was dropped.
 
 For the release check, three communities report a loss that is a hash of the model's body. So all clients agree, the verdict does not depend on training,
 and a checker can recompute it from the digest of any served body. The differences are too small for a reset, which would drop marks, so `verify` does not exercise resets.
