@@ -26,6 +26,8 @@ type Config struct {
 	// RetireAfterSeconds is the shortest absence of all its clients that retires an established group.
 	RetireAfterSeconds float64 `toml:"retire_after_s" json:"retire_after_s"`
 
+	// GroupCost is the held-out loss, in nats an example, that a group must save its own clients.
+	GroupCost float64 `toml:"group_cost" json:"group_cost"`
 	// SplitBenefit is the benefit from which clients get a group, and MergeBenefit that below which they lose it.
 	// A benefit is a held-out gain beyond chance, in nats, over the square root of the number of sampled clients.
 	SplitBenefit float64 `toml:"split_benefit" json:"split_benefit"`
@@ -53,6 +55,7 @@ func DefaultConfig() Config {
 		RivalPush:              0.05,
 		SupportHalfLifeSeconds: 24 * 3600,
 		RetireAfterSeconds:     7 * 24 * 3600,
+		GroupCost:              0.05,
 		SplitBenefit:           20,
 		MergeBenefit:           6,
 		MinGroupClients:        8,
@@ -82,6 +85,7 @@ func (c Config) Validate() error {
 		{"rival_push", c.RivalPush, 0, 0.5},
 		{"support_half_life_s", c.SupportHalfLifeSeconds, 1, maxSeconds},
 		{"retire_after_s", c.RetireAfterSeconds, 1, maxSeconds},
+		{"group_cost", c.GroupCost, 0, 1e3},
 		{"split_benefit", c.SplitBenefit, 1, 1e9},
 		{"merge_benefit", c.MergeBenefit, 1, c.SplitBenefit},
 		{"min_group_clients", float64(c.MinGroupClients), 4, 100},

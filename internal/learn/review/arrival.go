@@ -1,7 +1,6 @@
 package review
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -34,11 +33,8 @@ func listArrivals(members []*member) []float64 {
 func (c *cohort) listRecentStarts(size int) (starts [][]int) {
 	order := sortIndexes(listArrivals(c.members))
 	for count := 2 * size; count <= min(2*quickTestClients, len(order)/2); count *= 2 {
-		latest := slices.Clone(order[len(order)-count:])
-		p := c.newPartition(latest)
-		computeDeviation := func(index int) float64 { return (p.scores[index] - p.outside.mean) / c.radii[index] }
-		slices.SortFunc(latest, func(a, b int) int { return cmp.Compare(computeDeviation(b), computeDeviation(a)) })
-		starts = append(starts, latest[:size])
+		latest := order[len(order)-count:]
+		starts = append(starts, c.newPartition(latest).selectTypical(latest, size))
 	}
 	return starts
 }

@@ -11,6 +11,11 @@ import (
 // reverse error. The aim is the worst community's loss, not the mean client's.
 const minorityErrorCost = 4
 
+// computeMargin returns the log-likelihood ratio of fit's inside for signature, times its squared distance from the nearer centroid.
+func computeMargin(fit *grouping.Fit, signature []float32) float64 {
+	return float64(tensor.Dot(signature, fit.Discriminant)) - fit.Boundary.Offset
+}
+
 // makeFit expresses the decision line in signature space. priorOdds is the ratio of the inside's
 // population to the outside's.
 func (p *partition) makeFit(neighbor uint64, priorOdds float64) *grouping.Fit {

@@ -21,6 +21,8 @@ const (
 	minVariance = 1e-24
 	// maxIndependentAffinity is the median affinity up to which clients count as independent.
 	maxIndependentAffinity = 1.3
+	// designEffectExponent is fitted: it gives about 40 in text whose clients share their topic with dozens of others.
+	designEffectExponent = 6
 )
 
 // cohort is a set of distinct clients, prepared so that any partition of it can be cross-validated
@@ -49,9 +51,9 @@ type cohort struct {
 	errorFactors []float64
 	// interceptBasis is the unit vector proportional to 1 / radii.
 	interceptBasis []float64
-	// dependence is 1 unless the typical client has a close neighbor, as when several clients share each
-	// topic. That neighbor reveals a held-out client's label, and so inflates the gain of any partition.
-	dependence float64
+	// designEffect is the number of clients that are as much evidence as one independent client. It is 1 unless the
+	// typical client has a close neighbor, as when several clients share each topic.
+	designEffect float64
 	// work counts the multiply-adds that the cohort and its partitions have taken.
 	work float64
 }
@@ -89,7 +91,7 @@ func newCohort(members []*member) *cohort {
 	for index, radius := range c.radii {
 		c.errorFactors[index] = radius / float64(c.precision[index][index])
 	}
-	c.dependence = c.measureDependence()
+	c.designEffect = c.measureDesignEffect()
 	// Decoding and centering cost about as much as the clients of a quick test would add.
 	c.work = float64(size) * float64(size+2*quickTestClients) * float64(size+len(c.center)) / 2
 	return c
@@ -136,9 +138,9 @@ func applyRadiusFloor(squaredRadii []float64) float64 {
 	return median
 }
 
-// measureDependence also sets couplings. A client's affinity is its largest partial correlation with
+// measureDesignEffect also sets couplings. A client's affinity is its largest partial correlation with
 // another, relative to the largest that independent clients would have.
-func (c *cohort) measureDependence() float64 {
+func (c *cohort) measureDesignEffect() float64 {
 	size := float64(len(c.members))
 	medianOfMaximum := distuv.UnitNormal.Quantile(math.Pow(0.5, 1/size))
 	affinities := make([]float64, len(c.members))
@@ -159,5 +161,5 @@ func (c *cohort) measureDependence() float64 {
 		affinities[index] = (float64(largest) - mean) / math.Sqrt(max(variance, minVariance)) / medianOfMaximum
 	}
 	excess := max(grouping.ComputeMedian(affinities)/maxIndependentAffinity, 1)
-	return excess * excess
+	return math.Pow(excess, designEffectExponent)
 }

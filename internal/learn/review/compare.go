@@ -51,33 +51,33 @@ func (r *round) listLargerNeighbors(group *grouping.Seed) []*grouping.Seed {
 	})
 }
 
-// compareWithGroups tests whether members have a benefit of minBenefit against each of neighbors.
-func (r *round) compareWithGroups(members []*member, neighbors []*grouping.Seed, minBenefit float64) []comparison {
+// compareWithGroups tests whether members meet required against each of neighbors.
+func (r *round) compareWithGroups(members []*member, neighbors []*grouping.Seed, required requirement) []comparison {
 	members = slices.Clone(members) // refreshSample modifies the samples.
 	comparisons := make([]comparison, len(neighbors))
 	for index, neighbor := range neighbors {
-		comparisons[index] = r.compareWithGroup(members, neighbor, minBenefit)
+		comparisons[index] = r.compareWithGroup(members, neighbor, required)
 		// After an event, the neighbor's sample may hold clients that it no longer serves.
 		departureCount := r.getSample(neighbor.ID).departureCount
-		if !comparisons[index].hasBenefit() && r.refreshSample(neighbor).departureCount >= departureCount+minSideClients {
-			comparisons[index] = r.compareWithGroup(members, neighbor, minBenefit)
+		if !comparisons[index].meetsRequirement() && r.refreshSample(neighbor).departureCount >= departureCount+minSideClients {
+			comparisons[index] = r.compareWithGroup(members, neighbor, required)
 		}
 	}
 	return comparisons
 }
 
-// compareWithGroup enlarges the test until it is conclusive. Only the whole sample can show that the
-// benefit is below merge_benefit, since the search that found the group had that much.
-func (r *round) compareWithGroup(members []*member, neighbor *grouping.Seed, minBenefit float64) comparison {
+// compareWithGroup enlarges the test until it is conclusive. Only the whole sample can show that
+// an existing group fails, since the search that found the group had that much.
+func (r *round) compareWithGroup(members []*member, neighbor *grouping.Seed, required requirement) comparison {
 	others := excludeMembers(r.getSample(neighbor.ID).members, members)
-	result := candidate{evidence: evidence{ClientCount: len(members), OtherClientCount: len(others), Threshold: minBenefit}}
+	result := candidate{evidence: evidence{ClientCount: len(members), OtherClientCount: len(others), requirement: required}}
 	for sideLimit := quickTestClients; min(len(members), len(others)) >= minSideClients; sideLimit *= testSizeMultiple {
 		inside := getLatest(members, min(sideLimit, r.getCohortLimit()/2))
 		outside := getLatest(others, min(sideLimit, r.getCohortLimit()-len(inside)))
-		result = r.measurePair(inside, outside, isBroadShare(len(members), len(others)), minBenefit)
-		isConclusive := result.hasBenefit() || minBenefit > r.config.MergeBenefit
+		result = r.measurePair(inside, outside, isBroadShare(len(members), len(others)), required)
+		isConclusive := result.meetsRequirement() || required.Threshold > r.config.MergeBenefit
 		if sideLimit == quickTestClients {
-			isConclusive = result.hasBenefit() && result.Separation >= conclusiveSeparation
+			isConclusive = result.meetsRequirement() && result.Separation >= conclusiveSeparation
 		}
 		if isConclusive || sideLimit >= max(len(members), len(others)) || len(inside)+len(outside) == r.getCohortLimit() {
 			break
@@ -87,14 +87,14 @@ func (r *round) compareWithGroup(members []*member, neighbor *grouping.Seed, min
 }
 
 // measurePair relabels the clients of two disjoint sets, so that misassigned ones do not hide a benefit.
-func (r *round) measurePair(inside, outside []*member, isBroad bool, minBenefit float64) candidate {
+func (r *round) measurePair(inside, outside []*member, isBroad bool, required requirement) candidate {
 	c, start := newCohort(slices.Concat(inside, outside)), listRange(len(inside))
 	defer func() { r.work += c.work }()
 	p := c.fitPartition(start, isBroad, maxRelabelPasses/2)
-	result := candidate{p, p.measureBenefit(minBenefit)}
-	if !result.hasBenefit() {
+	result := candidate{p, p.measureEvidence(required)}
+	if !result.meetsRequirement() {
 		p = c.fitHardPartition(start)
-		if e := p.measureBenefit(minBenefit); e.hasBenefit() {
+		if e := p.measureEvidence(required); e.meetsRequirement() {
 			return candidate{p, e}
 		}
 	}
@@ -104,7 +104,7 @@ func (r *round) measurePair(inside, outside []*member, isBroad bool, minBenefit 
 // findFailure returns the failed comparison with the least separation, or nil.
 func findFailure(comparisons []comparison) (failed *comparison) {
 	for index, c := range comparisons {
-		if !c.hasBenefit() && (failed == nil || c.Separation < failed.Separation) {
+		if !c.meetsRequirement() && (failed == nil || c.Separation < failed.Separation) {
 			failed = &comparisons[index]
 		}
 	}
@@ -115,7 +115,11 @@ func findFailure(comparisons []comparison) (failed *comparison) {
 // so the prior odds come from the supports.
 func makeFits(comparisons []comparison, support float64) (fits []*grouping.Fit) {
 	for _, c := range comparisons {
-		fits = append(fits, c.makeFit(c.neighbor.ID, (support+1)/(c.neighbor.GetState().Support+1)))
+		if c.partition != nil && c.isSeparated() {
+			fits = append(fits, c.makeFit(c.neighbor.ID, (support+1)/(c.neighbor.GetState().Support+1)))
+		} else { // A zero discriminant leaves the decision to distance.
+			fits = append(fits, &grouping.Fit{Boundary: &grouping.Boundary{Neighbor: c.neighbor.ID}, Discriminant: make([]float32, len(c.neighbor.GetCentroid()))})
+		}
 	}
 	return fits
 }

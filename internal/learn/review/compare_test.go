@@ -27,7 +27,7 @@ func newTestRound(t *testing.T, groups ...[]Sample) *round {
 		pool.GetSeed(id).GetState().Support, r.getSample(id).revision = float64(len(samples)), 1
 	}
 	r.isWarm, r.reviewCount = true, 1
-	return r.newRound(pool)
+	return r.newRound(pool, 0)
 }
 
 func (r *round) listMembers(samples []Sample) (members []*member) {
@@ -57,7 +57,7 @@ func TestTestedGroupNeedsOnlyMergeBenefit(t *testing.T) {
 	tested, _, err := r.pool.ApplyIntent(r.intents[0], 0, 0)
 	require.NoError(t, err)
 	for pool, expected := range map[*grouping.Pool]api.EventType{r.pool: api.EventMerge, tested: grouping.IntentRefit} {
-		r = r.newRound(pool)
+		r = r.newRound(pool, 0)
 		r.config.SplitBenefit = 1e6
 		r.testGroup(pool.GetSeed(2))
 		requireIntents(t, r, expected)
@@ -68,7 +68,7 @@ func TestGroupIsNotMergedIntoNeighborThatHoldsSomeOfItsCommunity(t *testing.T) {
 	g := newGenerator()
 	community := g.drawCommunity(200, 2)
 	r := newTestRound(t, slices.Concat(community[60:], g.drawCommunity(120, 2), g.drawCommunity(75, 2)), community[:60])
-	if result := r.measurePair(r.getSample(2).members, r.getSample(1).members, true, r.config.MergeBenefit); !result.hasBenefit() || result.ClientCount != len(community) {
+	if result := r.measurePair(r.getSample(2).members, r.getSample(1).members, true, r.getMergeRequirement()); !result.meetsRequirement() || result.ClientCount != len(community) {
 		t.Errorf("the evidence is %+v; expected a benefit for all %d clients of the community", result.evidence, len(community))
 	}
 }
@@ -93,7 +93,7 @@ func TestHalvesOfOneCommunityAreMerged(t *testing.T) {
 		})
 	}
 	r := newTestRound(t, drawHalf(1), drawHalf(-1))
-	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.config.MergeBenefit); result.hasBenefit() {
+	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.getMergeRequirement()); result.meetsRequirement() {
 		t.Errorf("the evidence is %+v; expected no benefit", result.evidence)
 	}
 }
@@ -101,7 +101,7 @@ func TestHalvesOfOneCommunityAreMerged(t *testing.T) {
 func TestFaintDialectIsComparedWithMoreClients(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, g.drawSamples(500, nil), g.drawCommunity(30, 0.035))
-	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.config.MergeBenefit); result.OtherClientCount < 3*quickTestClients {
+	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.getMergeRequirement()); result.OtherClientCount < 3*quickTestClients {
 		t.Errorf("the evidence is %+v; expected at least %d other clients", result.evidence, 3*quickTestClients)
 	}
 }
@@ -117,7 +117,7 @@ func TestRefitEstimatesSmallGroupAndClearsBoundariesOfLargest(t *testing.T) {
 	pool, _, err := r.pool.ApplyIntent(r.intents[0], 0, 0)
 	require.NoError(t, err)
 	pool.GetSeed(2).GetState().Support = 100
-	r = r.newRound(pool)
+	r = r.newRound(pool, 0)
 	r.testGroup(pool.GetSeed(2))
 	requireIntents(t, r, grouping.IntentRefit)
 	if pool, _, err = pool.ApplyIntent(r.intents[0], 0, 0); err != nil || len(pool.GetSeed(2).GetState().Boundaries) > 0 {
@@ -129,7 +129,7 @@ func TestMisassignedClientsGetNoGroup(t *testing.T) {
 	g := newGenerator()
 	community := g.drawCommunity(120, 0.5)
 	r := newTestRound(t, slices.Concat(community[:20], g.drawCommunity(200, 0.5)), community[20:])
-	r.proposeSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0])
+	r.proposeSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0], 0.1)
 	requireIntents(t, r)
 }
 
@@ -176,7 +176,7 @@ func TestSpareIsPromotedOnlyForANewCommunity(t *testing.T) {
 		for _, m := range r.listMembers(won) {
 			m.spare = uint64(len(groups) + 1)
 		}
-		if r.reviewSpares(0); isNew {
+		if r.reviewSpares(); isNew {
 			requireIntents(t, r, api.EventSplit, grouping.IntentRenewSpares)
 		} else {
 			requireIntents(t, r)
@@ -188,22 +188,23 @@ func TestFadedOrRedundantSpareIsReplaced(t *testing.T) {
 	r := newTestRound(t, newGenerator().drawSamples(200, nil))
 	state := r.pool.GetSeed(2).GetState()
 	state.CentroidMass, state.Support = 1, 1
-	r.reviewSpares(0)
+	r.reviewSpares()
 	requireIntents(t, r)
 
 	state.Support = 1.0 / 8
-	r.reviewSpares(3 * r.config.SupportHalfLifeSeconds)
+	r.now = 3 * r.config.SupportHalfLifeSeconds
+	r.reviewSpares()
 	requireIntents(t, r, grouping.IntentRenewSpares)
 
 	r.intents, state.CentroidMass = nil, r.config.CentroidMemory
-	r.reviewSpares(0)
+	r.reviewSpares()
 	requireIntents(t, r, grouping.IntentRenewSpares)
 
 	r.intents, state.CentroidMass = nil, 1
 	for _, m := range r.getSample(1).members[:30] {
 		m.spare = 2
 	}
-	r.reviewSpares(0)
+	r.reviewSpares()
 	requireIntents(t, r, grouping.IntentRenewSpares)
 }
 

@@ -7,26 +7,50 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// testGroup compares group with the nearest larger groups. It gets new boundaries if it has a benefit
-// against all of them, and is merged otherwise.
+// getMergeRequirement applies to a group that has passed a test. It is weaker than that of a split, so that decisions do not oscillate.
+// A split in a fleet that exceeds the sample needs the lower bound of its loss gain at the cost, so there the same cost suffices.
+func (r *round) getMergeRequirement() requirement {
+	required := requirement{Cost: r.config.GroupCost, Threshold: r.config.MergeBenefit}
+	if r.isComplete() {
+		required.Cost *= mergeCostShare
+	}
+	return required
+}
+
+// testGroup compares group with the nearest larger groups.
 func (r *round) testGroup(group *grouping.Seed) {
 	sample := r.refreshSample(group)
 	neighbors := r.listLargerNeighbors(group)
 	if slices.ContainsFunc(neighbors, func(neighbor *grouping.Seed) bool { return !r.isRepresentative(neighbor) }) {
 		return
 	}
-	sample.pair = r.newTestRecord(sample, neighbors)
-	minBenefit := r.config.SplitBenefit
+	sample.pair = r.newTestRecord(group, neighbors)
+	required := getSplitRequirement(r.config)
 	if len(group.GetState().Boundaries) > 0 {
-		minBenefit = r.config.MergeBenefit // The group has passed a test, and decisions must not oscillate.
+		required = r.getMergeRequirement()
 	}
-	comparisons := r.compareWithGroups(sample.members, neighbors, minBenefit)
-	if failed := findFailure(comparisons); failed != nil {
-		r.mergeGroup(group, failed.neighbor, failed.evidence)
-		return
+	r.decideGroup(group, r.compareWithGroups(sample.members, neighbors, required))
+}
+
+// decideGroup merges group if it is not worth its cost against one of the neighbors, and gives it new boundaries otherwise.
+func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
+	sample, failed := r.getSample(group.ID), findFailure(comparisons)
+	if failed == nil {
+		if failed = r.findMeasuredFailure(group, comparisons); failed != nil {
+			r.addRefutedSplit(group, failed)
+		}
 	}
+	if failed != nil {
+		if activeCount, threshold := r.countActiveClients(group); activeCount < threshold || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
+			r.mergeGroup(group, failed.neighbor, failed.evidence)
+			return
+		}
+		// The group's clients evaluate the model of the first boundary's neighbor.
+		comparisons[0], *failed = *failed, comparisons[0]
+	}
+	sample.mergeOption = findMergeOption(group.ID, comparisons)
 	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Fits: makeFits(comparisons, group.GetState().Support)}
-	if len(comparisons) > 0 && len(sample.members) <= quickTestClients && comparisons[0].ClientCount >= int(group.GetState().ConfirmedClients) {
+	if failed == nil && len(comparisons) > 0 && len(sample.members) <= quickTestClients && comparisons[0].ClientCount >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
 		intent.Estimate = estimateMembers(comparisons[0].listInside())
 	}
@@ -36,13 +60,20 @@ func (r *round) testGroup(group *grouping.Seed) {
 	}
 }
 
+// countActiveClients also returns the threshold below which a failed group retires instead of merging.
+func (r *round) countActiveClients(group *grouping.Seed) (count, threshold int) {
+	sample, absentCount := r.getSample(group.ID), r.countAbsentMembers(group)
+	return len(sample.members) - absentCount, max(minSideClients, absentCount+sample.expiredCount)
+}
+
 func (r *round) mergeGroup(group, successor *grouping.Seed, result evidence) {
-	sample := r.getSample(group.ID)
-	clientCount, absentCount := len(sample.members), r.countAbsentMembers(group)
+	if measurement := r.getMeasurement(group); measurement.GetNeighbor() == successor.ID {
+		result.MeasuredLossGain = &measurement.MeanGain
+	}
 	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID, Evidence: encodeEvidence(result)}
-	if threshold := max(minSideClients, absentCount+sample.expiredCount); clientCount-absentCount < threshold {
+	if activeCount, threshold := r.countActiveClients(group); activeCount < threshold {
 		intent.Type = api.EventRetire
-		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": clientCount - absentCount, "threshold": threshold})
+		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": activeCount, "threshold": threshold})
 	}
 	r.addRemoval(intent)
 }

@@ -49,6 +49,15 @@ func (g *generator) drawCommunity(count int, squaredShift float64) []Sample {
 	return g.drawSamples(count, func() []float32 { return shift })
 }
 
+// drawTail returns clients whose offsets are exponentially distributed multiples of direction, with the mean 1/4.
+func (g *generator) drawTail(count int, direction []float32) []Sample {
+	return g.drawSamples(count, func() []float32 {
+		offset := slices.Clone(direction)
+		tensor.Scale(float32(g.ExpFloat64()/4), offset)
+		return offset
+	})
+}
+
 // drawTopics returns clients in random order, of whom every four share a topic.
 func (g *generator) drawTopics(topicCount int) (samples []Sample) {
 	for range topicCount {
@@ -195,7 +204,7 @@ func TestChainsOfSimilarPairsSupportNoSplit(t *testing.T) {
 
 func TestLateArrivalDistinguishesCommunityFromTopic(t *testing.T) {
 	g := newGenerator()
-	topical, cluster := g.drawTopics(150), g.drawCommunity(14, 0.3)
+	topical, cluster := g.drawTopics(150), g.drawCommunity(14, 0.2)
 	if supported := findSupported(buildTestCohort(g.shuffleSamples(topical, cluster))); len(supported) > 0 {
 		t.Errorf("clients that arrived among the topics support a split with %+v", supported[0].evidence)
 	}
@@ -213,26 +222,56 @@ func TestLateCommunityIsFoundAmongTighterTopics(t *testing.T) {
 	}
 	topical, late := g.shuffleSamples(topical), g.drawCommunity(14, 0.3)
 	supported := findSupported(buildTestCohort(topical[:680], g.shuffleSamples(topical[680:], late)))
-	if !slices.ContainsFunc(supported, func(c candidate) bool { return c.Discount == 1 && c.ClientCount == len(late) }) {
+	if !slices.ContainsFunc(supported, func(c candidate) bool { return c.ClientCount == len(late) }) {
 		t.Errorf("none of %d candidates consists of the %d late clients", len(supported), len(late))
 	}
 }
 
-func TestShiftOfFewElementsNeedsMoreGain(t *testing.T) {
+func TestPredictedLossGainOfATailIsBelowTheCost(t *testing.T) {
 	g := newGenerator()
-	for _, test := range []struct {
-		elementCount int
-		squaredShift float64
-		isSplit      bool
-	}{{testSignatureSize, 0.07, true}, {16, 0.07, false}, {16, 1, true}} {
-		shift := make([]float32, testSignatureSize)
-		for index := range test.elementCount {
-			shift[index] = float32(math.Sqrt(test.squaredShift / float64(test.elementCount)))
+	topic := g.drawVector(2)
+	samples := slices.Concat(g.drawTail(200, topic), g.drawSamples(800, nil))
+	getProjection := func(index int) float64 { return float64(tensor.Dot(samples[index].Signature, topic)) }
+	c := buildTestCohort(samples)
+	e := c.newPartition(selectLargest(listRange(len(samples)), 60, getProjection)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
+	if e.Benefit <= 0 || e.PredictedLossGain >= e.Cost {
+		t.Errorf("the evidence is %+v; expected a positive benefit, and a loss gain below the cost", e)
+	}
+}
+
+func TestDistinctHabitWithLittleShiftIsNotWorthItsCost(t *testing.T) {
+	const signatureSize, habitClientCount, squaredShift = 4096, 200, 0.012
+	g := newGenerator()
+	samples := g.drawSamples(500, nil)
+	for index := range samples {
+		if samples[index].Signature = tensor.DrawNormal(g.Rand, signatureSize, 1/math.Sqrt(signatureSize)); index < habitClientCount {
+			samples[index].Signature[0] += float32(math.Sqrt(squaredShift))
 		}
-		c := buildTestCohort(g.drawSamples(50, func() []float32 { return shift }), g.drawSamples(400, nil))
-		if isSplit := len(findSupported(c)) > 0; isSplit != test.isSplit {
-			t.Errorf("the search found a split: %t; expected %+v", isSplit, test)
+	}
+	e := buildTestCohort(samples).newPartition(listRange(habitClientCount)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
+	if e.Benefit < e.Threshold || e.meetsRequirement() {
+		t.Errorf("the evidence is %+v; expected a benefit, and a loss gain below the cost", e)
+	}
+}
+
+// Each client has three of 200 topics, and the extremes of the popular ones are more alike than the dialect's clients.
+func TestSearchFindsDialectAmongTighterTopics(t *testing.T) {
+	g := newGenerator()
+	topics := make([][]float32, 200)
+	for index := range topics {
+		topics[index] = g.drawVector(0.1)
+	}
+	samples := slices.Concat(g.drawCommunity(14, 0.2), g.drawSamples(1000, nil))
+	for _, sample := range samples {
+		for range 3 {
+			tensor.Axpy(float32(g.ExpFloat64()), topics[int(math.Pow(200, g.Float64()))], sample.Signature)
 		}
+	}
+	isDialect := func(c candidate) bool {
+		return !slices.ContainsFunc(c.listInside(), func(m *member) bool { return m.client[0] > 14 || m.client[1] > 0 })
+	}
+	if supported := findSupported(buildTestCohort(g.shuffleSamples(samples))); !slices.ContainsFunc(supported, isDialect) {
+		t.Errorf("none of %d candidates is the dialect", len(supported))
 	}
 }
 

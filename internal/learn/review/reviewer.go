@@ -11,9 +11,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// baseGroupCount is the group count above which a split of a population that exceeds the sample needs a higher benefit.
-const baseGroupCount = 64
-
 // Sample is an update with its signature.
 type Sample struct {
 	grouping.Update
@@ -33,6 +30,8 @@ type Reviewer struct {
 	reviewCount                      int
 	// spareTestSizes holds the number of clients with which each spare was last tested.
 	spareTestSizes map[uint64]int
+	pendingSplits  []*pendingSplit
+	refutedSplits  []refutedSplit
 	// erasedSpares are the spares of the clients that were erased since the last review.
 	erasedSpares []uint64
 }
@@ -60,7 +59,7 @@ func (r *Reviewer) Observe(samples []Sample, now float64) {
 		if sample.Balance == grouping.BalanceOne {
 			arrivedAt = now
 		}
-		r.addSample(sample, arrivedAt, now)
+		r.collectMember(r.addSample(sample, arrivedAt, now), sample)
 		r.lastSeenAt = now
 	}
 }
@@ -85,14 +84,17 @@ func (r *Reviewer) Forget(client grouping.ClientKey) {
 		}
 		r.removeMember(m)
 	}
+	r.pendingSplits = slices.DeleteFunc(r.pendingSplits, func(p *pendingSplit) bool { return p.findClient(client) >= 0 })
 }
 
 // round is the state of one call of Review.
 type round struct {
 	*Reviewer
-	pool    *grouping.Pool
-	config  grouping.Config
-	intents []grouping.Intent
+	pool       *grouping.Pool
+	config     grouping.Config
+	now        float64
+	intents    []grouping.Intent
+	splitCount int
 	// isRemoved marks the groups that intents remove, and isChanged all that they merge or split.
 	isRemoved, isChanged map[uint64]bool
 	work                 float64
@@ -115,16 +117,10 @@ func (r *Reviewer) applyEvents(pool *grouping.Pool) {
 	}
 }
 
-func (r *Reviewer) newRound(pool *grouping.Pool) *round {
+func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
 	r.applyEvents(pool)
-	config := pool.GetConfig()
-	if r.evictedCount > len(r.members) {
-		// Each new sample of a large population gives every topic another chance to reach a fixed threshold.
-		ratio := max(float64(len(pool.ListGroups()))/baseGroupCount, 1)
-		config.SplitBenefit *= ratio * ratio
-	}
 	return &round{
-		Reviewer: r, pool: pool, config: config, isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
+		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
 		largestGroup: pool.GetSeed(pool.GetDefaultGroup()),
 	}
 }
@@ -134,11 +130,13 @@ func (r *Reviewer) newRound(pool *grouping.Pool) *round {
 // so the intents may be applied some calls later, or lost.
 func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
 	r.reviewCount++
-	current := r.newRound(pool)
+	current := r.newRound(pool, now)
+	r.refutedSplits = slices.DeleteFunc(r.refutedSplits, func(refuted refutedSplit) bool { return refuted.expiresAt < now })
 	current.retireAbsentGroups()
 	r.isWarm = r.isWarm || current.hasWarmSample()
 	current.runDueTests(&r.pairExcessWork, current.measurePairUrgency, current.testGroup)
-	current.reviewSpares(now)
+	current.reviewPendingSplits()
+	current.reviewSpares()
 	current.runDueTests(&r.searchExcessWork, current.measureSearchUrgency, current.searchGroup)
 	return current.intents
 }

@@ -67,7 +67,7 @@ func TestFailedGroupRetiresIfMostClientsHaveLeft(t *testing.T) {
 		r, pool, samples := New(1), newSingleGroupPool(testSignatureSize), newGenerator().drawSamples(20, nil)
 		r.Observe(samples, 0)
 		r.Observe(samples[:activeCount], 1.2*pool.GetConfig().RetireAfterSeconds)
-		current := r.newRound(pool)
+		current := r.newRound(pool, 0)
 		current.mergeGroup(pool.GetSeed(1), &grouping.Seed{ID: 2}, evidence{})
 		if actual := current.intents[0].Type; actual != expected {
 			t.Errorf("a group with %d active clients of 20 has the intent %q; expected %q", activeCount, actual, expected)
@@ -140,19 +140,6 @@ func TestFullReservoirKeepsSmallGroups(t *testing.T) {
 	}
 	if count := len(r.getSample(smallGroup).members); count != 20 {
 		t.Errorf("the small group has %d members; expected 20", count)
-	}
-}
-
-func TestSplitThresholdRisesWithGroupCountOnceSampleTurnsOver(t *testing.T) {
-	config := grouping.DefaultConfig()
-	config.InitialSeeds = 2 * baseGroupCount
-	pool := grouping.NewPool(config, grouping.NewInitialSeeds(config, testSignatureSize, 1))
-	for clientCount, multiple := range map[int]float64{maxCohortClients: 1, 3 * maxCohortClients: 4} {
-		r := New(1)
-		r.Observe(newGenerator().drawSamples(clientCount, nil), 0)
-		if actual, expected := r.newRound(pool).config.SplitBenefit, multiple*config.SplitBenefit; actual != expected {
-			t.Errorf("the threshold is %v after %d clients; expected %v", actual, clientCount, expected)
-		}
 	}
 }
 

@@ -28,12 +28,16 @@ type testRecord struct {
 	changeCount, reviewCount int
 	// neighbor is the ID and the revision of the nearest group of a pair test.
 	neighbor [2]uint64
+	// measuredAt is the start of the measurement that a pair test saw.
+	measuredAt float64
 }
 
-func (r *round) newTestRecord(sample *groupSample, neighbors []*grouping.Seed) testRecord {
+func (r *round) newTestRecord(group *grouping.Seed, neighbors []*grouping.Seed) testRecord {
+	sample := r.getSample(group.ID)
 	record := testRecord{changeCount: sample.arrivalCount + sample.departureCount, reviewCount: r.reviewCount}
 	if len(neighbors) > 0 {
 		record.neighbor = [2]uint64{neighbors[0].ID, neighbors[0].GetState().Revision}
+		record.measuredAt = r.getMeasurement(group).GetStartedAt()
 	}
 	return record
 }
@@ -81,16 +85,17 @@ func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.S
 // measureSearchUrgency is exactly 1 if only a search of the latest members is due.
 func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	return max(r.measureFullSearchUrgency(sample), min(float64(sample.arrivalCount-sample.screenedCount)/float64(2*r.config.MinGroupClients), 1))
+	return max(r.measureFullSearchUrgency(group), min(float64(sample.arrivalCount-sample.screenedCount)/float64(2*r.config.MinGroupClients), 1))
 }
 
-func (r *round) measureFullSearchUrgency(sample *groupSample) float64 {
-	return r.measureUrgency(sample, sample.search, r.newTestRecord(sample, nil), searchGrowth)
+func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
+	sample := r.getSample(group.ID)
+	return r.measureUrgency(sample, sample.search, r.newTestRecord(group, nil), searchGrowth)
 }
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	return r.measureUrgency(sample, sample.pair, r.newTestRecord(sample, r.listLargerNeighbors(group)), 3*searchGrowth)
+	return r.measureUrgency(sample, sample.pair, r.newTestRecord(group, r.listLargerNeighbors(group)), 3*searchGrowth)
 }
 
 func (r *round) measureUrgency(sample *groupSample, last, current testRecord, growth float64) float64 {
@@ -98,7 +103,7 @@ func (r *round) measureUrgency(sample *groupSample, last, current testRecord, gr
 		growth = 1 // A full sample gains no power; each signature is examined once.
 	}
 	urgency := float64(current.changeCount-last.changeCount) / max(growth*float64(len(sample.members)), minSideClients)
-	if last.reviewCount == 0 || last.neighbor != current.neighbor {
+	if last.reviewCount == 0 || last.neighbor != current.neighbor || last.measuredAt != current.measuredAt {
 		urgency++
 	}
 	if urgency > 0 && last.reviewCount > 0 {

@@ -11,9 +11,16 @@ import (
 )
 
 const (
-	// A search starts from neighborhoodStarts sets of startClients similar clients.
-	startClients       = 21
+	// A search starts from neighborhoodStarts sets of startClients similar clients, each of which is reselected refinementPasses times.
+	startClients       = 12
 	neighborhoodStarts = 32
+	refinementPasses   = 2
+	// A search grows a broad region from the neighborhoods of broadStarts evenly spaced clients, and from componentStarts components.
+	broadStarts     = 32
+	componentStarts = 12
+	// Power iteration gives a mixture of the leading principal components after mixtureIterations, and the first after principalIterations.
+	mixtureIterations   = 5
+	principalIterations = 20
 )
 
 // candidate is a partition with its evidence.
@@ -30,7 +37,7 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 		if p.inside.count > p.outside.count {
 			p.swapSides()
 		}
-		switch e := p.measureBenefit(config.SplitBenefit); {
+		switch e := p.measureEvidence(getSplitRequirement(config)); {
 		case !e.supportsSplit(config):
 		case isBroadShare(e.ClientCount, e.OtherClientCount):
 			broad = append(broad, candidate{p, e})
@@ -38,28 +45,31 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 			narrow = append(narrow, candidate{p, e})
 		}
 	}
-	starts := c.listNeighborhoodStarts()
-	for _, start := range slices.Concat(starts, c.listRecentStarts(config.MinGroupClients)) {
+	for _, start := range slices.Concat(c.listNeighborhoodStarts(), c.listRecentStarts(config.MinGroupClients)) {
 		addCandidate(c.fitPartition(start, false, maxRelabelPasses), false)
 	}
-	for _, start := range starts {
-		addCandidate(c.fitPartition(start, true, maxRelabelPasses), true)
+	for index := range broadStarts {
+		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 2*startClients), true, maxRelabelPasses), true)
 	}
-	addCandidate(c.fitHardPartition(c.bisectClients(0)[:len(c.members)/4]), false)
+	// A faint region shows in no neighborhood. These starts come last, since they also cut across distinct regions.
+	for index := 0; index < componentStarts && len(broad) == 0; index++ {
+		order := c.sortByComponent(index*len(c.members)/componentStarts, mixtureIterations)
+		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
+	}
+	addCandidate(c.fitHardPartition(c.sortByComponent(0, principalIterations)[:len(c.members)/4]), false)
 	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.Gain, a.Gain) })
 	return candidates
 }
 
-// excludeCrossedCandidates omits a candidate if a fifth of its clients are also in unrelated ones. A client has one
-// community but many interests and habits, and a group for each combination of those would never end.
+// excludeCrossedCandidates omits a candidate if a fifth of its clients are also in unrelated ones with at least two thirds
+// of its loss gain. A client has one community but many habits, and a group for each combination of those would never end.
 func excludeCrossedCandidates(candidates []candidate) []candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool {
 		inside := c.listInside()
 		exclusive := inside
 		for _, other := range candidates {
-			others := other.listInside()
-			if sharedCount := len(inside) - len(excludeMembers(inside, others)); 2*sharedCount < min(len(inside), len(others)) {
+			if others := other.listInside(); 3*other.PredictedLossGain >= 2*c.PredictedLossGain && !isMostlyWithin(inside, others) && !isMostlyWithin(others, inside) {
 				exclusive = excludeMembers(exclusive, others)
 			}
 		}
@@ -67,43 +77,56 @@ func excludeCrossedCandidates(candidates []candidate) []candidate {
 	})
 }
 
-// listNeighborhoodStarts returns the clients with the greatest correlations to their nearest
-// neighbors, each with those neighbors. It skips the clients of earlier sets.
+// listNearest returns the indexes of the count clients that are most like the one at index center, but at most a third of the cohort.
+func (c *cohort) listNearest(center, count int) []int {
+	return selectLargest(listRange(len(c.members)), min(count, len(c.members)/3+1), func(index int) float64 { return float64(c.gram[center][index]) })
+}
+
+// listNeighborhoodStarts covers the cohort with sets of nearest neighbors, refines each, and returns those with the
+// most loss gain. The tightest sets would all be the extremes of a few topics.
 func (c *cohort) listNeighborhoodStarts() (starts [][]int) {
-	sets, totals := make([][]int, len(c.members)), make([]float64, len(c.members))
-	correlations := make([]float32, len(c.members))
-	for index, row := range c.gram {
-		copy(correlations, row)
-		sets[index], correlations[index] = []int{index}, -1
-		for range min(startClients-1, len(c.members)/3) {
-			nearest, largest := index, float32(-1)
-			for other, correlation := range correlations {
-				if correlation > largest {
-					nearest, largest = other, correlation
-				}
-			}
-			sets[index], totals[index] = append(sets[index], nearest), totals[index]+float64(largest)
-			correlations[nearest] = -1
+	all := listRange(len(c.members))
+	var sets [][]int
+	var gains []float64
+	isCovered := make([]bool, len(c.members))
+	for center := range c.members {
+		if isCovered[center] {
+			continue
 		}
+		set := c.listNearest(center, startClients)
+		coverClients(isCovered, set)
+		p := c.newPartition(set)
+		for range refinementPasses {
+			set = p.selectTypical(all, len(set))
+			p = c.newPartition(set)
+		}
+		sets, gains = append(sets, set), append(gains, p.predictLossGain())
 	}
-	isCovered := make([]bool, len(sets))
-	for _, center := range slices.Backward(sortIndexes(totals)) {
-		if len(starts) < neighborhoodStarts && !isCovered[center] {
-			starts = append(starts, sets[center])
-			for _, index := range sets[center] {
-				isCovered[index] = true
-			}
+	clear(isCovered)
+	for _, index := range slices.Backward(sortIndexes(gains)) {
+		if len(starts) < neighborhoodStarts && 2*coverClients(isCovered, sets[index]) > len(sets[index]) {
+			starts = append(starts, sets[index])
 		}
 	}
 	return starts
 }
 
-// bisectClients returns the lower half of the cohort in the order of its leading principal component, which power iteration finds from
-// the client at index start.
-func (c *cohort) bisectClients(start int) []int {
-	const iterations = 20
+// coverClients sets isCovered at indexes, and returns how many of them were not set.
+func coverClients(isCovered []bool, indexes []int) (newCount int) {
+	for _, index := range indexes {
+		if !isCovered[index] {
+			isCovered[index] = true
+			newCount++
+		}
+	}
+	return newCount
+}
+
+// sortByComponent returns the clients' indexes in descending order of the component that
+// iterations steps of power iteration reach from the client at index start.
+func (c *cohort) sortByComponent(start, iterations int) []int {
 	component := make([]float64, len(c.members))
-	component[start] = 1
+	component[start] = -1
 	for range iterations {
 		next := make([]float32, len(component))
 		norm := max(floats.Norm(component, 2), minVariance)
@@ -114,5 +137,5 @@ func (c *cohort) bisectClients(start int) []int {
 			component[index] = float64(value)
 		}
 	}
-	return sortIndexes(component)[:len(component)/2]
+	return sortIndexes(component)
 }

@@ -80,3 +80,16 @@ func sortIndexes(keys []float64) []int {
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(keys[a], keys[b]), a-b) })
 	return indexes
 }
+
+// selectLargest returns the count of indexes with the largest keys, in descending order of key. count is small and positive.
+func selectLargest(indexes []int, count int, getKey func(index int) float64) []int {
+	selected, negatedKeys := make([]int, 0, count+1), make([]float64, 0, count+1)
+	for _, index := range indexes {
+		if key := -getKey(index); len(selected) < count || key < negatedKeys[count-1] {
+			position, _ := slices.BinarySearch(negatedKeys, key)
+			size := min(len(selected)+1, count)
+			selected, negatedKeys = slices.Insert(selected, position, index)[:size], slices.Insert(negatedKeys, position, key)[:size]
+		}
+	}
+	return selected
+}

@@ -17,7 +17,7 @@ const (
 // reviewSpares gives a group to the clients of a spare if that has a benefit. A spare collects a new
 // community from all groups, when none of them has enough of its clients for a search. The spares that
 // have faded or failed are replaced, which keeps the pool over-specified.
-func (r *round) reviewSpares(now float64) {
+func (r *round) reviewSpares() {
 	bySpare := map[uint64][]*member{}
 	for _, group := range r.pool.ListGroups() {
 		for _, m := range r.getSample(group.ID).members {
@@ -39,7 +39,7 @@ func (r *round) reviewSpares(now float64) {
 			testSizes[spare.ID], isPromoted = len(members), r.promoteSpare(members)
 		}
 		hasPromoted = hasPromoted || isPromoted
-		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && now-state.CreatedAt > r.config.SupportHalfLifeSeconds
+		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && r.now-state.CreatedAt > r.config.SupportHalfLifeSeconds
 		isRedundant := testSizes[spare.ID] >= spareClientMultiple*r.config.MinGroupClients || state.CentroidMass >= r.config.CentroidMemory
 		isErased := len(members) == 0 && slices.Contains(r.erasedSpares, spare.ID)
 		if isPromoted || hasFaded || isRedundant || isErased {
@@ -67,16 +67,16 @@ func (r *round) compareWithOwnGroups(members []*member) candidate {
 	if len(controls) < r.config.MinGroupClients {
 		return candidate{}
 	}
-	return r.measurePair(members, controls, false, r.config.SplitBenefit)
+	result := r.measurePair(members, controls, false, getSplitRequirement(r.config))
+	// Relabeling can also end at one of the groups against the others. About half of the inside are then controls.
+	if 4*len(excludeMembers(result.listInside(), members)) > result.ClientCount {
+		return candidate{}
+	}
+	return result
 }
 
 func (r *round) promoteSpare(members []*member) bool {
-	// Relabeling changes the proportions, so the clients that it selects are compared again.
-	selected := r.compareWithOwnGroups(members)
-	if !selected.supportsSplit(r.config) || !r.canAddGroup() {
-		return false
-	}
-	found := r.compareWithOwnGroups(selected.listInside())
+	found := r.compareWithOwnGroups(members)
 	// A spare wins the extremes of far more clients than the cohort has, which ChanceGain does not allow for.
 	if !found.supportsSplit(r.config) || found.Separation < conclusiveSeparation {
 		return false
@@ -85,7 +85,11 @@ func (r *round) promoteSpare(members []*member) bool {
 	if parent.Pinned || r.isChanged[parent.ID] || !r.isRepresentative(parent) {
 		return false
 	}
-	found = r.compareWithGroup(found.listInside(), parent, r.config.SplitBenefit).candidate
-	remaining := r.getSample(parent.ID).members
-	return found.supportsSplit(r.config) && len(excludeMembers(remaining, found.listInside())) >= r.config.MinGroupClients && r.proposeSplit(parent, found)
+	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate
+	if !found.supportsSplit(r.config) {
+		return false
+	}
+	remainingCount := len(excludeMembers(r.getSample(parent.ID).members, found.listInside()))
+	isSupported := remainingCount >= r.config.MinGroupClients && (r.isComplete() || found.exceedsCost(conclusiveErrors))
+	return isSupported && r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
 }

@@ -13,17 +13,18 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	sample := r.getSample(group.ID)
 	sample.screenedCount = sample.arrivalCount
 	// A dialect that reports while its parent does not would take days to make a full search due.
-	if r.measureFullSearchUrgency(sample) < 1 && len(r.searchMembers(getLatest(sample.members, quickTestClients))) == 0 {
+	if r.measureFullSearchUrgency(group) < 1 && len(r.searchMembers(getLatest(sample.members, quickTestClients))) == 0 {
 		return
 	}
-	sample.search = r.newTestRecord(r.refreshSample(group), nil)
+	r.refreshSample(group)
+	sample.search = r.newTestRecord(group, nil)
 	var rejected []*member
 	for _, found := range r.searchMembers(sample.members) {
 		inside := found.listInside()
-		if 2*len(excludeMembers(inside, rejected)) < len(inside) {
+		if isMostlyWithin(inside, rejected) {
 			continue
 		}
-		if r.proposeSplit(group, found) {
+		if r.submitCandidate(group, found) {
 			return
 		}
 		rejected = append(rejected, inside...)
@@ -31,7 +32,7 @@ func (r *round) searchGroup(group *grouping.Seed) {
 }
 
 func (r *round) searchMembers(members []*member) []candidate {
-	if len(members) < 2*r.config.MinGroupClients || !r.canAddGroup() {
+	if len(members) < 2*r.config.MinGroupClients || r.config.MaxGroups == 1 {
 		return nil
 	}
 	c := newCohort(slices.Clone(members))
@@ -40,34 +41,60 @@ func (r *round) searchMembers(members []*member) []candidate {
 	return candidates
 }
 
-func (r *round) canAddGroup() bool { return len(r.pool.ListGroups()) < r.config.MaxGroups }
+// submitCandidate reports whether found is split off at once. If it needs more clients, it becomes a pending split.
+func (r *round) submitCandidate(parent *grouping.Seed, found candidate) (isSplit bool) {
+	if found.exceedsCost(conclusiveErrors) && r.isComplete() {
+		return r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
+	}
+	r.addPendingSplit(parent, found)
+	return false
+}
+
+// measureSampledShare returns the share of found's clients among them and parent's sample.
+func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) float64 {
+	return float64(found.ClientCount) / float64(found.ClientCount+len(excludeMembers(r.getSample(parent.ID).members, found.listInside())))
+}
 
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
-func (r *round) proposeSplit(parent *grouping.Seed, found candidate) bool {
-	intent := r.makeSplit(parent, found)
+func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
+	intent, lossGain := r.makeSplit(parent, found, childShare), found.boundLossGain(-confidenceErrors)
+	if r.isRefuted(intent, lossGain) {
+		return false
+	}
 	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
 		return other == parent || len(r.getSample(other.ID).members) >= min(found.ClientCount, quickTestClients)
 	})
 	neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent })
-	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], (r.config.SplitBenefit+r.config.MergeBenefit)/2)
-	if findFailure(comparisons) != nil {
+	required := r.getMergeRequirement()
+	required.Threshold = (r.config.SplitBenefit + r.config.MergeBenefit) / 2
+	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], required)
+	if findFailure(comparisons) != nil || !r.reserveGroup(parent, lossGain) {
 		return false
 	}
 	intent.Fits = append(intent.Fits, makeFits(comparisons, intent.ChildShare*parent.GetState().Support)...)
+	if r.isChanged[parent.ID] {
+		intent.Revision++ // reserveGroup has merged a group into parent.
+	}
 	r.intents, r.isChanged[parent.ID] = append(r.intents, intent), true
+	r.splitCount++
+	for _, m := range found.listInside() {
+		if r.members[m.client] == nil { // The child's first test needs the clients that were evicted while the split was pending.
+			r.storeMember(m, grouping.Outcome{Group: parent.ID, Winner: parent.ID})
+		}
+	}
 	return true
 }
 
-func (r *round) makeSplit(parent *grouping.Seed, found candidate) grouping.Intent {
+func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare float64) grouping.Intent {
 	inside := found.listInside()
 	remaining := excludeMembers(r.getSample(parent.ID).members, inside)
 	return grouping.Intent{
 		Type: api.EventSplit, Group: parent.ID, Revision: parent.GetState().Revision,
 		Evidence:      encodeEvidence(found.evidence),
-		Fits:          []*grouping.Fit{found.makeFit(parent.ID, float64(len(inside))/float64(len(remaining)))},
+		Fits:          []*grouping.Fit{found.makeFit(parent.ID, childShare/(1-childShare))},
 		Estimate:      estimateMembers(remaining),
 		ChildEstimate: estimateMembers(inside),
-		ChildShare:    float64(len(inside)) / float64(len(inside)+len(remaining)),
+		ChildShare:    childShare,
 	}
 }
 
@@ -78,22 +105,22 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	if group == nil || group.Spare {
 		return grouping.Intent{}, fmt.Errorf("group %d is not live", id)
 	}
-	current := r.newRound(pool)
+	current := r.newRound(pool, r.lastSeenAt)
 	sample := current.refreshSample(group)
 	if len(sample.members) < 2*minSideClients {
 		return grouping.Intent{}, fmt.Errorf("group %d has %d sampled clients; a split needs at least %d", id, len(sample.members), 2*minSideClients)
 	}
 	c := newCohort(slices.Clone(sample.members))
 	if candidates := c.searchCandidates(current.config); len(candidates) > 0 {
-		return current.makeSplit(group, candidates[0]), nil
+		return current.makeSplit(group, candidates[0], current.measureSampledShare(group, candidates[0])), nil
 	}
 	if group.GetState().Composite {
 		// Both halves would follow the one cluster that the sample shows, and the others would have no group.
 		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d do not yet cover the groups that were merged into it", len(c.members), id)
 	}
-	halves := c.newPartition(c.bisectClients(r.random.IntN(len(c.members))))
+	halves := c.newPartition(c.sortByComponent(r.random.IntN(len(c.members)), principalIterations)[:len(c.members)/2])
 	if !halves.isSeparated() {
 		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d have no direction along which to split", len(c.members), id)
 	}
-	return current.makeSplit(group, candidate{halves, halves.measureBenefit(current.config.SplitBenefit)}), nil
+	return current.makeSplit(group, candidate{halves, halves.measureEvidence(getSplitRequirement(current.config))}, 0.5), nil
 }

@@ -24,6 +24,10 @@ type eventEvidence struct {
 	Benefit          *float64 `json:"benefit"`
 	// Threshold is the limit that Benefit, ClientCount or IdleSeconds was compared with. Release 0.1.x did not store it.
 	Threshold *float64 `json:"threshold"`
+	// Cost is what the loss gains were compared with. Releases before 0.3.0 stored none of the three.
+	Cost              *float64 `json:"cost"`
+	PredictedLossGain float64  `json:"predicted_loss_gain"`
+	MeasuredLossGain  *float64 `json:"measured_loss_gain"`
 
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
@@ -146,12 +150,24 @@ func (e eventEvidence) describeReason(eventType api.EventType) string {
 		return "it found no boundary between " + clients + " and the successor's"
 	case e.Reason != "":
 		return e.Reason
+	case e.Cost != nil && eventType == api.EventSplit:
+		return comparison + ": " + e.describeLossGain()
+	case e.Cost != nil && e.Benefit != nil && e.Threshold != nil && *e.Benefit >= *e.Threshold:
+		return e.describeLossGain()
 	case e.Benefit != nil:
 		return comparison + ": a separate group had a benefit of " + formatStatistic(*e.Benefit) + describeThreshold(formatStatistic)
 	case e.Strength != nil:
 		return comparison + ": " + e.describeSeparationTests(eventType)
 	}
 	return ""
+}
+
+func (e eventEvidence) describeLossGain() string {
+	source, gain := "predicted", e.PredictedLossGain
+	if e.MeasuredLossGain != nil {
+		source, gain = "measured", *e.MeasuredLossGain
+	}
+	return fmt.Sprintf("a separate group had a %s loss gain of %s (cost %s)", source, formatStatistic(gain), formatStatistic(*e.Cost))
 }
 
 // describeSeparationTests compares evidence of release 0.1.x with that release's default thresholds.

@@ -65,7 +65,7 @@ func TestNewCommunityHasGroupAfterThirtyClients(t *testing.T) {
 	p.requireOwnGroups(large, dialect, other, late)
 }
 
-// The rare community's clients are spread over the groups, and one search of the newcomers has about 2 of them.
+// The rare community's clients are spread over the groups, and one search of the latest arrivals has about 2 of them.
 func TestRarelyReportingCommunityHasGroupAfterTwentyClients(t *testing.T) {
 	t.Parallel()
 	p := newPopulation(t, grouping.DefaultConfig(), testSignatureSize)

@@ -111,7 +111,7 @@ func TestTopicsAndHabitsAddFewGroups(t *testing.T) {
 		}
 		isTaken[group] = true
 	}
-	if count, limit := len(p.backend.state.Groups), 4*len(communities); count > limit {
+	if count, limit := len(p.backend.state.Groups), 3*len(communities)/2; count > limit {
 		t.Errorf("there are %d groups; expected at most %d", count, limit)
 	}
 	for _, event := range p.backend.events {

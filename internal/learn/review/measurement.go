@@ -1,0 +1,76 @@
+package review
+
+import (
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// A measurement is the result of a group's clients evaluating its served model and that of its first boundary's neighbor.
+// It overrules the loss gain that signatures predict.
+
+// getMeasurement returns nil if group's clients have reported no comparison within retire_after_s.
+func (r *round) getMeasurement(group *grouping.Seed) *grouping.NeighborComparison {
+	if measurement := group.GetState().NeighborComparison; r.now-measurement.GetStartedAt() <= r.config.RetireAfterSeconds {
+		return measurement
+	}
+	return nil
+}
+
+// isMeasuredBelow reports whether group's measured loss gain over neighbor is errorCount standard errors below cost.
+// For a loss below 1 the cost is relative to the loss, since no group could save more than all of it.
+func (r *round) isMeasuredBelow(group, neighbor *grouping.Seed, cost, errorCount float64) bool {
+	if loss := group.GetState().ServedLoss; loss.GetMass() > 0 {
+		cost *= min(math.Abs(loss.Value), 1)
+	}
+	measurement := r.getMeasurement(group)
+	return measurement.GetNeighbor() == neighbor.ID && measurement.MeanGain+errorCount*measurement.StandardError <= cost
+}
+
+// canMerge reports whether group's clients would lose at most cost under successor's model, if they report losses.
+func (r *round) canMerge(group, successor *grouping.Seed, cost float64) bool {
+	return r.getMeasurement(group) == nil || r.isMeasuredBelow(group, successor, cost, confidenceErrors)
+}
+
+// findMeasuredFailure returns the comparison with the neighbor whose model serves group's clients about as well as their own, or nil.
+// A child starts with its parent's model, so it first trains for one half-life of support and on a mass of centroid_memory.
+func (r *round) findMeasuredFailure(group *grouping.Seed, comparisons []comparison) *comparison {
+	state := group.GetState()
+	isTrained := state.NeighborComparison.GetStartedAt()-state.CreatedAt >= r.config.SupportHalfLifeSeconds && state.CentroidMass >= r.config.CentroidMemory
+	cost := mergeCostShare * r.config.GroupCost
+	for _, c := range comparisons {
+		if isTrained && r.isMeasuredBelow(group, c.neighbor, cost, conclusiveErrors) {
+			c.Cost = cost
+			return &c
+		}
+	}
+	return nil
+}
+
+// refutedSplit describes a group that signatures supported and a measurement did not. Until expiresAt, its successor
+// is not split by the same shift between the centroids, unless the predicted loss gain doubles.
+type refutedSplit struct {
+	successor           uint64
+	shift               []float32
+	lossGain, expiresAt float64
+}
+
+// minRefutedProjection is the share of a refuted shift from which another counts as the same. The shift of an
+// unrelated child can hold half of it, since the successor's centroid lies between the two sides.
+const minRefutedProjection = 0.75
+
+func (r *round) addRefutedSplit(group *grouping.Seed, c *comparison) {
+	shift := slices.Clone(group.GetCentroid())
+	tensor.Axpy(-1, c.neighbor.GetCentroid(), shift)
+	r.refutedSplits = append(r.refutedSplits, refutedSplit{c.neighbor.ID, shift, c.PredictedLossGain, r.now + r.config.RetireAfterSeconds})
+}
+
+func (r *round) isRefuted(split grouping.Intent, lossGain float64) bool {
+	return slices.ContainsFunc(r.refutedSplits, func(refuted refutedSplit) bool {
+		product := tensor.Dot(split.ChildEstimate.Centroid, refuted.shift) - tensor.Dot(split.Estimate.Centroid, refuted.shift)
+		return refuted.successor == split.Group && mergeCostShare*lossGain < refuted.lossGain &&
+			max(product, -product) > minRefutedProjection*tensor.Dot(refuted.shift, refuted.shift)
+	})
+}

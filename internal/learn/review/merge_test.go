@@ -1,0 +1,154 @@
+package review
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// applyIntents returns the next round, whose pool has r's intents applied.
+func (r *round) applyIntents(t *testing.T) *round {
+	pool := r.pool
+	for _, intent := range r.intents {
+		var err error
+		pool, _, err = pool.ApplyIntent(intent, 100, r.now)
+		require.NoError(t, err)
+	}
+	return r.newRound(pool, r.now)
+}
+
+func TestGroupCostDecidesWithHysteresis(t *testing.T) {
+	g := newGenerator()
+	parent, dialect := g.drawSamples(90, nil), g.drawCommunity(80, 0.3)
+	r := newTestRound(t, parent, dialect)
+	r.testGroup(r.pool.GetSeed(2))
+	upperBound := r.getSample(2).mergeOption.boundLossGain(confidenceErrors)
+	tested := r.applyIntents(t)
+	for _, test := range []struct {
+		costMultiple, evictionRate float64
+		isSplit                    bool
+		expected                   api.EventType
+	}{
+		{0.7, 0, true, grouping.IntentRefit}, {1.4, 0, false, grouping.IntentRefit}, {2.8, 0, false, api.EventMerge},
+		{0.7, 1, true, grouping.IntentRefit}, {1.4, 1, false, api.EventMerge},
+	} {
+		r = tested.newRound(tested.pool, 0)
+		r.config.GroupCost, r.evictionRate = test.costMultiple*upperBound, test.evictionRate
+		if isSplit := len(buildTestCohort(parent, dialect).searchCandidates(r.config)) > 0; isSplit != test.isSplit {
+			t.Errorf("the search has a candidate: %t; expected %+v", isSplit, test)
+		}
+		r.testGroup(r.pool.GetSeed(2))
+		requireIntents(t, r, test.expected)
+	}
+}
+
+func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
+	for name, test := range map[string]struct {
+		measurement *grouping.NeighborComparison
+		servedLoss  float64
+		clientCount int
+		expected    api.EventType
+	}{
+		"no reports":       {nil, 4, 30, api.EventMerge},
+		"below the cost":   {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.02, StandardError: 0.01}, 4, 30, api.EventMerge},
+		"uncertain":        {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.02, StandardError: 0.02}, 4, 30, grouping.IntentRefit},
+		"above the cost":   {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.06}, 4, 30, grouping.IntentRefit},
+		"small loss":       {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.02}, 0.01, 30, grouping.IntentRefit},
+		"another neighbor": {&grouping.NeighborComparison{Neighbor: 7}, 4, 30, grouping.IntentRefit},
+		"expired":          {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 1, StartedAt: -1e6}, 4, 30, api.EventMerge},
+		"too few clients":  {&grouping.NeighborComparison{Neighbor: 7, MeanGain: 1}, 4, 3, api.EventRetire},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGenerator()
+			r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(test.clientCount, 1))
+			r.config.SplitBenefit = 1e6
+			state := r.pool.GetSeed(2).GetState()
+			state.NeighborComparison, state.ServedLoss = test.measurement, &grouping.RunningMean{Value: test.servedLoss, Mass: 1}
+			r.testGroup(r.pool.GetSeed(2))
+			requireIntents(t, r, test.expected)
+		})
+	}
+}
+
+func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawSamples(200, nil), g.drawCommunity(50, 1), g.drawSamples(40, nil))
+	group := r.pool.GetSeed(3)
+	group.GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 2, MeanGain: 1}
+	r.decideGroup(group, r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, r.getMergeRequirement()))
+	requireIntents(t, r, grouping.IntentRefit)
+	r = r.applyIntents(t)
+	state := r.pool.GetSeed(3).GetState()
+	if neighbor := state.Boundaries[0].Neighbor; neighbor != 1 {
+		t.Fatalf("the first boundary is with group %d; expected 1", neighbor)
+	}
+	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
+	r.intents, state.NeighborComparison = nil, &grouping.NeighborComparison{Neighbor: 1, StartedAt: 1}
+	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
+	requireIntents(t, r, api.EventMerge)
+}
+
+func TestTrainedGroupWithoutMeasuredGainIsMergedAndNotSplitAgain(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(60, 0.3))
+	state, halfLife, memory := r.pool.GetSeed(2).GetState(), r.config.SupportHalfLifeSeconds, r.config.CentroidMemory
+	for _, test := range []struct {
+		age, mass, gain float64
+		expected        api.EventType
+	}{
+		{halfLife / 2, memory, 0, grouping.IntentRefit}, {halfLife, memory / 2, 0, grouping.IntentRefit},
+		{halfLife, memory, 0.015, grouping.IntentRefit}, {halfLife, memory, 0.005, api.EventMerge},
+	} {
+		r.intents, state.CentroidMass = nil, test.mass
+		state.NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.gain, StandardError: 0.004, StartedAt: test.age}
+		r.testGroup(r.pool.GetSeed(2))
+		requireIntents(t, r, test.expected)
+	}
+	r = r.applyIntents(t)
+	countSplitClients := func(now float64) int {
+		r.getSample(1).search = testRecord{}
+		for _, intent := range r.Review(r.pool, now) {
+			if intent.Type == api.EventSplit {
+				return intent.Fits[0].ClientCount
+			}
+		}
+		return 0
+	}
+	if count := countSplitClients(1); count != 0 {
+		t.Errorf("%d clients are split off after the merge; expected none", count)
+	}
+	other := g.drawCommunity(25, 0.3)
+	if r.Observe(other, 1); countSplitClients(1) != len(other) {
+		t.Error("another dialect of the successor is not split off")
+	}
+	if count := countSplitClients(r.config.RetireAfterSeconds + 1); count < 60 {
+		t.Errorf("%d clients are split off after retire_after_s; expected the 60 of the merged group", count)
+	}
+}
+
+func TestDistinctCommunityReplacesWeakGroupAtMaxGroups(t *testing.T) {
+	for name, test := range map[string]struct {
+		squaredShift float64
+		measurement  *grouping.NeighborComparison
+		expected     []api.EventType
+	}{
+		"distinct":      {2, nil, []api.EventType{api.EventMerge, api.EventSplit}},
+		"equally weak":  {0.2, nil, nil},
+		"measured gain": {2, &grouping.NeighborComparison{Neighbor: 1, MeanGain: 100}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGenerator()
+			r := newTestRound(t, slices.Concat(g.drawCommunity(60, test.squaredShift), g.drawSamples(100, nil)), g.drawCommunity(60, 0.2))
+			r.config.MaxGroups = 2
+			r.pool = grouping.NewPool(r.config, r.pool.ListSeeds())
+			r.testGroup(r.pool.GetSeed(2))
+			r.intents, r.pool.GetSeed(2).GetState().NeighborComparison = nil, test.measurement
+			r.searchGroup(r.pool.GetSeed(1))
+			requireIntents(t, r, test.expected...)
+			r.applyIntents(t)
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package review
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// newPendingRound returns a round in a fleet that exceeds the sample, whose search has found the clients of candidate.
+func newPendingRound(t *testing.T, g *generator, candidate []Sample) *round {
+	r := newTestRound(t, slices.Concat(candidate, g.drawSamples(400, nil)))
+	r.evictionRate = 1e6 // The later reports of a test cannot make the sample complete.
+	r.searchGroup(r.pool.GetSeed(1))
+	if requireIntents(t, r); len(r.pendingSplits) != 1 {
+		t.Fatalf("there are %d pending splits; expected 1", len(r.pendingSplits))
+	}
+	return r
+}
+
+func TestPendingDialectIsSplitWithItsShareOfLaterReports(t *testing.T) {
+	g := newGenerator()
+	dialect := g.drawCommunity(40, 0.3)
+	r := newPendingRound(t, g, dialect[:16])
+	r.Observe(slices.Concat(dialect[16:24], g.drawSamples(2*maxCohortClients, nil)), 1)
+	r.now = 10 * pendingIdleSeconds
+	r.reviewPendingSplits()
+	requireIntents(t, r)
+
+	r.Observe(dialect[24:], r.now)
+	r.reviewPendingSplits()
+	requireIntents(t, r, api.EventSplit)
+	if actual, expected := r.intents[0].ChildShare, 40.0/(440+2*maxCohortClients); actual < 0.8*expected || actual > 1.2*expected {
+		t.Errorf("the child's share is %v; expected about %v", actual, expected)
+	}
+	if count := len(slices.DeleteFunc(r.listMembers(dialect), func(m *member) bool { return m == nil })); count < 38 {
+		t.Errorf("the sample has %d of the dialect's 40 clients; expected the evicted ones to return", count)
+	}
+}
+
+// The search sees only the clients that have most of the topic, as it does among the outliers of a large group.
+func TestPendingTailOfTopicIsDropped(t *testing.T) {
+	g := newGenerator()
+	topic := g.drawVector(0.3)
+	extremes := g.drawSamples(16, func() []float32 { return topic })
+	r := newPendingRound(t, g, extremes)
+	for epoch := 0; epoch < 30 && len(r.pendingSplits) > 0; epoch++ {
+		r.Observe(g.drawTail(100, topic), 1)
+		r.work = 0
+		r.reviewPendingSplits()
+	}
+	if requireIntents(t, r); len(r.pendingSplits) > 0 {
+		t.Errorf("the split is still pending with %d clients", len(r.pendingSplits[0].members))
+	}
+	if slices.ContainsFunc(r.listMembers(extremes), func(m *member) bool { return m != nil }) {
+		t.Error("the sample retains the outliers of a dropped split")
+	}
+}
+
+func TestUndecidedSplitHappensOnlyIfTheSampleIsComplete(t *testing.T) {
+	waitForTimeout := func(r *round, _ []Sample) { r.now = pendingIdleSeconds + 1 }
+	repeatReports := func(r *round, dialect []Sample) { r.Observe(slices.Repeat(dialect, 2), 0) }
+	for name, test := range map[string]struct {
+		end          func(*round, []Sample)
+		evictionRate float64
+		// errorCount is the distance from the cost to the predicted loss gain, in standard errors.
+		errorCount float64
+		expected   []api.EventType
+	}{
+		"complete and idle":          {waitForTimeout, 0, 0, []api.EventType{api.EventSplit}},
+		"complete and repeated":      {repeatReports, 0, 0, []api.EventType{api.EventSplit}},
+		"incomplete, at the cost":    {repeatReports, 1e6, 0, nil},
+		"incomplete, above the cost": {repeatReports, 1e6, 3, []api.EventType{api.EventSplit}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGenerator()
+			dialect := g.drawCommunity(20, 0.3)
+			r := newPendingRound(t, g, dialect)
+			r.config.GroupCost = r.searchMembers(r.getSample(1).members)[0].boundLossGain(-test.errorCount)
+			r.evictionRate = test.evictionRate
+			r.searchGroup(r.pool.GetSeed(1))
+			r.reviewPendingSplits()
+			requireIntents(t, r)
+			test.end(r, dialect)
+			r.reviewPendingSplits()
+			if requireIntents(t, r, test.expected...); len(r.pendingSplits) > 0 {
+				t.Error("the split is still pending")
+			}
+		})
+	}
+}
+
+func TestPendingSplitEndsWithAnErasureOrAnEventOfItsParent(t *testing.T) {
+	for name, change := range map[string]func(*round){
+		"erasure":  func(r *round) { r.Forget(r.pendingSplits[0].members[0].client) },
+		"revision": func(r *round) { r.pool.GetSeed(1).GetState().Revision++ },
+		"pin":      func(r *round) { r.pool.GetSeed(1).Pinned = true },
+	} {
+		g := newGenerator()
+		r := newPendingRound(t, g, g.drawCommunity(16, 0.3))
+		change(r)
+		if r.reviewPendingSplits(); len(r.pendingSplits) > 0 {
+			t.Errorf("the split is still pending after the %s", name)
+		}
+	}
+}
+
+func TestPendingSplitsWithLeastGainAreDroppedAtTheMemoryLimit(t *testing.T) {
+	r := newTestRound(t, newGenerator().drawSamples(300, nil))
+	members := r.getSample(1).members
+	for index := range 100 {
+		r.pendingSplits = append(r.pendingSplits, &pendingSplit{parent: 1, members: members, testedCount: len(members), gain: float64(index)})
+	}
+	r.reviewPendingSplits()
+	if count, expected := len(r.pendingSplits), maxPendingCohorts*maxCohortClients/len(members); count != expected || r.pendingSplits[0].gain != 99 {
+		t.Errorf("%d splits are pending, the first with the gain %v; expected %d and 99", count, r.pendingSplits[0].gain, expected)
+	}
+}
+
+func TestFullSampleAccumulatesRareDialect(t *testing.T) {
+	g, r := newGenerator(), New(1)
+	dialect := g.drawCommunity(20, 0.3)
+	samples := g.shuffleSamples(dialect, g.drawSamples(6*maxCohortClients, nil))
+	for index := range samples {
+		samples[index].SquaredDistance = tensor.Dot(samples[index].Signature, samples[index].Signature)
+	}
+	r.Observe(samples, 0)
+	if count := len(slices.DeleteFunc(dialect, func(sample Sample) bool { return r.members[sample.Client] == nil })); count < 2*grouping.DefaultConfig().MinGroupClients {
+		t.Errorf("a sample of a sixth of the clients has %d of the dialect's 20; expected at least 16", count)
+	}
+}
