@@ -70,11 +70,43 @@ func TestFalseReportsPassNoneOfManyBadCandidates(t *testing.T) {
 	}
 }
 
+func TestFalseReportsDoNotReturnAGroupToTheInitialModel(t *testing.T) {
+	for _, trueDifference := range []float64{1, -1} {
+		const comparisonCount = 5000
+		random, adoptedCount := rand.New(rand.NewPCG(1, 2)), 0
+		for range comparisonCount {
+			state, result := &State{Comparison: &Comparison{Version: 3}}, (*ComparisonResult)(nil)
+			for client := 0; result == nil; client++ {
+				report := newReport(client, trueDifference)
+				if random.IntN(5) == 0 {
+					report = newReport(client, -trueDifference)
+				}
+				report.Request = Request{Comparison: 3}
+				state.AddReport(report, 0)
+				result = state.DecideComparison(Population{}, 0)
+			}
+			if result.Winner != nil {
+				adoptedCount++
+			}
+		}
+		if trueDifference > 0 && adoptedCount > 0 || trueDifference < 0 && adoptedCount < comparisonCount/2 {
+			t.Errorf("an initial model with the loss difference %v won %d of %d comparisons", trueDifference, adoptedCount, comparisonCount)
+		}
+	}
+}
+
+func TestLargeMinorityVetoesAPointThatHelpsTheMean(t *testing.T) {
+	result := runTrial(&State{}, func(client int) Report { return newReport(client, 0, 0, []float64{0.3, -1, -2}[client%3]) })
+	if result.Verdict == Result_VERDICT_PASSED {
+		t.Errorf("a point that is 7%% worse for a third of the clients passed: %v", result)
+	}
+}
+
 func TestPassRates(t *testing.T) {
 	const trialCount, deviation = 2000, 0.02
 	for name, test := range map[string]struct{ change, falseShare, falseChange, minRate, maxRate float64 }{
 		"slightly worse":               {change: 0.005, maxRate: 0.05},
-		"better, despite huge reports": {change: -0.02, falseShare: 0.2, falseChange: 1e9, minRate: 0.85, maxRate: 1},
+		"better, despite huge reports": {change: -0.02, falseShare: 0.2, falseChange: 1e9, minRate: 0.65, maxRate: 1},
 		"far worse for 45% of clients": {change: -0.05, falseShare: 0.45, falseChange: 1, maxRate: 0.25},
 	} {
 		random, passedCount := rand.New(rand.NewPCG(1, 2)), 0

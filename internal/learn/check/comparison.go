@@ -3,6 +3,8 @@ package check
 const (
 	// comparisonClientCount is the number of reports that finish a comparison in which no model is better than the served one.
 	comparisonClientCount = 12
+	// maxFalseAdoptionProbability replaces maxFalseProbability, since the alternatives of nearly every comparison are bad.
+	maxFalseAdoptionProbability = 1e-8
 	// The interval between two comparisons is half the group's age, within these limits.
 	minComparisonIntervalSeconds, maxComparisonIntervalSeconds = 60, 6 * 3600
 )
@@ -43,17 +45,21 @@ func (s *State) IsComparisonDue(neighbor, revision uint64, ageSeconds, now float
 }
 
 // DecideComparison ends the open comparison if its reports suffice, and returns the result or nil.
-// releasedVersion is the version at which its served model last changed.
-func (s *State) DecideComparison(population Population, releasedVersion uint64, now float64) *ComparisonResult {
+func (s *State) DecideComparison(population Population, now float64) *ComparisonResult {
 	comparison := s.Comparison
 	poll := s.newPoll(comparison.GetVotes(), comparison.GetRepeatCount(), population, now)
 	if poll == nil {
 		return nil
 	}
+	poll.probabilityLimit = maxFalseAdoptionProbability
+	requiredCount := comparisonClientCount
+	if poll.hasPromisingModel() {
+		requiredCount = maxClientCount
+	}
 	result := &ComparisonResult{Comparison: comparison, Estimates: poll.estimates}
-	if index := poll.findWinner(); index >= 0 && releasedVersion <= comparison.Version {
+	if index := poll.findWinner(); index >= 0 && poll.estimates[index].Mean < comparison.ServedChange {
 		result.Winner = new(Alternative(index))
-	} else if len(poll.votes) < comparisonClientCount && int(comparison.RepeatCount) < maxClientCount && !poll.isComplete {
+	} else if len(poll.votes) < requiredCount && int(comparison.RepeatCount) < maxClientCount && !poll.isComplete {
 		return nil
 	}
 	comparison.Votes, comparison.Finished = nil, true

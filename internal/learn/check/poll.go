@@ -9,9 +9,13 @@ const (
 	// marginErrors is the number of standard errors by which a model must be better or worse.
 	marginErrors = 2
 	// maxFalseProbability bounds the probability that false reports alone decide. Five unanimous reports meet it.
-	maxFalseProbability = 1e-3
+	maxFalseProbability = 4e-4
 	// A decision needs the reports of one in clientsPerReport of the group's clients, within these limits.
 	minClientCount, maxClientCount, clientsPerReport = 5, 24, 200
+	// divergedLossShare is the rise of the loss, relative to the served model's, from which a model has diverged.
+	divergedLossShare = 0.05
+	// vetoShare is a minority that false reports rarely exceed.
+	vetoShare = 0.3
 	// A group consists of its voters if for exhaustionSeconds only they have checked in, twice each on average.
 	exhaustionSeconds = 24 * 3600
 )
@@ -44,8 +48,8 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 		votes: votes,
 		isComplete: !lacksClient && population.EstimatedCount <= 2*float64(len(votes)) ||
 			int(repeatCount) >= 2*len(votes) && now-votes[len(votes)-1].RequestedAt > exhaustionSeconds,
-		// Each held candidate lowers the limit, so that the probabilities of any number of bad ones have a bounded sum.
-		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2),
+		// Each further report and each held candidate is another chance for false reports. The limit falls, so that the chances have a bounded sum.
+		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(len(votes))/float64(minClientCount), 3),
 	}
 	if len(votes) < min(max(int(population.EstimatedCount/clientsPerReport), minClientCount), maxClientCount) && !p.isComplete {
 		return nil
@@ -61,11 +65,11 @@ func (p *poll) hasQuorum(count int) bool {
 	return computeFalseProbability(count, len(p.votes)) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
 }
 
-// findWinner returns the index of the best model that is significantly better than the served one, or -1.
+// findWinner returns the index of the best model that is significantly better than the served one and is not vetoed, or -1.
 func (p *poll) findWinner() int {
 	winner := -1
 	for index, estimate := range p.estimates {
-		isBetter := estimate.Mean+marginErrors*estimate.StandardError < 0 && p.hasQuorum(estimate.BetterCount)
+		isBetter := estimate.Mean+marginErrors*estimate.StandardError < 0 && p.hasQuorum(estimate.BetterCount) && !p.isVetoed(index)
 		if isBetter && (winner < 0 || estimate.Mean < p.estimates[winner].Mean) {
 			winner = index
 		}
@@ -73,11 +77,27 @@ func (p *poll) findWinner() int {
 	return winner
 }
 
-// computeTypicalLoss returns the median magnitude of the served losses.
-func (p *poll) computeTypicalLoss() float64 {
+// isVetoed reports whether the model at index has diverged for more than vetoShare of the clients.
+func (p *poll) isVetoed(index int) bool {
+	limit, harmedCount := p.computeDivergenceLimit(), 0
+	for _, vote := range p.votes {
+		if float64(vote.Differences[index]) > limit {
+			harmedCount++
+		}
+	}
+	return float64(harmedCount) > vetoShare*float64(len(p.votes))
+}
+
+// hasPromisingModel reports whether a model is better on average, so that further reports could make it the winner.
+func (p *poll) hasPromisingModel() bool {
+	return slices.ContainsFunc(p.estimates, func(estimate Estimate) bool { return estimate.Mean < 0 })
+}
+
+// computeDivergenceLimit returns divergedLossShare of the median magnitude of the served losses.
+func (p *poll) computeDivergenceLimit() float64 {
 	losses := make([]float64, len(p.votes))
 	for index, vote := range p.votes {
 		losses[index] = math.Abs(float64(vote.ServedLoss))
 	}
-	return computeMedian(losses)
+	return divergedLossShare * computeMedian(losses)
 }

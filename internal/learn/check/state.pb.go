@@ -385,6 +385,8 @@ type Comparison struct {
 	// The group's revision at that version.
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	Finished bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The sum of the loss changes of the trials that have passed since the comparison began.
+	ServedChange float64 `protobuf:"fixed64,8,opt,name=served_change,json=servedChange,proto3" json:"served_change,omitempty"`
 	// As in Trial.
 	RepeatCount   uint32 `protobuf:"varint,7,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -461,6 +463,13 @@ func (x *Comparison) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *Comparison) GetServedChange() float64 {
+	if x != nil {
+		return x.ServedChange
+	}
+	return 0
 }
 
 func (x *Comparison) GetRepeatCount() uint32 {
@@ -677,7 +686,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12\x12\n" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
-	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xe4\x01\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\x89\x02\n" +
 	"\n" +
 	"Comparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x1d\n" +
@@ -686,7 +695,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x05votes\x18\x03 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\bR\bfinished\x12!\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\x12#\n" +
+	"\rserved_change\x18\b \x01(\x01R\fservedChange\x12!\n" +
 	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\x84\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +

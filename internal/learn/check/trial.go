@@ -1,10 +1,5 @@
 package check
 
-import "slices"
-
-// divergedLossShare is the rise of the loss, relative to the served model's, from which a candidate is reset.
-const divergedLossShare = 0.05
-
 // NeedsTrial reports whether a group whose served model lags must freeze its candidate, of candidateMass, at version.
 //
 // Stale updates keep moving the candidate after a community's last check-in of the night. An open trial is then
@@ -33,6 +28,9 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	switch {
 	case result.Verdict == Result_VERDICT_PASSED:
 		s.HeldCount, s.ResetCount = 0, 0
+		if s.Comparison != nil {
+			s.Comparison.ServedChange += result.LossChange
+		}
 	case result.Diverged:
 		s.HeldCount++
 		s.ResetCount++
@@ -51,8 +49,8 @@ func (p *poll) judgePoints() *Result {
 		result.LossChange, result.StandardError = p.estimates[index].Mean, p.estimates[index].StandardError
 	}
 	if leastRise := candidate.Mean - marginErrors*candidate.StandardError; leastRise > 0 && p.hasQuorum(candidate.WorseCount) {
-		result.Diverged = leastRise > divergedLossShare*p.computeTypicalLoss()
-		if !slices.ContainsFunc(p.estimates, func(point Estimate) bool { return point.Mean < 0 }) {
+		result.Diverged = leastRise > p.computeDivergenceLimit()
+		if !p.hasPromisingModel() {
 			result.Verdict = Result_VERDICT_WORSE
 		}
 	}

@@ -46,8 +46,9 @@ func (g *Group) approveModel(isForced bool, version uint64, taskTime float64) bo
 		defer func() { g.Check.Lag, g.Check.HeldCount, g.Check.ResetCount = nil, 0, 0 }()
 	}
 	if model != nil {
-		// The reports of an open trial refer to the former served model.
+		// The reports so far refer to the former served model.
 		g.closeTrial()
+		g.closeComparison()
 		if g.ReleasedVersion < version {
 			g.addPeriodicCheckpoint(g.Vectors[ServedModel], version-1, taskTime)
 		}

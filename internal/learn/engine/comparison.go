@@ -16,7 +16,7 @@ func (s *State) listAlternatives(group *Group) []Vector {
 // finishComparison gives the reviewer the result of a comparison that has ended, and serves an alternative that has won.
 // Trials cannot show that a split or a reassignment has left the group's clients with a model that was trained for others.
 func (e *Epoch) finishComparison(seed *grouping.Seed, group *Group, population check.Population) {
-	result := group.Check.DecideComparison(population, group.ReleasedVersion, e.taskTime)
+	result := group.Check.DecideComparison(population, e.taskTime)
 	if result == nil {
 		return
 	}
