@@ -26,7 +26,7 @@ func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and a model awaits approval."
 	case s.Paused:
 		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and no model has passed since the last one."
-	case !isChecked:
+	case !isChecked && s.Trial == nil:
 		release.State, release.Reason = api.ReleaseUnchecked, "Too few clients report held-out losses, so each candidate is served without a check."
 	case s.HeldCount > 0:
 		release.State = api.ReleaseHeld

@@ -143,6 +143,9 @@ func TestIdleFleetReleasesNothing(t *testing.T) {
 		c.runEpoch(nil)
 	}
 	c.expectVector(1, ServedModel, c.InitialModel.(Values)...)
+	if state := c.DescribeRelease(1).State; state != api.ReleaseEvaluating {
+		t.Errorf("state is %s, expected evaluating", state)
+	}
 }
 
 func TestMixedFleetsLearn(t *testing.T) {
