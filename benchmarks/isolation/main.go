@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -71,7 +70,7 @@ func main() {
 	}
 }
 
-// measureFault prints each community's loss when the fault starts, its largest rise in any later hour, and its final loss.
+// measureFault prints each community's initial loss, its loss when the fault starts, its largest rise in any later hour, and its final loss.
 func measureFault(population *simulate.Population, fault string, seed uint64) error {
 	w, config := population.Workload, grouping.DefaultConfig()
 	var names []string
@@ -98,22 +97,27 @@ func measureFault(population *simulate.Population, fault string, seed uint64) er
 	scoreModels := func(progress simulate.Progress) error {
 		for ; nextScoreSeconds <= progress.AtSeconds; nextScoreSeconds += secondsPerHour {
 			for index, name := range names {
-				scored, loss := clients[name][:min(len(clients[name]), scoredClientCount)], 0.0
-				for _, phase := range scored {
-					loss += phase.Test.ComputeLoss(backend.GetServedModel(index)) / float64(len(scored))
-				}
-				losses[name] = append(losses[name], math.Min(loss, 1e6))
+				losses[name] = append(losses[name], computeLoss(clients[name], backend.GetServedModel(index)))
 			}
 		}
 		return nil
 	}
-	options := simulate.ReplayOptions{EpochSeconds: simulate.DefaultEpochSeconds, OnEpoch: scoreModels}
+	options := simulate.ReplayOptions{EpochSeconds: simulate.DefaultEpochSeconds, OnEpoch: scoreModels, UncheckedShare: 1}
 	if _, err := simulate.Replay(context.Background(), population, faultyBackend{backend, alterUpload}, options); err != nil {
 		return err
 	}
 	for _, name := range names {
 		series := losses[name]
-		fmt.Printf("%-8s  %-16s  %3d clients  start %.3f  rise %.3f  end %.3f\n", fault, name, len(clients[name]), series[0], slices.Max(series)-series[0], series[len(series)-1])
+		fmt.Printf("%-8s  %-16s  %3d clients  initial %.3f  start %.3f  rise %.3f  end %.3f\n",
+			fault, name, len(clients[name]), computeLoss(clients[name], w.InitialParameters), series[0], slices.Max(series)-series[0], series[len(series)-1])
 	}
 	return nil
+}
+
+func computeLoss(clients []*workload.Phase, model []float32) (loss float64) {
+	clients = clients[:min(len(clients), scoredClientCount)]
+	for _, client := range clients {
+		loss += client.Test.ComputeLoss(model) / float64(len(clients))
+	}
+	return loss
 }

@@ -77,10 +77,10 @@ type plannedUpdate struct {
 type robustBatch struct {
 	geometry *tensor.Geometry
 	// state is the next state, but for the updates, which its buffer lacks.
-	state                      *State
-	updates                    []plannedUpdate
-	rowSumFactor               float64
-	isReleasable, lacksClients bool
+	state                         *State
+	updates                       []plannedUpdate
+	rowSumFactor                  float64
+	isReleasable, needsPrediction bool
 }
 
 // PlanBatch implements Aggregator.
@@ -105,7 +105,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
-	batch.lacksClients = len(updates) > 0 && r.LacksClients(committed)
+	batch.needsPrediction = len(updates) > 0 && state.ReleasedUpdateCount == 0 && r.LacksClients(committed)
 	return batch
 }
 
@@ -151,7 +151,7 @@ func (b *robustBatch) IsContributor(index int) bool { return b.updates[index].is
 
 func (b *robustBatch) IsReleasable() bool { return b.isReleasable }
 
-func (b *robustBatch) LacksClients() bool { return b.lacksClients }
+func (b *robustBatch) NeedsPrediction() bool { return b.needsPrediction }
 
 func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	update, rowCount := &b.updates[index], b.geometry.CountRows()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
@@ -76,7 +78,7 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 	if !e.isReleasePlanned[seed.ID] || !rule.IsReleasable(state.Aggregator) {
 		state.Aggregator.Buffer.Bases = group.interpolateBases(state.Optimizer, state.Aggregator.Buffer.Bases)
 		group.writeBuffer(buffer)
-		if e.isReleasePlanned[seed.ID] && e.batches[seed.ID].LacksClients() {
+		if e.isReleasePlanned[seed.ID] && e.batches[seed.ID].NeedsPrediction() {
 			return e.followPrediction(ctx, seed, group, e.batches[seed.ID].BuildEvidence(sums))
 		}
 		return nil
@@ -107,6 +109,9 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	if reader.err != nil {
 		return reader.err
 	}
+	// The successor's former models hold nothing of the folded group's, so a step from them would undo the mix.
+	folded = proto.CloneOf(folded)
+	folded.Buffer.Bases = []*aggregator.Base{{Version: e.state.Version, Weight: folded.Buffer.CoefficientSum}}
 	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)
 	return successor.addToVector(ctx, ReleasedSum, 1, remainder)

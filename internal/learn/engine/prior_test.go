@@ -139,3 +139,14 @@ func TestGroupTooSmallToReleaseTakesOnlyStatisticsNearItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestPredictionDoesNotReplaceReleasedUpdates(t *testing.T) {
+	const tiny, large = 1, 2
+	c := newTestTask(t, make(Values, 2), []float32{10, 0}, []float32{10, 1})
+	c.runEpoch(slices.Concat(c.newUpdates(5, tiny, c.GetBase(tiny), Values{0, 1}), c.newUpdates(5, large, c.GetBase(large), Values{1, 0})))
+	expected := c.readVector(tiny, ServedModel)
+	for range 20 {
+		c.runEpoch(c.newMarkedUpdate(0, 1))
+	}
+	c.expectVector(tiny, ServedModel, expected...)
+}

@@ -188,8 +188,8 @@ func (h *history) checkDominance(group uint64, previous []float32) {
 	if len(squaredNorms) == 0 {
 		return
 	}
-	// The change also holds momentum and the prior's pull, which can shorten it.
-	const maxShare = 0.45
+	// The limit of 0.4 is relative to the step of the deltas. The change also holds momentum and the pulls of the base and the prior, which can oppose it.
+	const maxShare = 2.0 / 3
 	share := slices.Max(slices.Collect(maps.Values(squaredNorms))) / float64(tensor.SquaredDistance(model, previous))
 	if len(squaredNorms) < h.Pool.GetConfig().MinReleaseClients || share > maxShare {
 		h.t.Errorf("group %d released %d clients at version %d, one with %.2f of the change's squared norm", group, len(squaredNorms), h.Version, share)

@@ -28,7 +28,7 @@ func (e *Epoch) planReleases() {
 	maxCount := s.CountMaxReleases(e.taskTime - s.TaskTime)
 	e.isReleasePlanned = map[uint64]bool{}
 	for _, id := range ids {
-		if batch := e.batches[id]; (batch.IsReleasable() || batch.LacksClients()) && len(e.isReleasePlanned) < maxCount {
+		if batch := e.batches[id]; (batch.IsReleasable() || batch.NeedsPrediction()) && len(e.isReleasePlanned) < maxCount {
 			e.isReleasePlanned[id] = true
 		}
 	}

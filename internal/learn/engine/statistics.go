@@ -84,7 +84,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		delete(group.Vectors, format2StatisticsSum)
 	}
 	// A mix of other groups' models needs the same mix of their statistics.
-	if group.Check.CandidateVersion == e.version && e.batches[seed.ID].LacksClients() {
+	if group.Check.CandidateVersion == e.version && e.batches[seed.ID].NeedsPrediction() {
 		delete(group.Vectors, statisticsSum)
 		return nil
 	}

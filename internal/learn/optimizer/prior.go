@@ -88,7 +88,8 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	}
 	movement := slices.Clone(r.Prior.Prediction)
 	tensor.Axpy(-1, r.Served, movement)
-	share := min(r.projectStep(settings.InitialStepSize, movement), 1)
+	// The other groups apply their step size at a gain of about a half.
+	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), movement), 1)
 	if share < minPredictionShare {
 		return false
 	}

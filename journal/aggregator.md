@@ -1,0 +1,40 @@
+# The aggregator
+
+## Problem
+
+In 0.2.0 the weights, the clipping and the release condition were spread over three packages, and corrected one another after the fact.
+The tests of `engine/buffer_test.go`, run on both versions:
+
+| Fault | 0.2.0 | Now | Mechanism |
+|---|---|---|---|
+| A published coefficient of 0.2, after eight deltas of 0.01; of 1e-22 | 0.00072; 7e-44 | 0.2 | Unit norms until the typical norm is known; later deltas are scaled up instead of earlier ones down |
+| A late delta of 1e5 after a rollback, relative to an honest one | 10 | Below 1e-4 | The same unit norms |
+| The group's own error after 12 deltas times 1e5 | 0.046 to 96 | Below 0.066 | The typical norm rises at a bounded rate |
+| Delay by a first update, with 200 active clients of 20,000; with 8 | 15,001; 887 | 52; 17 | Weights are raised to a mean of 1/6 |
+| Share of a client with its own rows in a served change | 0.986 | At most 0.4 | Row norms for each slot, and a cap on the amplification |
+| One update beside four discarded payloads | Released | Buffered | The buffer is committed from the sums, not from the plan |
+
+Together these changed the mean gap, in process with seed 1, from 0.043 to 0.044 (`dialects`), 0.076 to 0.074 (`languages`), and nightly from 0.060 to 0.060 and 0.179 to 0.186.
+I did not separate the last figure by mechanism.
+
+## Options that I rejected without a run
+
+- **A clipping limit from the whole task.** With two groups, one that sends tiny deltas would freeze the other. A converged group's deltas are also far smaller than a new group's.
+- **Scaling the whole buffer by the median at its release.** The working model would be final, but tiny deltas would still erase earlier ones from the served model.
+- **An active client count in the ledger.** A count over a period adapts only after that period, and a mean gap lets one very busy client set it. Neither helps a small group of busy clients with one newcomer.
+  The cost of the choice made: a group whose 15 latest clients are all busy looks like one with departed clients, and the support and the centroids still use the ledger's balance.
+- **Postponing a release whose step is dominated.** Near an optimum the deltas of the same few clients cancel, so it would never be released.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The plain mean of the recent weights | The first update itself held the mean up: delays of 67 and 306. The largest weight is now left out. |
+| Lowering only the rows of each dominant client, in turn | With two clients that dominate different rows it overshot until every factor was 0. `verify` lost 7 acknowledged updates in 1 of 17 schedules. One cap always has a feasible value, and gave the same mean gaps. |
+| Migrating a buffer of 0.2.0 by reading it | During a rolling upgrade every node would read every buffer at every version. The row sums are now estimated on demand. |
+
+## Limits
+
+The slots add one client's deltas as if they were parallel. In 90 histories of the property test, whose deltas are not, 4 releases exceeded 0.4 of the step, with up to 0.58; each had a repeated client.
+Against the whole change, which momentum and the prior can shorten, shares reached 0.61.
+A migrated buffer does not record who used which row, so only the plain release condition protects its clients.
