@@ -1,0 +1,71 @@
+# Disk space: admitting only what can be published
+
+## Problem
+
+Release 0.2.0 refused payloads below 10% of the disk. On 12 VMs with 8.3 GB disks, at 667 check-ins a second of 1.4 million parameters, four followers were cut off:
+
+| Seconds after the loss | Acknowledged, a second | Payloads, GB | Blobs and their garbage, GB | Free, GB |
+|---|---|---|---|---|
+| Before | 675 | 0.8 | 3.3 + 0.8 | 3.2 |
+| 0 to 20 | 654 | 2.4 | 3.2 + 0.9 | 1.6 |
+| 20 to 40 | 251 | 3.9 | 3.6 + 0.9 | 0.2 |
+| 40 to 120; the four return at 75 | 0 | 4.1 | 3.8 + 0.9 | 0 |
+
+The reserve was 0.8 GB, and one long epoch writes more. Thirteen attempts then failed within 3 s each, and each doubled the step timeout, so the next one had minutes.
+Each also excluded the owners that had failed, although the cause was their holders; by our reading, that leaves all the seeds to one or two nodes.
+A repeated attempt adds its partial sums in another order, so its blobs have other digests, and none of them can be collected before the epoch is published.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A larger threshold | The need grows with groups times parameters, not with the disk |
+| A ballast file, deleted when the disk is full | Does nothing for a disk that an earlier release filled |
+| Opening the ledger read-only on a full disk | It stopped before the publication that made the payloads garbage. Only a peer knows of that |
+| A byte budget in `Seal`, enforced by the ledger | A refusal comes after the payload is stored, and it is a format change |
+| Each node limits its own uploads by its own disk | Every disk holds fragments of every upload, so all clients end up on the node with the largest |
+| **A reserve for each writer, and a leaky bucket over the replicated count of updates** | Chosen |
+
+## What each part gains
+
+`TestSmallDisksServeSteadilyWithNodesDown` offers 30 updates a second to 3 of 5 nodes that have room for 64 payloads. Its clients send every retry twice.
+
+| Variant | Fewest acknowledgments in 5 s | Longest gap, s |
+|---|---|---|
+| The reserves alone, 4 runs | 55 / 0 / 42 / 1 | 3.0 to 10.8 |
+| With the bucket, 12 runs | 32 to 59 | 0.7 to 1.9 |
+| The same, 16 later runs | 3 runs under 15 | |
+| **And failed uploads count in the bucket**, 40 runs | 38 or more | |
+
+While one disk is full, uploads fail after the other holders have stored them. Nothing is accepted, so the bucket drained and let every retry through, and those filled the other disks.
+
+## What failed
+
+- **A time limit of the last throughput, scaled by target over duration.** In a model with 4 s of fixed cost and 2 ms an update it swung between 0 and 744 a second, with epochs of 39 s.
+  The open epoch lasts as long as the sealed one takes, and that one's size is known. Dividing by it holds 340 to 460.
+- **Limiting every epoch by time.** An almost empty epoch of a large model takes 6 s, so each rise in load would be refused. Epochs under 10 s set no limit.
+- **A payload lifetime of two periods.** That holds only when epochs follow without a pause. With a 2 s interval it refused half of a load that fitted.
+- **Averaging the capacity.** 7 of 16 runs then had a window with 15 acknowledgments or fewer, just after the nodes failed. The estimate must fall at once, and the mean fragment size must follow `k` within a few records.
+- **Repairing blobs only after two minutes.** It spared the links, but an undetected rollback would have counted as a lost disk for that long. Repairs are rate-limited instead.
+
+## Less disk
+
+Single runs on the VMs, at 667 a second; the largest value of any node.
+
+| Change | Before | After |
+|---|---|---|
+| Payloads are deleted when their own epoch is published | 3 epochs, 0.8 GB | 2 epochs, 0.5 GB; `k` also rose from 3 to 3.6 |
+| Blob files of 1 MiB instead of 32: garbage; compaction | 0.9 GB; 7 to 13 MB/s | 0.15 GB; 2 to 4 MB/s |
+| Compaction writes its own files: payload writes with `k` = 2, over those that the uploads need | Up to 1.4 times | 1.0 times |
+| Former models as fragments, computed for 11 a group | 3.1 GB | 0.8 GB, for up to 9% more blob traffic |
+| At most as many merges in an epoch as releases, while 96 groups become 50 | No acknowledgment for 5 s; apply lag p99 49 s | No refusal; epochs of at most 15 s |
+
+Compaction used to append to the active file. Once epochs outlast the 8 s delay, those copies make newer files sparse, whose records are copied in turn.
+
+Turning a whole copy into a fragment locally would cost no traffic. It was not built, because a change of the voters relies on whole copies, and would need a new fence against it.
+
+## What is not guaranteed
+
+- The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies.
+- Merges and splits have no reserve. The reviewer's are dropped if their blobs cannot be stored; an operator's are repeated.
+- A seed that changes its owner between attempts, or whose owner restarts, is stepped again and leaves a second set of blobs.
