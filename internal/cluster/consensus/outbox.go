@@ -22,7 +22,7 @@ const (
 	// load that delays requests more than a longer interval does.
 	heavyLoadIntervalFactor = 2
 
-	// Unless its transport is heavily loaded, a node is lightly loaded below lightRequestRate proposals and read batches a second, averaged over about
+	// A node is lightly loaded below lightRequestRate proposals and read batches a second, averaged over about
 	// requestMeterBurst requests. The leader answers each of those separately, so all its peers share lightClusterRequestRate.
 	lightRequestRate        = 300
 	lightClusterRequestRate = 3300
@@ -44,7 +44,7 @@ type outbox struct {
 	limiter      *rate.Limiter
 	timer        *time.Timer
 	isScheduled  bool
-	requestMeter *rate.Limiter // each local request takes a token
+	requestMeter *rate.Limiter // each request takes a token, unless a lightly loaded follower sent it
 
 	expressPeers map[uint64]*expressPeer // on the leader, by Raft ID
 	// urgent lists the express peers whose queue holds an answer.
@@ -74,9 +74,7 @@ func (o *outbox) setPeerCount(peerCount int) {
 	o.requestMeter.SetLimit(rate.Limit(min(lightRequestRate, lightClusterRequestRate/max(peerCount, 1))))
 }
 
-func (o *outbox) isLightlyLoaded() bool {
-	return o.requestMeter.Tokens() >= requestMeterBurst/2 && !o.options.Transport.IsHeavilyLoaded()
-}
+func (o *outbox) isLightlyLoaded() bool { return o.requestMeter.Tokens() >= requestMeterBurst/2 }
 
 // reserveFlush returns the time until the next flush.
 func (o *outbox) reserveFlush() time.Duration {
@@ -93,6 +91,7 @@ func (o *outbox) reserveFlush() time.Duration {
 // noteRequest records a follower's MsgProp or MsgReadIndex on the leader.
 func (o *outbox) noteRequest(message *raftpb.Message, isLightlyLoaded bool) {
 	if !isLightlyLoaded {
+		o.requestMeter.Allow() // Clients avoid the leader, so its own requests understate its load.
 		delete(o.expressPeers, message.GetFrom())
 		return
 	}

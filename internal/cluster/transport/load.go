@@ -33,7 +33,7 @@ func (t *Transport) RecordClientBytes(byteCount int) {
 	t.load.addBytes(byteCount)
 }
 
-// IsHeavilyLoaded reports whether the node's replies to clients, its Bulk requests and its messages exceed heavyBytesPerSecond.
+// IsHeavilyLoaded reports whether the node's replies to clients and its Bulk requests exceed heavyBytesPerSecond.
 // Senders then save bytes and packets at the cost of latency. See journal/payload-coding.md.
 func (t *Transport) IsHeavilyLoaded() bool {
 	return t.load.addBytes(0) > heavyBytesPerSecond

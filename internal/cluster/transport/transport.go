@@ -284,7 +284,6 @@ func (t *Transport) Send(to uint64, m Method, message []byte) bool {
 		t.metrics.droppedMessages.Inc()
 		return false
 	}
-	t.load.addBytes(len(message))
 	return true
 }
 

@@ -26,7 +26,7 @@ const (
 	// it carries. So after a flush the sender pauses, in proportion to the number
 	// of holders and, under light load, of concurrent payloads. An idle node adds no latency.
 	pausePerFragment  = 350 * time.Microsecond
-	maxPausePerHolder = 4 * time.Millisecond
+	maxPausePerHolder = 2 * time.Millisecond
 	maxPause          = 60 * time.Millisecond
 	// The pause ends once each holder has flushBytes to receive. A larger request saves little more.
 	flushBytes = 112 << 10

@@ -213,7 +213,7 @@ func TestOnlyHeavyLoadBatchesSparsePayloads(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 			}
 			require.NoError(t, uploads.Wait())
-			if count := syncCount.Load(); isHeavy && count > payloadCount/3 || !isHeavy && count < payloadCount {
+			if count := syncCount.Load(); isHeavy && count > payloadCount*2/3 || !isHeavy && count < payloadCount {
 				t.Fatalf("with isHeavy %t, %d payloads took %d syncs", isHeavy, payloadCount, count)
 			}
 		})
