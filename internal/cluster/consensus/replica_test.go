@@ -6,11 +6,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -235,6 +237,20 @@ func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
 		for range 100 {
 			require.NoError(t, c.tryWrite(c.nodes[followers[0]].Replica, timeout))
 			require.NoError(t, c.nodes[followers[1]].WaitForRead(c.newContext(timeout)))
+		}
+	})
+}
+
+func TestLeaderWithoutOwnRequestsIsPacedForBusyFollowers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, isFollowerLight := range []bool{true, false} {
+			o := newOutbox(nil)
+			for range requestMeterBurst {
+				o.noteRequest(&raftpb.Message{}, isFollowerLight)
+			}
+			if o.isLightlyLoaded() != isFollowerLight {
+				t.Errorf("isLightlyLoaded is %t on the leader, expected %t", !isFollowerLight, isFollowerLight)
+			}
 		}
 	})
 }

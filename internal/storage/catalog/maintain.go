@@ -119,10 +119,17 @@ func (s *Store) packServedModels(ctx context.Context, state *State) error {
 	if state.Task.ParameterCount < client.MinPackedParameterCount {
 		return nil
 	}
-	for id := range state.Groups {
-		if _, err := s.GetServedModel(ctx, state, state.View.FindSeed(id), api.EncodingPacked); err != nil {
+	// Bodies beyond the capacity of the cache would be evicted, and packed again for each version.
+	freeBytes := maxServedBodyBytes / 2
+	for _, seed := range state.View.Catalog.Seeds {
+		if seed.Spare || freeBytes <= 0 {
+			continue
+		}
+		model, err := s.GetServedModel(ctx, state, seed, api.EncodingPacked)
+		if err != nil {
 			return err
 		}
+		freeBytes -= len(model.Body)
 	}
 	return nil
 }

@@ -227,6 +227,7 @@ func TestLaggingHolderIsHedgedAtOnceUntilItRecovers(t *testing.T) {
 		sender.isHeavilyLoaded = func() bool { return true }
 		for _, syncDelay := range []time.Duration{50 * time.Millisecond, 0} {
 			delaySyncs(c.Nodes[slowNode].Disk, syncDelay)
+			time.Sleep(100 * time.Millisecond) // A sync with the previous delay may be in progress.
 			c.replicatePayloads(1, 1)
 			for range 30 {
 				time.Sleep(100 * time.Millisecond)
