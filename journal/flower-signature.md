@@ -57,6 +57,7 @@ Finite differences merged communities with conflicting labels. The experiment: 3
 | Gradients recorded during `fit` (chosen) | 256 | 11 of 12 | 0.02 |
 
 The length of the signature was a wrong suspect: only the data matters. In the one run that failed, 28 of 30 clients were in a group of their own community, and there was a fourth group.
+With whole rounds of `run_round` on a node of 0.3.0, 5 of 6 runs passed, and one merged two communities. A second series passed 16 of 16 with each of 256, 1,024 and 4,096 values.
 
 Only `fit` sees the training data, and its result depends on the step count. So a `TorchFunctionMode` observes `Tensor.backward` during one `fit`, sums the losses and gradients, and hands the optimizer zeros.
 It finds each weight's name by its values. The result is again the gradient of the log of the loss, so it has the same mean as the finite differences, unless training mode changes the model, as BatchNorm does.
