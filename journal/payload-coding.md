@@ -68,3 +68,73 @@ A payload is also never encoded again before a majority has answered, since no e
 
 **Reachability under saturation.** In the failed run above, peers were declared unreachable. The likely cause is that the liveness timer ran ahead of the goroutines that read the replies. The timer's goroutine
 now yields first, so it misses ticks when they are starved. This change was not measured by itself.
+
+## Nodes down, and large uploads
+
+With 8 of 12 voters reachable every upload became 7 whole copies, so the fewest nodes moved the most bytes. And the test for light load ignored downloads,
+so a busy node with a large model sent each upload as ten requests with `k = 3`.
+
+### One rule and one writer
+
+Both fragment headers already had the same 40 bytes, so they became one type without a format change. `storage/quorum` now writes payloads and blobs.
+With a quarter of the voters unreachable it waits for `k` plus a minority, instead of one more. Only unreachable voters count, not slow or failing ones.
+
+The extra holder had a second purpose, which was not foreseen: it made the removal of one voter safe for data that was written after the preparation.
+`models/fences` finds that loss once it models fragments. A removal now repeats the flush and the blob check before it succeeds.
+
+### Method
+
+12 VMs of 4 cores, 1.4 million parameters, new connections, 50 groups, under 500,000 known clients. A temporary build switched variants every 5 s on all nodes,
+in one verified run for each block of rows. These VMs were 58% busy at 667/s, and lost 3 to 8% of their time to other tenants. **Only medians and payload bytes are reliable**:
+two identical variants had a p99 of 448 and 532 ms, and a backlog carries over into the next variant. Release 0.2.0 itself was not measured on them in a steady state.
+
+| Load | Variant | p50, ms | p99, ms | Payload writes of a node, MB/s |
+|---|---|---|---|---|
+| 5 down, 400/s | The rule of 0.2.0 | 322 | 835 | 68 |
+| | Exactly a minority | 151, 160 | 448, 532 | 44, 36 |
+| | **And the load predicate** | 196 | 450 | 35 |
+| | And a pause of 36 ms or 256 KiB | 128 | 294 | 39 |
+| 667/s | Always light, as in 0.2.0 | 113 | 264 | 37 |
+| | `k = 5`, with a pause in proportion to the concurrent uploads | 113 | 268 | 23 |
+| | **`k = 5`, with a pause of 20 ms** | 119 | 317 | 23 |
+| 667/s, with evaluations | Always light | 117 | | 41 |
+| | A pause of 20 ms; of 40 ms | 126; 122 | | 25; 28 |
+| | 40 ms, and Raft paced by the same predicate | 148 | | 28 |
+| 1,334/s, Raft paced | Always light | 536 | Seconds | 81 |
+| | 20 ms and half the Raft interval; 40 ms | 296; 211 | Seconds | 61; 55 |
+| 1,334/s, with evaluations | Proportional; 20 ms; 40 ms and Raft paced | 376; 275; 285 | Seconds | |
+
+- Pacing Raft by bytes cost 25 ms at 667/s and saved no measurable CPU time, so Raft is still paced by requests. Commit `f549fa3` has that design.
+- The fixed pause gains nothing at 667/s, and may raise the p99. It stays for its gain near saturation. A longer one with nodes down looks promising in its one run, and was not repeated.
+- Asking the spare holder for every upload gained nothing: 147 against 145 ms. It is asked at once only while a holder lags, which was tested in simulated time only.
+- Peers sent about 770 KB for a check-in at 667/s and 540 KB at 1,334/s. Fragments are 350 KB of that, and the epoch is the rest.
+- **1,334/s was not sustained.** The VMs were 75% busy, almost half of that outside the process, and epochs grew to 20 s.
+
+One run at 667/s without evaluations killed more and more processes. The figures are those of its windows of 30 s.
+
+| Down | Acknowledged, a second | p99, ms |
+|---|---|---|
+| None | All | 288, 266 |
+| The leader, from its loss | All | 475, 329 |
+| 2 | All | 419, 493 |
+| 4 | All | 1,064, 847, 1,179, 974 |
+| 5 | All for a minute, then 539 and 447, as epochs grew to 25 s | 1,589, 1,900, then retries |
+
+A follower's election clock now runs four times as fast while the leader is unreachable. In simulated time, 100 exits of the leader and 4 more nodes
+stopped writes for 0.18 s at the median instead of 0.66. A silent loss still takes the whole timeout.
+
+### CPU time
+
+Decoding packed deltas was 31% of a node at 1,334/s. Decoding them in scaled runs, and summing a slice group by group, together made it 22%.
+
+| `BenchmarkPacked`, µs, on a shared machine | Before | After |
+|---|---|---|
+| Add to a sum | 862 / 695 / 916 | 372 / 319 / 393 |
+| Validate | 614 / 588 / 557 | 421 / 379 / 277 |
+| Sketch | 626 / 490 / 646 | 457 / 463 / 440 |
+
+A node also packs a released model before its first request. That gain was not measured by itself.
+
+With 50,000 parameters, 12 nodes on one quiet machine and 3,000 new connections a second, a check-in took 5,993 / 5,873 / 5,888 µs of the nodes' CPU time in 0.2.0,
+and 5,044 / 4,885 / 4,717 after these and all other changes since. Reads and writes fell from 70 / 84 / 87 to 50. On the VMs, in single runs, 79% of 5,000 new connections
+a second were on time (from 96 groups), and 88% of 10,000 packed check-ins on pooled connections. 6,667 and 13,334 exceeded their capacity.
