@@ -8,7 +8,11 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
-    description: Node 1 of `acfl cluster up`
+    description: The default task, on node 1 of `acfl cluster up`
+  - url: http://127.0.0.1:7400/tasks/{task}
+    description: A named task. The URLs in the `Acfl-` headers are relative to this base path too.
+    variables:
+      task: {default: default}
 tags:
   - {name: clients, description: The training protocol}
   - {name: operators, description: Inspection and control}
@@ -247,6 +251,18 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks:
+    get:
+      operationId: list_tasks
+      tags: [operators]
+      summary: List the cluster's tasks
+      security: [viewer: [], admin: []]
+      responses:
+        "200":
+          description: The default task, then the others in order of creation
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TaskList"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/groups:
     get:
       operationId: list_groups
@@ -369,12 +385,20 @@ paths:
       summary: Remove a member
       security: [admin: []]
       responses: *emptyResponses
+  /v1/tasks/{name}:
+    delete:
+      operationId: delete_task
+      tags: [operators]
+      summary: Delete a named task with its models, updates, clients and events
+      security: [admin: []]
+      parameters: [{name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}]
+      responses: *emptyResponses
   /v1/clients/{client_id}/block:
     parameters: [$ref: "#/components/parameters/ClientID"]
     put:
       operationId: block_client
       tags: [operators]
-      summary: Refuse a client's check-ins and uploads
+      summary: Refuse a client's check-ins and uploads, in every task
       security: [admin: []]
       responses: *emptyResponses
     delete:
@@ -751,6 +775,26 @@ components:
         client_config: {description: "As in TaskOptions. A change keeps the JSON type of every key that it retains, except from or to null"}
         reviewer_paused: {type: boolean}
         grouping: {type: object, description: "The keys of the configuration file's [grouping] section"}
+        quota: {$ref: "#/components/schemas/Quota"}
+    Quota:
+      type: object
+      properties:
+        max_updates_per_second: {type: number, minimum: 0, description: For all nodes together; 0 means no limit}
+    TaskList:
+      type: object
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
+        max_task_count: {type: integer}
+    TaskSummary:
+      type: object
+      properties:
+        name: {type: string}
+        task_id: {type: string, description: Empty until the task has a model}
+        version: {type: integer}
+        accepted_update_count: {type: integer}
+        client_count: {type: integer}
+        group_count: {type: integer}
+        stalled_epoch: {type: integer, description: As in Status}
     FlushRequest:
       type: object
       properties:

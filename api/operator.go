@@ -168,12 +168,13 @@ type Operation struct {
 	IsForced bool `json:"force,omitempty"`
 }
 
-// Settings are the cluster-wide values that change without a restart. GET /v1/settings returns them.
+// Settings are the values of one task that change without a restart. GET /v1/settings returns them.
 type Settings struct {
 	ClientConfig   json.RawMessage `json:"client_config"`
 	ReviewerPaused bool            `json:"reviewer_paused"`
 	// Grouping has the keys of the [grouping] section of the configuration file.
 	Grouping json.RawMessage `json:"grouping"`
+	Quota    Quota           `json:"quota"`
 }
 
 // FlushRequest is the body of POST /v1/flush, which returns once every earlier update is published.

@@ -14,7 +14,7 @@ import (
 
 // Admin makes the operator's calls. It is safe for concurrent use.
 //
-// Reads and idempotent changes are retried and fail over. Operate, the membership changes, Backup
+// Reads and idempotent changes are retried and fail over. Operate, DeleteTask, the membership changes, Backup
 // and Restore are sent once, to a node that is ready: after an error that is not a 4xx problem,
 // consult ListEvents or GetStatus before repeating them.
 type Admin struct {
@@ -46,12 +46,25 @@ func (a *Admin) GetTask(ctx context.Context) (api.Task, error) {
 	return getJSON[api.Task](ctx, a, taskPath)
 }
 
+// ListTasks returns all tasks of the cluster.
+func (a *Admin) ListTasks(ctx context.Context) (api.TaskList, error) {
+	return getJSON[api.TaskList](ctx, a, "/v1/tasks")
+}
+
+// DeleteTask deletes a named task with its models, updates, clients and events.
+func (a *Admin) DeleteTask(ctx context.Context, name string) error {
+	if err := api.ValidateTaskName(name); err != nil {
+		return err
+	}
+	return a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, "/v1/tasks/"+name, ""), nil)
+}
+
 // GetStatus returns the local state of one node. To address a given node, use an Admin with that endpoint alone.
 func (a *Admin) GetStatus(ctx context.Context) (api.Status, error) {
 	return getJSON[api.Status](ctx, a, "/v1/status")
 }
 
-// GetSettings returns the cluster-wide settings.
+// GetSettings returns the task's settings.
 func (a *Admin) GetSettings(ctx context.Context) (api.Settings, error) {
 	return getJSON[api.Settings](ctx, a, "/v1/settings")
 }
@@ -137,7 +150,7 @@ func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) error {
 	return a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""), nil)
 }
 
-// BlockClient makes the cluster refuse the client's check-ins and uploads.
+// BlockClient makes the cluster refuse the client's check-ins and uploads, in every task.
 func (a *Admin) BlockClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodPut, clientID, "/block")
 }
@@ -162,7 +175,7 @@ func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	return a.sender.sendOnce(ctx, r, nil)
 }
 
-// Restore streams backup into a cluster that has no task.
+// Restore streams backup into a task that does not exist yet.
 func (a *Admin) Restore(ctx context.Context, backup io.Reader) (event api.Event, err error) {
 	r := a.newRequest(http.MethodPost, "/v1/restore", binaryContentType)
 	r.readReply = decodeJSONInto(&event)

@@ -35,6 +35,8 @@ type TokenFunc func(ctx context.Context) (string, error)
 type Options struct {
 	// Endpoints are the base URLs of the nodes, or of one load balancer.
 	Endpoints []string
+	// Task is the name of a task. If it is empty, the endpoints select the task, which is normally the default one.
+	Task string
 	// Token authenticates Connect, and each Client that has no token of its own.
 	Token TokenFunc
 	// RootCAs verifies the nodes. Nil selects the system's roots.

@@ -54,6 +54,12 @@ type sender struct {
 func newSender(options Options) (*sender, error) {
 	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
+	if options.Task != "" {
+		if err := api.ValidateTaskName(options.Task); err != nil {
+			return nil, err
+		}
+		options.Endpoints = api.FormatTaskURLs(options.Endpoints, options.Task)
+	}
 	s := &sender{options: options}
 	if options.HTTPClient == nil {
 		s.ownTransport = NewTransport(options.RootCAs)

@@ -52,7 +52,7 @@ func BenchmarkClientTable(b *testing.B) {
 			// The ingress reads the record for the check-in, and again for the upload.
 			readTime := time.Now()
 			for range 2 {
-				_, err := r.ledger.GetView().ReadClient(r.store, accept.Update.Client)
+				_, err := r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().ReadClient(r.store, accept.Update.Client)
 				require.NoError(b, err)
 			}
 			readDuration += time.Since(readTime)
@@ -76,7 +76,7 @@ func BenchmarkClientTable(b *testing.B) {
 type tableReplica struct {
 	*testing.B
 	store         *store.Store
-	ledger        *ledger.Ledger
+	ledger        *ledger.Set
 	applied       *wire.Applied
 	random        *rand.Rand
 	applyDuration time.Duration
@@ -108,7 +108,7 @@ func newTableReplica(b *testing.B) *tableReplica {
 	s, _, err := store.Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
 	b.Cleanup(s.Close)
-	r := &tableReplica{B: b, store: s, ledger: ledger.New(), random: rand.New(rand.NewPCG(1, 2))}
+	r := &tableReplica{B: b, store: s, ledger: ledger.NewSet(), random: rand.New(rand.NewPCG(1, 2))}
 	r.applied = &wire.Applied{Position: &wire.Position{Term: 1, Index: 1}}
 	staging, err := s.NewStaging()
 	require.NoError(b, err)
@@ -137,7 +137,7 @@ func (r *tableReplica) buildAccept() *ledgerpb.Accept {
 	if r.random.Float64() >= 0.7 {
 		index += 1 + r.random.Uint64N(4)
 	}
-	view := r.ledger.GetView()
+	view := r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView()
 	return &ledgerpb.Accept{
 		Sequence:    view.Counters.Accepted + 2,
 		Observation: &ledgerpb.Observation{Client: r.generateClient(), AcceptedUpdateCount: view.Counters.Accepted},
@@ -180,9 +180,9 @@ func (r *tableReplica) applyCommands(commands ...*ledgerpb.Command) {
 
 // publishEpoch also compacts the log.
 func (r *tableReplica) publishEpoch() {
-	epoch, tally := r.ledger.GetView().GetOpenEpoch(), &ledgerpb.Tally{Group: 1}
+	epoch, tally := r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().GetOpenEpoch(), &ledgerpb.Tally{Group: 1}
 	r.applyCommands(&ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: epoch}}})
-	for _, update := range r.ledger.GetView().SealedUpdates {
+	for _, update := range r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().SealedUpdates {
 		tally.AppliedCount++
 		tally.Checksum += ledger.HashUpdate(update.Attempt, update.BodyDigest)
 	}

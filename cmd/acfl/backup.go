@@ -17,7 +17,7 @@ type backupResult struct {
 func newBackupCommand() *cobra.Command {
 	return defineOperatorCommand(&cobra.Command{
 		Use:   "backup FILE",
-		Short: "Write an online backup",
+		Short: "Write an online backup of one task",
 		Long:  "Write a backup that holds every update acknowledged before the call. FILE is replaced only by a complete backup.\nIf FILE is -, the backup goes to standard output and the result to standard error.",
 	}, func(call operatorCall) (backupResult, error) {
 		var counter byteCounter
@@ -31,8 +31,8 @@ func newBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	return defineOperatorCommand(&cobra.Command{
 		Use:   "restore FILE",
-		Short: "Load a backup into a cluster that has no task",
-		Long:  "Load a backup into a cluster that has no task. The restore starts a new generation, so versions and group IDs never repeat.\nIf FILE is -, the backup is read from standard input.",
+		Short: "Load a backup as the default task, or the one that --task names",
+		Long:  "Load a backup as the default task, or the one that --task names. That task must not exist.\nThe restore starts a new generation, so versions and group IDs never repeat.\nIf FILE is -, the backup is read from standard input.",
 	}, func(call operatorCall) (api.Event, error) {
 		file, err := call.openFile(call.arguments[0])
 		if err != nil {

@@ -23,7 +23,7 @@ func newClientCommand() *cobra.Command {
 			fmt.Fprintf(output, "Client %q is %s\n", change.ClientID, change.Result)
 		})
 	}
-	return newParentCommand("client", "Block, unblock or erase a client",
+	return newParentCommand("client", "Block, unblock or erase a client, in every task",
 		newChange("block", "blocked", "Refuse a client's check-ins and uploads", (*client.Admin).BlockClient),
 		newChange("unblock", "unblocked", "Reverse a block", (*client.Admin).UnblockClient),
 		newChange("erase", "erased", "Delete what the cluster holds about a client, except what deduplication needs", (*client.Admin).EraseClient))

@@ -11,7 +11,7 @@ import (
 
 // hintsByCode names the command or flag that resolves a refusal, which the API's own detail cannot know.
 var hintsByCode = map[api.Code]string{
-	api.CodeTaskNotFound:    `run "acfl task create MODEL_FILE" or "acfl restore FILE"`,
+	api.CodeTaskNotFound:    `run "acfl task create MODEL_FILE" or "acfl restore FILE", or pass --task with a name from "acfl task list"`,
 	api.CodeUnauthenticated: "pass this cluster's --operator-dir, or an operator token in --token-file",
 	api.CodeInvalidSettings: `"acfl settings get" lists the valid keys and their current values`,
 }

@@ -50,6 +50,7 @@ type settingsResult struct {
 // printSettings uses the keys that "settings set" takes.
 func printSettings(output io.Writer, result settingsResult) {
 	fmt.Fprintf(output, "client_config\t%s\nreviewer_paused\t%t\n", result.ClientConfig, result.ReviewerPaused)
+	fmt.Fprintf(output, "quota.max_updates_per_second\t%g\n", result.Quota.MaxUpdatesPerSecond)
 	for _, key := range slices.Sorted(maps.Keys(result.grouping)) {
 		fmt.Fprintf(output, "grouping.%s\t%s\n", key, result.grouping[key])
 	}
@@ -57,7 +58,7 @@ func printSettings(output io.Writer, result settingsResult) {
 
 // buildSettingsOperation turns KEY=VALUE assignments into a partial settings object. The cluster validates the keys.
 func buildSettingsOperation(assignments []string) (api.Operation, error) {
-	patch, grouping := map[string]any{}, map[string]any{}
+	patch, sections := map[string]any{}, map[string]map[string]any{}
 	for _, assignment := range assignments {
 		key, text, found := strings.Cut(assignment, "=")
 		if !found {
@@ -67,8 +68,11 @@ func buildSettingsOperation(assignments []string) (api.Operation, error) {
 		if err != nil {
 			return api.Operation{}, fmt.Errorf("%s: %w", key, err)
 		}
-		if name, isGrouping := strings.CutPrefix(key, "grouping."); isGrouping {
-			grouping[name], patch["grouping"] = value, grouping
+		if section, name, isNested := strings.Cut(key, "."); isNested {
+			if sections[section] == nil {
+				sections[section] = map[string]any{}
+			}
+			sections[section][name], patch[section] = value, sections[section]
 		} else {
 			patch[key] = value
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 )
 
@@ -96,11 +97,27 @@ func newClusterStatusCommand() *cobra.Command {
 		}
 		if len(failedEndpoints) > 0 {
 			failure = fmt.Errorf("%d of %d endpoints are not confirmed as serving: %s", len(failedEndpoints), len(statuses), strings.Join(failedEndpoints, ", "))
+		} else if failure == nil {
+			failure = checkTaskProgress(call)
 		}
 		return statuses, nil
 	}, printEndpointStatuses)
 	command.PostRunE = func(*cobra.Command, []string) error { return failure }
 	return command
+}
+
+// checkTaskProgress fails if any task has a stalled epoch. A node of release 0.2.0 has one task, and no list.
+func checkTaskProgress(call operatorCall) error {
+	list, err := call.admin.ListTasks(call.ctx)
+	if client.HasCode(err, api.CodeNotFound) {
+		return nil
+	}
+	for _, task := range list.Tasks {
+		if task.StalledEpoch != 0 {
+			err = errors.Join(err, fmt.Errorf("epoch %d of task %q is stalled", task.StalledEpoch, task.Name))
+		}
+	}
+	return err
 }
 
 func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/provision"
@@ -19,6 +20,7 @@ import (
 
 // clusterTarget is the cluster that a command calls.
 type clusterTarget struct {
+	// Endpoints include the base path of the selected task.
 	Endpoints   []string
 	Credentials auth.Credentials
 	// OperatorDirectory is empty unless --operator-dir selected the cluster.
@@ -39,6 +41,7 @@ func (t *clusterTarget) Close() error {
 type connectionFlags struct {
 	operatorDirectory string
 	endpoints         []string
+	taskName          string
 	files             auth.CredentialFiles
 }
 
@@ -46,8 +49,16 @@ func (f *connectionFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.operatorDirectory, "operator-dir", "", "operator `directory` from init or cluster up; supplies the endpoints and credentials")
 	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "comma-separated base `URLs` of a running cluster")
+	flags.Func("task", "`name` of the task (default: the default task)", func(name string) error {
+		f.taskName = name
+		return api.ValidateTaskName(name)
+	})
 	flags.StringVar(&f.files.CAFile, "ca-file", "", "PEM `file` with the cluster's certificate authority (default: the system's)")
 	flags.StringVar(&f.files.TokenFile, "token-file", "", "`file` with an operator token")
+}
+
+func (f *connectionFlags) selectTask(endpoints []string) []string {
+	return api.FormatTaskURLs(endpoints, cmp.Or(f.taskName, api.DefaultTaskName))
 }
 
 // loadTarget reads the credentials. Explicit flags override the operator directory's values.
@@ -75,7 +86,7 @@ func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, e
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	return &clusterTarget{Endpoints: endpoints, Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
+	return &clusterTarget{Endpoints: f.selectTask(endpoints), Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
 }
 
 // clusterFlags select the cluster of a load tool: its own by default, or a running one.
@@ -120,5 +131,5 @@ func (f *clusterFlags) openTarget(ctx context.Context, configure func(*config.Co
 	if err != nil {
 		return nil, fmt.Errorf("start local cluster: %w", err)
 	}
-	return &clusterTarget{Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
+	return &clusterTarget{Endpoints: f.selectTask(cluster.GetEndpoints()), Credentials: cluster.Credentials, Local: cluster}, nil
 }

@@ -17,9 +17,10 @@ import (
 func newTaskCommand() *cobra.Command {
 	create := &cobra.Command{
 		Use:   "create MODEL_FILE",
-		Short: "Create the task from an initial model in safetensors format",
-		Long: `Create the task from an initial model in safetensors format. A cluster trains one task:
-the same model again succeeds, and a different one is refused. The flags override the options in the file's metadata.
+		Short: "Create a task from an initial model in safetensors format",
+		Long: `Create a task from an initial model in safetensors format: the default task, or the one that --task names.
+If the task exists, the same model again succeeds, and a different one is refused.
+The flags override the options in the file's metadata.
 acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" write such a file.`,
 	}
 	var options api.TaskOptions
@@ -50,7 +51,40 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	}, printTask)
 	show := defineOperatorCommand(&cobra.Command{Use: "show", Short: "Show the task and its tensors"},
 		func(call operatorCall) (api.Task, error) { return call.admin.GetTask(call.ctx) }, printTask)
-	return newParentCommand("task", "Create or show the task", create, show)
+	list := defineOperatorCommand(&cobra.Command{Use: "list", Short: "List the cluster's tasks"},
+		func(call operatorCall) (api.TaskList, error) { return call.admin.ListTasks(call.ctx) }, printTaskList)
+	return newParentCommand("task", "Create, show, list or delete tasks", create, show, list, newTaskDeleteCommand())
+}
+
+func newTaskDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a named task with its models, updates, clients and events",
+		Long:  `Delete a named task with its models, updates, clients and events. Only a backup can restore it.`,
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	return defineOperatorCommand(command, func(call operatorCall) (map[string]string, error) {
+		name := call.arguments[0]
+		if !*isConfirmed {
+			return nil, fmt.Errorf("deleting task %q destroys its models and cannot be undone; pass --yes to confirm", name)
+		}
+		return map[string]string{"deleted": name}, call.admin.DeleteTask(call.ctx, name)
+	}, func(output io.Writer, result map[string]string) {
+		fmt.Fprintf(output, "Task %q is deleted\n", result["deleted"])
+	})
+}
+
+func printTaskList(output io.Writer, list api.TaskList) {
+	fmt.Fprintln(output, "NAME\tSTATE\tID\tVERSION\tUPDATES\tCLIENTS\tGROUPS")
+	for _, t := range list.Tasks {
+		state := "training"
+		if t.TaskID == "" {
+			state = "no model"
+		} else if t.StalledEpoch != 0 {
+			state = "stalled"
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\n", t.Name, state, cmp.Or(t.TaskID, "-"), t.Version, t.AcceptedUpdateCount, t.ClientCount, t.GroupCount)
+	}
 }
 
 // overrideTaskOptions returns the safetensors file body with the non-zero fields of overrides in its metadata.

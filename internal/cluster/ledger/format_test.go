@@ -36,7 +36,7 @@ func TestFormatVersionRisesWithTheFirstCatalog(t *testing.T) {
 		h.expectApplied(publish)
 		expectActive(publish, true)
 
-		_, err := h.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 4, Kind: h.buildSeal().Kind})))
+		_, err := h.set.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 4, Kind: h.buildSeal().Kind})))
 		require.ErrorContains(t, err, "format version 4")
 	}
 }

@@ -17,6 +17,7 @@ import (
 type harness struct {
 	require.TestingT
 	*Ledger
+	set          *Set
 	store        *kv.Memory
 	attemptCount int
 	// log holds every applied command.
@@ -32,14 +33,15 @@ func newHarness(t require.TestingT) *harness {
 }
 
 func newEmptyHarness(t require.TestingT) *harness {
-	h := &harness{TestingT: t, Ledger: New(), store: kv.NewMemory()}
+	set := NewSet()
+	h := &harness{TestingT: t, Ledger: set.defaultLedger, set: set, store: kv.NewMemory()}
 	require.NoError(h, h.ApplyVoters(h.store, []uint64{1, 2, 3}))
 	return h
 }
 
 func (h *harness) applyEncoded(encoded []byte) Result {
 	h.Helper()
-	result, err := h.Apply(h.store, encoded)
+	result, err := h.set.Apply(h.store, encoded)
 	require.NoError(h, err)
 	h.log = append(h.log, encoded)
 	return result.(Result)

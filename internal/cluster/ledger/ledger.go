@@ -26,7 +26,7 @@ func newRejection(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrRejected, fmt.Sprintf(format, arguments...))
 }
 
-// Ledger caches all stored state but the clients, events, samples and outcomes. It is not safe for concurrent use.
+// Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes. It is not safe for concurrent use.
 type Ledger struct {
 	view        View
 	openUpdates []*ledgerpb.Update
@@ -87,20 +87,21 @@ type Result struct {
 	Verdicts []Verdict
 }
 
-// Apply executes an encoded command and returns a Result. After an error the replica must stop.
-func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
-	var command ledgerpb.Command
-	if err := proto.Unmarshal(encoded, &command); err != nil {
+func decodeCommand(encoded []byte) (*ledgerpb.Command, error) {
+	command := &ledgerpb.Command{}
+	if err := proto.Unmarshal(encoded, command); err != nil {
 		return nil, fmt.Errorf("decode ledger command: %w", err)
 	}
 	if err := checkFormatVersion("ledger command", command.FormatVersion); err != nil {
 		return nil, err
 	}
 	if command.FormatVersion >= Format3 {
-		if err := expandBatch(command.GetAcceptBatch()); err != nil {
-			return nil, err
-		}
+		return command, expandBatch(command.GetAcceptBatch())
 	}
+	return command, nil
+}
+
+func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result, error) {
 	var result Result
 	var err error
 	switch kind := command.Kind.(type) {
@@ -125,11 +126,16 @@ func (l *Ledger) Apply(store kv.Store, encoded []byte) (any, error) {
 	default:
 		err = errors.New("ledger command has an unknown kind; upgrade this node")
 	}
+	return l.finishCommand(store, command.FormatVersion, result, err)
+}
+
+// finishCommand turns a rejection into a Result, and raises the stored format version after a success.
+func (l *Ledger) finishCommand(store kv.Store, formatVersion uint32, result Result, err error) (Result, error) {
 	if errors.Is(err, ErrRejected) {
 		return Result{Rejection: err}, nil
 	}
-	if err == nil && command.FormatVersion > l.view.Control.FormatVersion {
-		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = command.FormatVersion })
+	if err == nil && formatVersion > l.view.Control.FormatVersion {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = formatVersion })
 	}
 	return result, err
 }

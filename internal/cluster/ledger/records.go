@@ -23,7 +23,10 @@ import (
 //	"c" | namespace (4) | client key (16)  Client
 //	"e" | namespace (4) | sequence (8)     Event
 //	"h" | namespace (4) | group (8) | slot (4)  GroupSample
+//	"T"                                    TaskList
+//	"t" | task number (8) | "/" | key      the keys above, of a named task
 var (
+	taskListKey = []byte("T")
 	controlKey  = []byte("K")
 	catalogKey  = []byte("G")
 	countersKey = []byte("N")
@@ -36,6 +39,7 @@ const (
 	clientPrefix      = 'c'
 	eventPrefix       = 'e'
 	historyPrefix     = 'h'
+	taskPrefix        = 't'
 )
 
 // Getter is the part of kv.Reader that point reads need.

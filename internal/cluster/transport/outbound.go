@@ -63,13 +63,13 @@ func (o *outbound) dispatchFrame(received frame) error {
 	return nil
 }
 
-func (o *outbound) addCall(waiter chan frame, isBackground bool) uint64 {
+func (o *outbound) addCall(waiter chan frame, m Method) uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.lastCallID++
 	callID := o.lastCallID
-	if isBackground {
-		callID |= backgroundCallFlag
+	if m.Background {
+		callID |= backgroundCallFlag | uint64(m.periodIndex)<<periodIndexShift
 	}
 	o.pending[callID] = waiter
 	return callID
@@ -93,7 +93,7 @@ func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]
 		o.transport.load.addBytes(SumLengths(parts))
 	}
 	waiter := make(chan frame, 1)
-	callID := o.addCall(waiter, m.Background)
+	callID := o.addCall(waiter, m)
 	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, m.Name, parts...)) {
 		select {
 		case reply := <-waiter:

@@ -26,6 +26,8 @@ const (
 	foregroundTimeout = 200 * time.Millisecond
 	// backgroundCallFlag marks the ID of a Background call, so that its reply is paced too.
 	backgroundCallFlag = 1 << 48
+	// The highest byte of that ID is Method.periodIndex.
+	periodIndexShift = 56
 
 	// SteadyPacingDuration is the time that a caller should allow for the pacing of one period.
 	SteadyPacingDuration = 6 * time.Second
@@ -35,24 +37,35 @@ const (
 // in front of Bulk calls. A node does not know the rate of its link, so it uses the lowest one that ends
 // a period in time. See journal/epoch-traffic.md.
 type pacer struct {
-	limiter *rate.Limiter
-
-	mutex                           sync.Mutex
-	periodStart, lastForegroundTime time.Time
-	periodBytes, steadyRate         float64
+	mutex              sync.Mutex
+	lastForegroundTime time.Time
+	// Each scope has its own periods. Otherwise short periods of one would keep the rate of another from rising.
+	periods map[uint8]*period
 }
 
-func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(minPacedBytesPerSecond, pacedBurstBytes), steadyRate: minPacedBytesPerSecond}
+type period struct {
+	limiter               *rate.Limiter
+	startTime             time.Time
+	byteCount, steadyRate float64
+}
+
+func newPacer() *pacer { return &pacer{periods: map[uint8]*period{}} }
+
+// getPeriod requires mutex.
+func (p *pacer) getPeriod(index uint8) *period {
+	if p.periods[index] == nil {
+		p.periods[index] = &period{limiter: rate.NewLimiter(minPacedBytesPerSecond, pacedBurstBytes), steadyRate: minPacedBytesPerSecond}
+	}
+	return p.periods[index]
 }
 
 // BeginBackgroundPeriod announces a set of Background transfers that resembles the previous one.
 func (t *Transport) BeginBackgroundPeriod() {
-	p := t.pacer
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.steadyRate = max(minPacedBytesPerSecond, p.periodBytes/targetPeriodDuration.Seconds())
-	p.periodStart, p.periodBytes = time.Now(), 0
+	t.pacer.mutex.Lock()
+	defer t.pacer.mutex.Unlock()
+	current := t.pacer.getPeriod(t.scope.getPeriodIndex())
+	current.steadyRate = max(minPacedBytesPerSecond, current.byteCount/targetPeriodDuration.Seconds())
+	current.startTime, current.byteCount = time.Now(), 0
 }
 
 func (p *pacer) recordForegroundCall() {
@@ -62,22 +75,24 @@ func (p *pacer) recordForegroundCall() {
 }
 
 // reserveWrite returns the time until pacedWriteBytes may be sent.
-func (p *pacer) reserveWrite() time.Duration {
+func (p *pacer) reserveWrite(periodIndex uint8) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.periodBytes += pacedWriteBytes
-	doublings := max(0, (time.Since(p.periodStart)-SteadyPacingDuration).Seconds()/rateDoublingInterval.Seconds())
+	current := p.getPeriod(periodIndex)
+	current.byteCount += pacedWriteBytes
+	doublings := max(0, (time.Since(current.startTime)-SteadyPacingDuration).Seconds()/rateDoublingInterval.Seconds())
 	if time.Since(p.lastForegroundTime) >= foregroundTimeout || doublings > maxRateDoublings {
 		return 0
 	}
-	p.limiter.SetLimit(rate.Limit(p.steadyRate * math.Exp2(doublings)))
-	return p.limiter.ReserveN(time.Now(), pacedWriteBytes).Delay()
+	current.limiter.SetLimit(rate.Limit(current.steadyRate * math.Exp2(doublings)))
+	return current.limiter.ReserveN(time.Now(), pacedWriteBytes).Delay()
 }
 
 func (c *connection) writeFrame(s *socket, encoded []byte) error {
-	isBackground := binary.LittleEndian.Uint64(encoded[callIDOffset:])&backgroundCallFlag != 0
+	callID := binary.LittleEndian.Uint64(encoded[callIDOffset:])
+	isBackground := callID&backgroundCallFlag != 0
 	for ; isBackground && len(encoded) > pacedWriteBytes; encoded = encoded[pacedWriteBytes:] {
-		syncutil.Sleep(c.ctx, c.transport.pacer.reserveWrite())
+		syncutil.Sleep(c.ctx, c.transport.pacer.reserveWrite(uint8(callID>>periodIndexShift)))
 		if _, err := s.stream.Write(encoded[:pacedWriteBytes]); err != nil {
 			return err
 		}

@@ -65,6 +65,9 @@ type Method struct {
 	Bulk bool
 	// Background calls are large, and no client waits for them. They have their own connections, and are paced.
 	Background bool
+
+	// periodIndex selects the pacer's period for a Background call.
+	periodIndex uint8
 }
 
 // Handler serves one call in its own goroutine. It owns request, and may keep
@@ -74,6 +77,13 @@ type Handler func(ctx context.Context, from uint64, request []byte) (reply []byt
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
 type Transport struct {
+	*endpoint
+	// scope is nil unless NewScope returned the Transport.
+	scope *scope
+}
+
+// endpoint is what a Transport shares with its scopes.
+type endpoint struct {
 	options        Options
 	metrics        metrics
 	pacer          *pacer
@@ -117,13 +127,13 @@ func New(options Options) (*Transport, error) {
 			options.TLS.ClientCAs = options.TLS.RootCAs // Never fall back to the system's roots for one direction only.
 		}
 	}
-	t := &Transport{
+	t := &Transport{endpoint: &endpoint{
 		options:             options,
 		pacer:               newPacer(),
 		warningLimiter:      rate.Sometimes{Interval: warningInterval},
 		controlHandlerBytes: semaphore.NewWeighted(maxHandlerBytes),
 		bulkHandlerBytes:    semaphore.NewWeighted(maxHandlerBytes),
-	}
+	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})
 	t.metrics = newMetrics(t)
@@ -150,7 +160,12 @@ func (t *Transport) Start() error {
 }
 
 // Close fails the pending calls, cancels the handlers and waits for them to return.
+// Closing a scope affects only its handlers.
 func (t *Transport) Close() error {
+	if t.scope != nil {
+		t.scope.close(&t.callHandlers)
+		return nil
+	}
 	t.mutex.Lock()
 	var err error
 	wasOpen := t.ctx.Err() == nil
@@ -214,7 +229,7 @@ func (t *Transport) IsReachable(to uint64) bool {
 
 // Handle registers the handler for calls of m. It panics if m already has one.
 func (t *Transport) Handle(m Method, handler Handler) {
-	registerHandler(&t.callHandlers, m, handler)
+	registerHandler(&t.callHandlers, t.scope.qualifyMethod(m), t.scope.bindHandler(handler))
 }
 
 // HandleMessage registers the handler for one-way messages of m. It runs in the
@@ -259,6 +274,7 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	m = t.scope.qualifyMethod(m)
 	if err := checkBodySize(SumLengths(parts)); err != nil {
 		return nil, fmt.Errorf("call %s: %w", m.Name, err)
 	}

@@ -18,8 +18,9 @@ const (
 	// So the estimate falls at once, and rises over about this many polls.
 	capacityHistoryLength = 4
 	// The limit may be exceeded by the updates of 1/burstsPerLifetime of a payload's lifetime, and at least by those of minBurstDuration.
-	burstsPerLifetime = 16
-	minBurstDuration  = time.Second / 4
+	burstsPerLifetime  = 16
+	minBurstDuration   = time.Second / 4
+	quotaBurstDuration = time.Second
 )
 
 // Limit is the rate of updates that the cluster can publish.
@@ -54,10 +55,25 @@ type limiter struct {
 	durations   [2]time.Duration
 	throughputs [2]float64
 
-	// excessCount is the bucket's level at drainTime, when the ledger had accepted acceptedCount updates.
+	bucket
+}
+
+// bucket has the level excessCount at drainTime, when the ledger had accepted acceptedCount updates.
+type bucket struct {
 	excessCount   float64
 	acceptedCount uint64
 	drainTime     time.Time
+}
+
+func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration) float64 {
+	burstCount := max(1, updatesPerSecond*burstDuration.Seconds())
+	// The count falls when a replica reloads its state, and jumps when it catches up.
+	b.excessCount += float64(acceptedCount) - float64(b.acceptedCount)
+	if elapsed := now.Sub(b.drainTime); elapsed > 0 {
+		b.excessCount -= updatesPerSecond * elapsed.Seconds()
+	}
+	b.excessCount, b.acceptedCount, b.drainTime = min(max(b.excessCount, 0), 3*burstCount), acceptedCount, now
+	return max(0, b.excessCount/burstCount-1)
 }
 
 func newLimiter(now time.Time) limiter {
@@ -116,13 +132,6 @@ func (l *limiter) computeLimit(now time.Time, acceptedCount uint64) Limit {
 	if timeRate := l.computeTimeRate(); timeRate < limit.UpdatesPerSecond {
 		limit = Limit{UpdatesPerSecond: timeRate, Cause: "publication is behind"}
 	}
-	burstCount := max(1, limit.UpdatesPerSecond*max(minBurstDuration, lifetime/burstsPerLifetime).Seconds())
-	// The count falls when a replica reloads its state, and jumps when it catches up.
-	l.excessCount += float64(acceptedCount) - float64(l.acceptedCount)
-	if elapsed := now.Sub(l.drainTime); elapsed > 0 {
-		l.excessCount -= limit.UpdatesPerSecond * elapsed.Seconds()
-	}
-	l.excessCount, l.acceptedCount, l.drainTime = min(max(l.excessCount, 0), 3*burstCount), acceptedCount, now
-	limit.Pressure = max(0, l.excessCount/burstCount-1)
+	limit.Pressure = l.computePressure(now, acceptedCount, limit.UpdatesPerSecond, max(minBurstDuration, lifetime/burstsPerLifetime))
 	return limit
 }

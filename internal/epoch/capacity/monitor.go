@@ -57,6 +57,7 @@ type Monitor struct {
 	// reports lacks the voters that did not answer the last poll, such as those of release 0.2.0.
 	reports map[uint64]*capacitypb.Report
 	limiter limiter
+	quota   bucket
 }
 
 // NewMonitor registers the peer handlers. The caller runs Run.
@@ -76,7 +77,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer following.Wait()
 	following.Go(func() { m.followEpochs(ctx) })
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
-		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace().LiveBytes)
+		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace())
 		m.reclaimFullDisk(ctx)
 		m.pollVoters(ctx)
 	}
@@ -173,6 +174,17 @@ func (m *Monitor) GetLimit() Limit {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.limiter.computeLimit(time.Now(), m.Ledger.GetView().Counters.Accepted)
+}
+
+// GetQuotaPressure is Limit.Pressure for the task's quota.
+func (m *Monitor) GetQuotaPressure() float64 {
+	state := m.Catalog.GetLoaded()
+	if state == nil || state.Settings.Quota.MaxUpdatesPerSecond == 0 {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.quota.computePressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.Settings.Quota.MaxUpdatesPerSecond, quotaBurstDuration)
 }
 
 // ChargeFailedUpload counts an upload that was not accepted, but may have left fragments. While one disk is full, the retries

@@ -1,10 +1,13 @@
 package capacity
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/segment"
 )
 
 const (
@@ -15,31 +18,97 @@ const (
 	clientRecordBytes = 100
 )
 
-// Reserve is the free space that each store leaves on the disk. The zero value is valid, and a Monitor keeps it current.
-type Reserve struct {
-	clientTableBytes, blobBytes atomic.Int64
+// Disk is the file system that the tasks of a node share. The zero value is valid.
+//
+// The space that no task needs for its ledger and its blobs is the payload pool, of which each task has an equal share.
+// A task's payloads leave free what every task needs to publish, and the unused part of the other tasks' shares.
+type Disk struct {
+	mutex    sync.RWMutex
+	reserves []*Reserve
 }
 
-// GetLedgerBytes returns what blobs leave free.
-func (r *Reserve) GetLedgerBytes() int64 { return baseReserveBytes + r.clientTableBytes.Load() }
+// AddTask returns the reserve of a new task. The caller calls Release.
+func (d *Disk) AddTask() *Reserve {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	reserve := &Reserve{disk: d}
+	d.reserves = append(d.reserves, reserve)
+	return reserve
+}
+
+func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, reserve := range d.reserves {
+		sum += getValue(reserve)
+	}
+	return sum
+}
+
+// Reserve is the free space that each store of one task leaves on the disk. A Monitor keeps it current.
+type Reserve struct {
+	disk                                                        *Disk
+	clientTableBytes, blobBytes, payloadBytes, unusedShareBytes atomic.Int64
+}
+
+// Release returns the task's space to the other tasks.
+func (r *Reserve) Release() {
+	r.disk.mutex.Lock()
+	defer r.disk.mutex.Unlock()
+	r.disk.reserves = slices.DeleteFunc(r.disk.reserves, func(other *Reserve) bool { return other == r })
+}
+
+// GetLedgerBytes returns what blobs leave free. A task that is being created or restored
+// has no acknowledged update to publish, so its blobs also leave free what the other tasks need.
+func (r *Reserve) GetLedgerBytes() int64 {
+	return r.sumReservedBytes(r.blobBytes.Load() == 0)
+}
 
 // GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
 func (r *Reserve) GetPublicationBytes() int64 {
-	return r.GetLedgerBytes() + r.blobBytes.Load()
+	return r.sumReservedBytes(true) + r.disk.sumTasks(func(task *Reserve) int64 {
+		if task == r {
+			return 0
+		}
+		return task.unusedShareBytes.Load()
+	})
+}
+
+func (r *Reserve) sumReservedBytes(includesBlobs bool) int64 {
+	return baseReserveBytes + r.disk.sumTasks(func(task *Reserve) int64 {
+		if includesBlobs {
+			return task.clientTableBytes.Load() + task.blobBytes.Load()
+		}
+		return task.clientTableBytes.Load()
+	})
 }
 
 // update reserves the blobs of the two epochs that can hold acknowledged updates. The second may use the space of the first one's payloads.
 // state is nil until the node has decoded a catalog.
-func (r *Reserve) update(view *ledger.View, state *catalog.State, payloadBytes int64) {
+func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segment.Space) {
 	r.clientTableBytes.Store(int64(view.Counters.Clients) * clientRecordBytes)
 	if state == nil {
 		return
 	}
+	payloadBytes := payloads.LiveBytes
 	if view.Control.Sealed != nil {
 		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, countUnpublishedUpdates(view)))
 	}
 	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
 	r.blobBytes.Store(epochBytes + max(0, epochBytes-payloadBytes))
+	r.payloadBytes.Store(payloads.LiveBytes + payloads.GarbageBytes)
+	r.disk.dividePool(payloads.AvailableBytes - r.sumReservedBytes(true))
+}
+
+// dividePool sets the shares of the tasks that have a model, given the bytes of the pool that are free.
+func (d *Disk) dividePool(freeBytes int64) {
+	poolBytes := freeBytes + d.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	active := slices.DeleteFunc(slices.Clone(d.reserves), func(task *Reserve) bool { return task.blobBytes.Load() == 0 })
+	for _, task := range active {
+		task.unusedShareBytes.Store(max(0, poolBytes/int64(len(active))-task.payloadBytes.Load()))
+	}
 }
 
 func countUnpublishedUpdates(view *ledger.View) uint64 {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -122,21 +123,34 @@ func (c *Coordinator) checkUploadCapacity(clientID string) error {
 		return c.newOverloadProblem("publication is stalled")
 	}
 	limit := c.Capacity.GetLimit()
-	return c.checkPressure(clientID, limit.Pressure, limit.Cause)
+	return cmp.Or(c.checkQuota(clientID), c.checkPressure(clientID, limit.Pressure, limit.Cause))
+}
+
+// checkQuota refuses with status 429, since every other node would refuse too.
+func (c *Coordinator) checkQuota(clientID string) error {
+	isShed, err := c.isClientShed(clientID, c.Capacity.GetQuotaPressure())
+	if isShed {
+		c.quotaRefusals.Inc()
+		return api.NewProblem(api.CodeRateLimited, "task %q exceeds its setting quota.max_updates_per_second", c.TaskName)
+	}
+	return err
 }
 
 func (c *Coordinator) checkPressure(clientID string, pressure float64, cause string) error {
-	if pressure == 0 {
-		return nil
+	isShed, err := c.isClientShed(clientID, pressure)
+	if isShed {
+		return c.newOverloadProblem(cause)
 	}
-	if pressure <= 1 {
-		view := c.Ledger.GetView()
-		client, err := view.ReadClient(c.Ledger.Replica, computeClientKey(clientID))
-		if err != nil || float64(view.ComputeBalance(client)) >= pressure*grouping.BalanceOne {
-			return err
-		}
+	return err
+}
+
+func (c *Coordinator) isClientShed(clientID string, pressure float64) (bool, error) {
+	if pressure == 0 || pressure > 1 {
+		return pressure > 1, nil
 	}
-	return c.newOverloadProblem(cause)
+	view := c.Ledger.GetView()
+	client, err := view.ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	return err == nil && float64(view.ComputeBalance(client)) < pressure*grouping.BalanceOne, err
 }
 
 func (c *Coordinator) newOverloadProblem(cause string) error {

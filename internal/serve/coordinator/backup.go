@@ -18,19 +18,19 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 	return backup.Write(ctx, c.Ledger, c.Catalog, output)
 }
 
-// Restore loads a backup into a cluster that has no task, and returns the restore event.
+// Restore loads a backup into a task that has no model, and returns the restore event.
 func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, error) {
 	view, err := c.readView(ctx)
 	if err != nil {
 		return api.Event{}, err
 	}
 	if view.HasTask() {
-		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "the cluster trains task %s; a restore needs a cluster with no task", view.Control.Task.Id)
+		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "task %q exists with ID %s; a restore needs an unused task name", c.TaskName, view.Control.Task.Id)
 	}
 	if err := c.requireUpgradedVoters(ctx); err != nil {
 		return api.Event{}, err
 	}
-	switch sequence, err := backup.Restore(ctx, c.Ledger, c.Catalog, input, c.Now()); {
+	switch sequence, err := backup.Restore(ctx, c.Ledger, c.Catalog, c.TaskName, input, c.Now()); {
 	case errors.Is(err, backup.ErrInvalid):
 		return api.Event{}, api.NewProblem(api.CodeMalformedBody, "%v", err)
 	case errors.Is(err, ledger.ErrRejected):

@@ -37,8 +37,8 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	if client.Blocked {
-		return api.CheckInReply{}, newBlockedProblem()
+	if err := c.checkBlock(request.ClientID, client); err != nil {
+		return api.CheckInReply{}, err
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
 	locale, err := normalizeLocale(request.Locale)
@@ -151,4 +151,15 @@ func (c *Coordinator) readGroup(ctx context.Context, id uint64) (*catalog.State,
 		return nil, nil, api.NewProblem(api.CodeGroupNotFound, "group %d does not exist", id)
 	}
 	return state, group, nil
+}
+
+// checkBlock refuses a blocked client. One that was blocked before this task existed gets no ticket, so it cannot upload.
+func (c *Coordinator) checkBlock(clientID string, client *ledgerpb.Client) (err error) {
+	if !client.Blocked && c.TaskName != api.DefaultTaskName {
+		client, err = c.DefaultLedger.GetView().ReadClient(c.DefaultLedger.Replica, computeClientKey(clientID))
+	}
+	if client.Blocked {
+		return newBlockedProblem()
+	}
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -36,28 +37,32 @@ const (
 type Options struct {
 	ClusterID      string
 	NodeID         uint64
+	TaskName       string
 	TicketKeys     ticket.Keys
 	TicketLifetime time.Duration
 	// Grouping becomes the cluster's setting if this node creates the task.
 	Grouping grouping.Config
 	// Now is the wall clock. Only ticket expiry and the numbering after a restore depend on it.
-	Now        func() time.Time
-	Ledger     *replicated.Ledger
-	Catalog    *catalog.Store
-	Capacity   *capacity.Monitor
-	Payloads   *payload.Store
-	Epochs     *epoch.Runner
-	Transport  *transport.Transport
-	Registerer prometheus.Registerer
+	Now    func() time.Time
+	Ledger *replicated.Ledger
+	// DefaultLedger is that of the default task, which also records the blocks that precede this task.
+	DefaultLedger *replicated.Ledger
+	Catalog       *catalog.Store
+	Capacity      *capacity.Monitor
+	Payloads      *payload.Store
+	Epochs        *epoch.Runner
+	Transport     *transport.Transport
+	Registerer    prometheus.Registerer
 }
 
-// Coordinator serves the requests that reach this node.
+// Coordinator serves the requests for one task that reach this node.
 type Coordinator struct {
 	Options
 	// collectorSlot is held by the proposer that reads acceptQueue. Waiting for a mutex would stop the clock of synctest.
 	collectorSlot chan struct{}
 	attempts      attemptGenerator
 	acceptQueue   chan *pendingAccept
+	quotaRefusals prometheus.Counter
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
 	requestsInFlight, requestLoad atomic.Int64
 	isDraining                    atomic.Bool
@@ -71,6 +76,9 @@ type Coordinator struct {
 func New(options Options) *Coordinator {
 	coordinator := &Coordinator{Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
 	coordinator.quorum.Store(new(context.Background()))
+	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "acfl_quota_refusals_total", Help: "Uploads that this node refused because the task exceeded its quota.",
+	})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator
 }
@@ -113,9 +121,14 @@ func (c *Coordinator) readView(ctx context.Context) (*ledger.View, error) {
 func (c *Coordinator) readTaskView(ctx context.Context) (*ledger.View, error) {
 	view, err := c.readView(ctx)
 	if err == nil && !view.HasTask() {
-		return nil, api.NewProblem(api.CodeTaskNotFound, "the cluster has no task; create one with PUT /v1/task")
+		return nil, NewTaskNotFoundProblem(c.TaskName)
 	}
 	return view, err
+}
+
+// NewTaskNotFoundProblem returns the refusal of a request for a task that does not exist, or has no model yet.
+func NewTaskNotFoundProblem(name string) error {
+	return api.NewProblem(api.CodeTaskNotFound, "the cluster has no task %q; create it with PUT %s/v1/task", name, api.FormatTaskURL("", name))
 }
 
 // readState returns a catalog that is at least as new as any that a node served before the call (P3).

@@ -115,7 +115,7 @@ func (c *Coordinator) Flush(ctx context.Context, request api.FlushRequest) (api.
 	return api.FlushReply{Version: view.Catalog.Version}, nil
 }
 
-// SetClientBlocked makes the cluster refuse, or again serve, a client's check-ins and uploads.
+// SetClientBlocked makes the task refuse, or again serve, a client's check-ins and uploads.
 func (c *Coordinator) SetClientBlocked(ctx context.Context, clientID string, blocked bool) error {
 	action := ledgerpb.ChangeClient_ACTION_UNBLOCK
 	if blocked {
@@ -124,8 +124,14 @@ func (c *Coordinator) SetClientBlocked(ctx context.Context, clientID string, blo
 	return c.changeClient(ctx, clientID, action)
 }
 
-// EraseClient removes all that the cluster holds of a client, except what deduplication needs.
+// EraseClient removes all that the task holds of a client, except what deduplication needs.
 func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
+	if view, err := c.readView(ctx); err != nil || !view.HasTask() {
+		return err
+	}
+	if err := c.requireFormat(ledger.Format3, "an erasure"); err != nil {
+		return err
+	}
 	if err := c.changeClient(ctx, clientID, ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
 		return err
 	}
@@ -141,10 +147,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 func (c *Coordinator) changeClient(ctx context.Context, clientID string, action ledgerpb.ChangeClient_Action) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if _, err := c.readTaskView(ctx); err != nil {
-		return err
-	}
-	if err := c.requireFormat(ledger.Format3, "an erasure"); err != nil && action == ledgerpb.ChangeClient_ACTION_ERASE {
+	if _, err := c.readView(ctx); err != nil {
 		return err
 	}
 	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: computeClientKey(clientID), Action: action}

@@ -127,14 +127,14 @@ func convertEvent(view *ledger.View, record *ledgerpb.Event) api.Event {
 	return event
 }
 
-// GetSettings returns the cluster-wide settings.
+// GetSettings returns the task's settings.
 func (c *Coordinator) GetSettings(ctx context.Context) (api.Settings, error) {
 	state, err := c.readState(ctx)
 	if err != nil {
 		return api.Settings{}, err
 	}
 	groupingSettings, err := json.Marshal(state.Settings.Grouping)
-	return api.Settings{ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings}, err
+	return api.Settings{ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings, Quota: state.Settings.Quota}, err
 }
 
 // GetStatus returns this node's local state. It needs no quorum.

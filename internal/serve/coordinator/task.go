@@ -82,8 +82,8 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, 
 			return api.Task{}, false, err
 		}
 		if existing := view.Control.Task; existing != nil {
-			if existing.Id != definition.ID {
-				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "the cluster trains task %s, and the body defines task %s", existing.Id, definition.ID)
+			if existingID := catalog.GetDefinitionID(existing); existingID != definition.ID {
+				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q has the definition %s, and the body has %s; another model needs another task name", c.TaskName, existingID, definition.ID)
 			}
 			description, err := c.GetTask(ctx)
 			return description, false, err
@@ -121,6 +121,7 @@ func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, defini
 		Task:       batch.AddTask(definition.ID, body),
 		Catalog:    initial,
 	}
+	catalog.BindTask(create.Task, c.TaskName)
 	if err := c.Catalog.Replicate(ctx, &batch, initial.Version, view.Control.Voters); err != nil {
 		return err
 	}

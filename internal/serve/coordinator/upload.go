@@ -53,6 +53,12 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 			return api.Receipt{}, refusal
 		}
 	}
+	// Any number of uploads can have been admitted while this one's body was arriving.
+	if c.Capacity.GetQuotaPressure() > 1 {
+		if err := c.checkQuota(request.ClientID); err != nil {
+			return api.Receipt{}, err
+		}
+	}
 	if verdict, err = c.commitUpload(ctx, request, update, observation); err != nil {
 		return api.Receipt{}, err
 	}

@@ -95,7 +95,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
 	serverOptions.RecordReplyBytes = running.RecordReplyBytes
-	httpServer, err := server.New(running.Coordinator, serverOptions)
+	httpServer, err := server.New(running, serverOptions)
 	if err != nil {
 		return err
 	}

@@ -50,9 +50,12 @@ func (n *Node) canCatchUp() bool {
 }
 
 func (n *Node) prepareToServe(ctx context.Context) error {
-	view, err := n.ledger.ReadView(ctx)
-	if err == nil && view.HasTask() {
-		err = n.catalog.PrepareVersion(ctx, view)
+	return cmp.Or(n.runOnAllTasks(ctx, (*runningTask).prepareVersion), n.CheckReady())
+}
+
+func (t *runningTask) prepareVersion(ctx context.Context) error {
+	if view := t.ledger.GetView(); view.HasTask() {
+		return t.catalog.PrepareVersion(ctx, view)
 	}
-	return cmp.Or(err, n.Coordinator.CheckReady())
+	return nil
 }

@@ -13,20 +13,20 @@ var methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
 
 // prepareToVote returns once the cluster no longer depends on anything that this node's previous disk held.
 func (n *Node) prepareToVote(ctx context.Context) error {
-	if err := n.publishEarlierPayloads(ctx); err != nil {
+	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}
-	return n.ensureBlobs(ctx)
+	return n.runOnAllTasks(ctx, (*runningTask).ensureBlobs)
 }
 
 // publishEarlierPayloads returns once every payload that was replicated before the call is published or fenced.
-func (n *Node) publishEarlierPayloads(ctx context.Context) error {
-	view, err := n.ledger.ReadView(ctx)
+func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
 	if err != nil || !view.HasTask() {
 		return err
 	}
 	for lastEpoch := view.GetOpenEpoch() + ledger.StampWindow; view.Catalog.Version < lastEpoch; {
-		if view, err = n.ledger.Flush(ctx, 0); err != nil {
+		if view, err = t.ledger.Flush(ctx, 0); err != nil {
 			return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
 		}
 	}
@@ -34,28 +34,36 @@ func (n *Node) publishEarlierPayloads(ctx context.Context) error {
 }
 
 // ensureBlobs returns once this node holds every blob of a current catalog.
-func (n *Node) ensureBlobs(ctx context.Context) error {
-	view, err := n.ledger.ReadView(ctx)
+func (t *runningTask) ensureBlobs(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
 	if err != nil {
 		return err
 	}
-	return n.catalog.EnsureBlobs(ctx, view)
+	return t.catalog.EnsureBlobs(ctx, view)
 }
 
 // prepareToReconfigure returns once no data depends on holders that were counted in an earlier membership:
 // all earlier payloads are published, and a majority of the present voters hold every blob.
 // Any such majority overlaps every majority after one more change.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
-	if err := n.publishEarlierPayloads(ctx); err != nil {
+	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}
+	if err := n.callMajority(ctx, methodEnsureBlobs); err != nil {
+		return fmt.Errorf("no majority holds every blob: %w", err)
+	}
+	return nil
+}
+
+// callMajority calls method on every voter, and returns once it has succeeded on a majority.
+func (n *Node) callMajority(ctx context.Context, method transport.Method) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	voters := n.ledger.GetView().Control.Voters
 	results := make(chan error, len(voters))
 	for _, voter := range voters {
 		go func() {
-			_, err := n.transport.Call(ctx, voter, methodEnsureBlobs, nil)
+			_, err := n.transport.Call(ctx, voter, method, nil)
 			results <- err
 		}()
 	}
@@ -68,9 +76,9 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("no majority holds every blob: %w", errors.Join(errs...))
+	return fmt.Errorf("%s failed on %d of %d voters: %w", method.Name, len(errs), len(voters), errors.Join(errs...))
 }
 
 func (n *Node) handleEnsureBlobs(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
-	return nil, n.ensureBlobs(ctx)
+	return nil, n.runOnAllTasks(ctx, (*runningTask).ensureBlobs)
 }

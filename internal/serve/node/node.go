@@ -10,24 +10,23 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
-	"github.com/acfl/acfl/internal/epoch"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"
-	"github.com/acfl/acfl/internal/storage/blob"
-	"github.com/acfl/acfl/internal/storage/catalog"
-	"github.com/acfl/acfl/internal/storage/payload"
-	"github.com/acfl/acfl/internal/storage/sample"
 )
 
 // The subdirectories of the data directory.
@@ -36,6 +35,8 @@ const (
 	payloadDirectory = "payloads"
 	blobDirectory    = "blobs"
 	sampleDirectory  = "samples"
+	// tasksDirectory has a directory NUMBER-NAME for each named task, with the three subdirectories above.
+	tasksDirectory = "tasks"
 )
 
 // Options configure a node.
@@ -91,15 +92,20 @@ func Format(options Options) error {
 	return consensus.Format(options.FS, options.getPath(ledgerDirectory), options.ClusterID, options.NodeID, members)
 }
 
-// Node is a running node.
+// Node is a running node. Its tasks share the transport, the consensus replica and the disk.
 type Node struct {
+	// Coordinator and ledger are those of the default task.
 	Coordinator *coordinator.Coordinator
+	ledger      *replicated.Ledger
 
-	transport *transport.Transport
-	ledger    *replicated.Ledger
-	catalog   *catalog.Store
-	// closers are in the order of opening.
-	closers []func() error
+	components
+	options     Options
+	transport   *transport.Transport
+	disk        capacity.Disk
+	defaultTask *runningTask
+	// namedTasks is replaced by the holder of reconciling, and never modified.
+	namedTasks  atomic.Pointer[[]*runningTask]
+	reconciling *semaphore.Weighted
 }
 
 // Start opens the data directory and joins the cluster in the background.
@@ -108,7 +114,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{}
+	node := &Node{options: options, reconciling: semaphore.NewWeighted(1)}
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
@@ -135,72 +141,31 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("open the ledger: %w", err)
 	}
 	n.closers = append(n.closers, n.ledger.Replica.Close)
-	reserve := &capacity.Reserve{}
-	payloads, err := payload.Open(payload.Options{
-		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
-		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
-		GetReservedBytes: reserve.GetPublicationBytes,
-		GetLeader:        func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
-	})
+	defaultTask, err := n.openTask(&ledgerpb.NamedTask{Number: ledger.DefaultTaskNumber, Name: api.DefaultTaskName})
 	if err != nil {
-		return fmt.Errorf("open the payload store: %w", err)
+		return err
 	}
-	n.closers = append(n.closers, payloads.Close)
-	blobs, err := blob.Open(blob.Options{
-		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
-		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
-		CheckRepairSpace: payloads.CheckWritable,
-		Transport:        n.transport, Logger: o.Logger, Registerer: o.Registerer,
-	})
-	if err != nil {
-		return fmt.Errorf("open the blob store: %w", err)
-	}
-	n.closers = append(n.closers, blobs.Close, n.transport.Close)
-
-	n.catalog = catalog.NewStore(n.ledger, blobs, payloads, o.Logger)
-	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
-	if err := samples.Load(); err != nil {
-		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)
-	}
-	monitor := capacity.NewMonitor(capacity.Options{
-		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Blobs: blobs, Reserve: reserve,
-		Transport: n.transport, Registerer: o.Registerer,
-	})
-	epochs := epoch.NewRunner(epoch.Options{
-		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Samples: samples,
-		Capacity: monitor, Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
-	})
-	n.Coordinator = coordinator.New(coordinator.Options{
-		ClusterID: o.ClusterID, NodeID: o.NodeID, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
-		Grouping: o.Grouping, Now: o.Now, Ledger: n.ledger, Catalog: n.catalog, Payloads: payloads, Epochs: epochs,
-		Capacity: monitor, Transport: n.transport, Registerer: o.Registerer,
-	})
+	n.defaultTask, n.Coordinator = defaultTask, defaultTask.coordinator
+	n.namedTasks.Store(&[]*runningTask{})
+	n.closers = append(n.closers, n.closeTasks)
+	o.Registerer.MustRegister(namedTaskCollector{n})
 	n.transport.Handle(methodEnsureBlobs, n.handleEnsureBlobs)
+	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
+	if err := n.reconcileTasks(context.Background()); err != nil {
+		o.Logger.Error(reconcileFailureMessage, "error", err)
+	}
 	if err := n.transport.Start(); err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, n.Coordinator.Run)
+	n.runInBackground(n.followTaskList)
 	return nil
-}
-
-func (n *Node) runInBackground(loops ...func(context.Context)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	for _, loop := range loops {
-		running.Go(func() { loop(ctx) })
-	}
-	n.closers = append(n.closers, func() error {
-		cancel()
-		running.Wait()
-		return nil
-	})
 }
 
 // Drain prepares a shutdown: it finishes the requests in progress, hands over the leadership, and publishes
 // this node's updates so that no other node has to fetch them. The cluster loses nothing if it fails.
 func (n *Node) Drain(ctx context.Context) error {
-	if err := n.Coordinator.Drain(ctx); err != nil {
+	if err := runOnTasks(ctx, n.listOpenTasks(), (*runningTask).finishRequests); err != nil {
 		return err
 	}
 	if n.ledger.Replica.GetStatus().LeaderID == 0 {
@@ -209,11 +174,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	if err := n.ledger.Replica.TransferLeadership(ctx); err != nil {
 		return fmt.Errorf("transfer leadership: %w", err)
 	}
-	if counters := n.ledger.GetView().Counters; counters.Accepted == counters.Applied+counters.Discarded {
-		return nil
-	}
-	_, err := n.ledger.Flush(ctx, 0)
-	return err
+	return runOnTasks(ctx, n.listOpenTasks(), (*runningTask).publishAcceptedUpdates)
 }
 
 // RecordReplyBytes counts a reply to a client towards the load that decides how the node batches its peer traffic.
@@ -227,11 +188,4 @@ func (n *Node) Failed() <-chan error {
 }
 
 // Close stops the node.
-func (n *Node) Close() error {
-	var errs []error
-	for _, closeComponent := range slices.Backward(n.closers) {
-		errs = append(errs, closeComponent())
-	}
-	n.closers = nil
-	return errors.Join(errs...)
-}
+func (n *Node) Close() error { return n.closeComponents() }

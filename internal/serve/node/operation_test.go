@@ -82,7 +82,7 @@ func TestLaggingNodeLoadsTheCatalogOfTheGivenView(t *testing.T) {
 		c.flushEpoch(2)
 		// A replica that reopens its store after a read also has a state older than the view.
 		view := c.nodes[2].ledger.GetView()
-		state, err := c.nodes[1].catalog.Load(c.ctx, view)
+		state, err := c.nodes[1].defaultTask.catalog.Load(c.ctx, view)
 		require.NoError(c, err)
 		if state.GetVersion() < view.Catalog.Version {
 			c.Errorf("Load returned version %d, expected at least %d", state.GetVersion(), view.Catalog.Version)

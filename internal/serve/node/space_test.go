@@ -191,8 +191,8 @@ func TestRepairLeavesTheSpaceForPublicationFree(t *testing.T) {
 		reserve := c.getCoordinator(full).Capacity.Reserve
 		c.setFreeBytes(full, reserve.GetPublicationBytes()-1)
 		c.areBlobsFailing[full].Store(false)
-		require.ErrorContains(c, c.nodes[full].ensureBlobs(c.ctx), "the payload store must leave")
+		require.ErrorContains(c, c.nodes[full].defaultTask.ensureBlobs(c.ctx), "the payload store must leave")
 		c.setFreeBytes(full, 2*reserve.GetPublicationBytes())
-		require.NoError(c, c.nodes[full].ensureBlobs(c.ctx))
+		require.NoError(c, c.nodes[full].defaultTask.ensureBlobs(c.ctx))
 	})
 }

@@ -32,7 +32,7 @@ func (e *exchange) handleBody(budget *bodyBudget, maxBytes int64, handle func(bo
 	if err := e.controller.SetReadDeadline(e.computeDeadline(capacityLimit)); err != nil {
 		return err
 	}
-	r := budget.openReservation(func() {
+	r := budget.openReservation(e.taskName, func() {
 		// This fails only on a closed connection, where the read fails too.
 		_ = e.controller.SetReadDeadline(time.Unix(1, 0))
 	})

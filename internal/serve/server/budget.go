@@ -23,17 +23,25 @@ const (
 // A complete body is never evicted, and counts until its reply. journal/admission.md has the measurements.
 type bodyBudget struct {
 	limitBytes int64
+	// guaranteedBytes are granted to each task even beyond limitBytes, so that no task can lock out another.
+	guaranteedBytes int64
 
 	mutex             sync.Mutex
 	usedBytes         int64
-	preallocatedBytes int64     // the part of usedBytes in exact-size buffers of incomplete bodies
-	incomplete        list.List // of *reservation, oldest first
+	taskBytes         map[string]int64 // the parts of usedBytes, by task name
+	preallocatedBytes int64            // the part of usedBytes in exact-size buffers of incomplete bodies
+	incomplete        list.List        // of *reservation, oldest first
 	evictionCount     int64
+}
+
+func newBodyBudget(limitBytes, guaranteedBytes int64) *bodyBudget {
+	return &bodyBudget{limitBytes: limitBytes, guaranteedBytes: guaranteedBytes, taskBytes: map[string]int64{}}
 }
 
 // reservation is one body's part of a budget. The budget's mutex guards its fields.
 type reservation struct {
 	budget    *bodyBudget
+	taskName  string
 	start     time.Time
 	interrupt func()
 	// element is nil once the body is complete or evicted.
@@ -45,8 +53,8 @@ type reservation struct {
 
 // openReservation starts an empty reservation. interrupt must make a blocked read of the body fail;
 // it is never called after finishReading.
-func (b *bodyBudget) openReservation(interrupt func()) *reservation {
-	r := &reservation{budget: b, start: time.Now(), interrupt: interrupt}
+func (b *bodyBudget) openReservation(taskName string, interrupt func()) *reservation {
+	r := &reservation{budget: b, taskName: taskName, start: time.Now(), interrupt: interrupt}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	r.element = b.incomplete.PushBack(r)
@@ -81,7 +89,7 @@ func (r *reservation) growBytes(byteCount int64) bool {
 	if r.evicted {
 		return false
 	}
-	for b.usedBytes-r.byteCount+byteCount > b.limitBytes {
+	for b.usedBytes-r.byteCount+byteCount > b.limitBytes && b.taskBytes[r.taskName]-r.byteCount+byteCount > b.guaranteedBytes {
 		oldest := b.incomplete.Front().Value.(*reservation)
 		if oldest == r || time.Since(oldest.start) < evictionAge {
 			return false
@@ -114,6 +122,9 @@ func (r *reservation) releaseBytes() {
 
 func (r *reservation) resizeLocked(byteCount int64) {
 	r.budget.usedBytes += byteCount - r.byteCount
+	if r.budget.taskBytes[r.taskName] += byteCount - r.byteCount; r.budget.taskBytes[r.taskName] == 0 {
+		delete(r.budget.taskBytes, r.taskName)
+	}
 	r.byteCount = byteCount
 }
 

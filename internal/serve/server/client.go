@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Server) getTask(e *exchange) error {
-	return e.writeResult(s.coordinator.GetTask(e.ctx))
+	return e.writeResult(e.coordinator.GetTask(e.ctx))
 }
 
 func (s *Server) checkIn(e *exchange) (err error) {
@@ -25,7 +25,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if request.IsEvaluator, err = e.parseEvaluateHeader(); err != nil {
 		return err
 	}
-	maxBytes, err := s.coordinator.AdmitCheckIn(e.ctx, e.clientID)
+	maxBytes, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	// The download comes after handleBody, so that a slow reader holds none of the budget.
 	err = e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
 		request.Body = body
-		reply, err = s.coordinator.CheckIn(e.ctx, request)
+		reply, err = e.coordinator.CheckIn(e.ctx, request)
 		return err
 	})
 	if err != nil {
@@ -63,13 +63,13 @@ func (s *Server) uploadUpdate(e *exchange) error {
 	if count, err := strconv.ParseUint(e.request.Header.Get(api.HeaderExampleCount), 10, 32); err == nil {
 		request.ExampleCount = uint32(count)
 	}
-	maxBytes, err := s.coordinator.AdmitUpload(e.ctx, e.clientID, sequence)
+	maxBytes, err := e.coordinator.AdmitUpload(e.ctx, e.clientID, sequence)
 	if err != nil {
 		return err
 	}
 	return e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
 		request.Body = body
-		receipt, err := s.coordinator.Upload(e.ctx, request)
+		receipt, err := e.coordinator.Upload(e.ctx, request)
 		if err == nil && receipt.IsEvaluationRequested {
 			e.Header().Set(api.HeaderEvaluate, api.EvaluateOffer)
 		}
@@ -78,5 +78,5 @@ func (s *Server) uploadUpdate(e *exchange) error {
 }
 
 func (s *Server) getLatestReceipt(e *exchange) error {
-	return e.writeResult(s.coordinator.GetLatestReceipt(e.ctx, e.clientID))
+	return e.writeResult(e.coordinator.GetLatestReceipt(e.ctx, e.clientID))
 }

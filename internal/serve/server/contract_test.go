@@ -74,7 +74,7 @@ func TestEveryRouteEnforcesItsSpecifiedRoles(t *testing.T) {
 		if len(operation.Security) == 0 {
 			continue
 		}
-		target := strings.NewReplacer("{client_id}", "alice", "{id}", "1", "{sequence}", "1").Replace(pattern)
+		target := strings.NewReplacer("{client_id}", "alice", "{id}", "1", "{name}", "a", "{sequence}", "1").Replace(pattern)
 		f.requireCode(f.sendRequest(target, nil), api.CodeUnauthenticated)
 		f.requireCode(f.sendRequest(target, nil, "Authorization", "Bearer unknown"), api.CodeUnauthenticated)
 		for role, token := range tokens {
@@ -95,7 +95,7 @@ func TestOpenAPISchemasMatchTheWireTypes(t *testing.T) {
 	schemas := readSpecification(t).Components.Schemas
 	for _, value := range []any{
 		api.Problem{}, api.TaskOptions{}, api.Task{}, api.TensorSchema{}, api.Limits{}, api.Receipt{}, api.GroupList{}, api.Group{}, api.Checkpoint{},
-		api.GroupLabel{}, api.GroupHistory{}, api.GroupSample{}, api.EvaluationReport{}, api.Release{}, api.Trial{},
+		api.GroupLabel{}, api.GroupHistory{}, api.GroupSample{}, api.EvaluationReport{}, api.Release{}, api.Trial{}, api.TaskList{}, api.TaskSummary{}, api.Quota{},
 		api.EventList{}, api.Event{}, api.Operation{}, api.Settings{}, api.FlushRequest{}, api.FlushReply{}, api.Status{}, api.Member{},
 	} {
 		wireType := reflect.TypeOf(value)

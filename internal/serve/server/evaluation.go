@@ -27,7 +27,7 @@ func (e *exchange) setEvaluationHeaders(request api.EvaluationRequest) {
 
 // reportEvaluation is shed like a check-in, since another client can report instead.
 func (s *Server) reportEvaluation(e *exchange) error {
-	if _, err := s.coordinator.AdmitCheckIn(e.ctx, e.clientID); err != nil {
+	if _, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID); err != nil {
 		return err
 	}
 	return e.handleBody(s.clientBodies, api.MaxEvaluationReportBytes, func(body []byte) error {
@@ -35,6 +35,6 @@ func (s *Server) reportEvaluation(e *exchange) error {
 		if err := decodeJSON(body, &report); err != nil {
 			return err
 		}
-		return e.writeNoContent(s.coordinator.ReportEvaluation(e.ctx, e.clientID, report))
+		return e.writeNoContent(e.coordinator.ReportEvaluation(e.ctx, e.clientID, report))
 	})
 }

@@ -31,9 +31,12 @@ type exchange struct {
 	controller *http.ResponseController
 	limits     *config.Limits
 
-	clientID   string
-	isOperator bool
-	body       bodyState
+	taskName string
+	// coordinator is that of the task. It is nil in a route that needs no token, or may create the task.
+	coordinator Coordinator
+	clientID    string
+	isOperator  bool
+	body        bodyState
 	// replyDeadline, if set, bounds all writes of a body of known length together.
 	replyDeadline           time.Time
 	readBytes, writtenBytes int
@@ -52,6 +55,7 @@ func newExchange(writer http.ResponseWriter, request *http.Request, limits *conf
 		ctx:             request.Context(),
 		controller:      http.NewResponseController(writer),
 		limits:          limits,
+		taskName:        cmp.Or(request.PathValue(taskNameKey), api.DefaultTaskName),
 		processingStart: time.Now(),
 	}
 }

@@ -86,8 +86,22 @@ func (f *fakeCoordinator) WriteBackup(_ context.Context, writer io.Writer) error
 	return f.backup(writer)
 }
 
-func (f *fakeCoordinator) Restore(_ context.Context, reader io.Reader) (api.Event, error) {
-	return api.Event{}, f.restore(reader)
+// fakeTaskSet serves every task name with one coordinator.
+type fakeTaskSet struct {
+	TaskSet
+	coordinator Coordinator
+}
+
+func (f fakeTaskSet) UseTask(ctx context.Context, _ string, use func(context.Context, Coordinator) error) error {
+	return use(ctx, f.coordinator)
+}
+
+func (f fakeTaskSet) ShedCheckIn(string) error {
+	return f.coordinator.(interface{ ShedCheckIn() error }).ShedCheckIn()
+}
+
+func (f fakeTaskSet) RestoreTask(_ context.Context, _ string, reader io.Reader) (api.Event, error) {
+	return api.Event{}, f.coordinator.(*fakeCoordinator).restore(reader)
 }
 
 type fixture struct {
@@ -102,7 +116,7 @@ func startServer(t *testing.T, coordinator Coordinator, configure func(*Options)
 	if configure != nil {
 		configure(&options)
 	}
-	server, err := New(coordinator, options)
+	server, err := New(fakeTaskSet{coordinator: coordinator}, options)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -53,7 +53,7 @@ func (s *Server) buildDownload(e *exchange, model api.Model, hasFrozen bool) (do
 	if !hasFrozen || model.IsPacked {
 		return download{model, [][]byte{model.Body}}, nil
 	}
-	parts, err := s.coordinator.AddFrozenTensors(e.ctx, model.Body)
+	parts, err := e.coordinator.AddFrozenTensors(e.ctx, model.Body)
 	if len(parts) > 1 {
 		model.ETag, model.Location = strings.TrimSuffix(model.ETag, `"`)+`+frozen"`, ""
 	}
@@ -75,7 +75,7 @@ func (s *Server) getReference(e *exchange) error {
 		return api.NewProblem(api.CodeInvalidRequest, "form must be compact or absent, got %.40q", form)
 	}
 	isCompact := form != ""
-	model, err := s.coordinator.GetReference(e.ctx, isCompact)
+	model, err := e.coordinator.GetReference(e.ctx, isCompact)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *Server) getReference(e *exchange) error {
 }
 
 func (s *Server) getFrozenTensors(e *exchange) error {
-	description, err := s.coordinator.GetTask(e.ctx)
+	description, err := e.coordinator.GetTask(e.ctx)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *Server) getFrozenTensors(e *exchange) error {
 }
 
 func (s *Server) getNamedModel(e *exchange) error {
-	model, err := s.coordinator.GetNamedModel(e.ctx, e.request.PathValue("name"), e.request.URL.Query().Get("base"))
+	model, err := e.coordinator.GetNamedModel(e.ctx, e.request.PathValue("name"), e.request.URL.Query().Get("base"))
 	if err != nil {
 		return err
 	}
@@ -108,16 +108,16 @@ func (s *Server) getGroupModel(e *exchange) error {
 		return err
 	}
 	return s.serveGroupModel(e, func(group uint64) (api.Model, error) {
-		return s.coordinator.GetGroupModel(e.ctx, group, encoding)
+		return e.coordinator.GetGroupModel(e.ctx, group, encoding)
 	})
 }
 
 func (s *Server) getWorkingModel(e *exchange) error {
-	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return s.coordinator.GetWorkingModel(e.ctx, group) })
+	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return e.coordinator.GetWorkingModel(e.ctx, group) })
 }
 
 func (s *Server) getCandidateModel(e *exchange) error {
-	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return s.coordinator.GetCandidateModel(e.ctx, group) })
+	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return e.coordinator.GetCandidateModel(e.ctx, group) })
 }
 
 // serveGroupModel replies with the model of group {id}, or redirects to the same endpoint of its successor.
@@ -144,7 +144,7 @@ func (s *Server) serveGroupModel(e *exchange, getModel func(group uint64) (api.M
 
 func (e *exchange) writeRedirect(status int, location string) {
 	e.Header().Set("Cache-Control", mutableCacheControl)
-	e.Header().Set("Location", location)
+	e.Header().Set("Location", api.FormatTaskURL("", e.taskName)+location)
 	e.WriteHeader(status)
 }
 

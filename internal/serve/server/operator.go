@@ -35,7 +35,7 @@ func decodeJSON(body []byte, document any) error {
 
 func (s *Server) createTask(e *exchange) error {
 	return e.handleBody(s.operatorBodies, task.MaxTaskBytes, func(body []byte) error {
-		created, isNew, err := s.coordinator.CreateTask(e.ctx, body)
+		created, isNew, err := s.tasks.CreateTask(e.ctx, e.taskName, body)
 		if err == nil && isNew {
 			return e.writeDocument(http.StatusCreated, "application/json", created)
 		}
@@ -43,12 +43,18 @@ func (s *Server) createTask(e *exchange) error {
 	})
 }
 
-func (s *Server) getStatus(e *exchange) error { return e.writeResult(s.coordinator.GetStatus(), nil) }
+func (s *Server) listTasks(e *exchange) error { return e.writeResult(s.tasks.ListTasks(e.ctx)) }
 
-func (s *Server) listGroups(e *exchange) error { return e.writeResult(s.coordinator.ListGroups(e.ctx)) }
+func (s *Server) deleteTask(e *exchange) error {
+	return e.writeNoContent(s.tasks.DeleteTask(e.ctx, e.request.PathValue("name")))
+}
+
+func (s *Server) getStatus(e *exchange) error { return e.writeResult(e.coordinator.GetStatus(), nil) }
+
+func (s *Server) listGroups(e *exchange) error { return e.writeResult(e.coordinator.ListGroups(e.ctx)) }
 
 func (s *Server) searchGroups(e *exchange) error {
-	return e.writeResult(s.coordinator.SearchGroups(e.ctx, e.request.URL.Query().Get("text")))
+	return e.writeResult(e.coordinator.SearchGroups(e.ctx, e.request.URL.Query().Get("text")))
 }
 
 func (s *Server) getGroupHistory(e *exchange) error {
@@ -56,7 +62,7 @@ func (s *Server) getGroupHistory(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeResult(s.coordinator.GetGroupHistory(e.ctx, group))
+	return e.writeResult(e.coordinator.GetGroupHistory(e.ctx, group))
 }
 
 func (s *Server) listEvents(e *exchange) (err error) {
@@ -70,11 +76,11 @@ func (s *Server) listEvents(e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	return e.writeResult(s.coordinator.ListEvents(e.ctx, query))
+	return e.writeResult(e.coordinator.ListEvents(e.ctx, query))
 }
 
 func (s *Server) getSettings(e *exchange) error {
-	return e.writeResult(s.coordinator.GetSettings(e.ctx))
+	return e.writeResult(e.coordinator.GetSettings(e.ctx))
 }
 
 func (s *Server) runOperation(e *exchange) error {
@@ -82,7 +88,7 @@ func (s *Server) runOperation(e *exchange) error {
 	if err := s.readJSON(e, &operation); err != nil {
 		return err
 	}
-	return e.writeResult(s.coordinator.Operate(e.ctx, operation))
+	return e.writeResult(e.coordinator.Operate(e.ctx, operation))
 }
 
 func (s *Server) flushUpdates(e *exchange) error {
@@ -90,7 +96,7 @@ func (s *Server) flushUpdates(e *exchange) error {
 	if err := s.readJSON(e, &request); err != nil {
 		return err
 	}
-	return e.writeResult(s.coordinator.Flush(e.ctx, request))
+	return e.writeResult(e.coordinator.Flush(e.ctx, request))
 }
 
 // readMember decodes a member, and checks its address before it can enter the replicated membership.
@@ -112,7 +118,7 @@ func (s *Server) addMember(e *exchange) error {
 	if member.NodeID == 0 {
 		return api.NewProblem(api.CodeInvalidRequest, "node_id must be positive")
 	}
-	return e.writeNoContent(s.coordinator.AddMember(e.ctx, member))
+	return e.writeNoContent(e.coordinator.AddMember(e.ctx, member))
 }
 
 func (s *Server) replaceMember(e *exchange) error {
@@ -127,7 +133,7 @@ func (s *Server) replaceMember(e *exchange) error {
 	if member.NodeID = cmp.Or(member.NodeID, nodeID); member.NodeID != nodeID {
 		return api.NewProblem(api.CodeInvalidRequest, "node_id is %d in the body but %d in the path", member.NodeID, nodeID)
 	}
-	return e.writeNoContent(s.coordinator.ReplaceMember(e.ctx, member))
+	return e.writeNoContent(e.coordinator.ReplaceMember(e.ctx, member))
 }
 
 func (s *Server) removeMember(e *exchange) error {
@@ -135,25 +141,25 @@ func (s *Server) removeMember(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeNoContent(s.coordinator.RemoveMember(e.ctx, nodeID))
+	return e.writeNoContent(e.coordinator.RemoveMember(e.ctx, nodeID))
 }
 
 func (s *Server) setClientBlocked(e *exchange) error {
-	return e.writeNoContent(s.coordinator.SetClientBlocked(e.ctx, e.clientID, e.request.Method == http.MethodPut))
+	return e.writeNoContent(s.tasks.SetClientBlocked(e.ctx, e.clientID, e.request.Method == http.MethodPut))
 }
 
 func (s *Server) eraseClient(e *exchange) error {
-	return e.writeNoContent(s.coordinator.EraseClient(e.ctx, e.clientID))
+	return e.writeNoContent(s.tasks.EraseClient(e.ctx, e.clientID))
 }
 
 func (s *Server) writeBackup(e *exchange) error {
 	e.Header().Set("Content-Type", binaryContentType)
 	e.Header().Set("Cache-Control", "no-store")
-	return s.coordinator.WriteBackup(e.ctx, e)
+	return e.coordinator.WriteBackup(e.ctx, e)
 }
 
 func (s *Server) restoreBackup(e *exchange) error {
-	return e.writeResult(s.coordinator.Restore(e.ctx, streamReader{e}))
+	return e.writeResult(s.tasks.RestoreTask(e.ctx, e.taskName, streamReader{e}))
 }
 
 // checkHealth succeeds without a quorum: restarting or unlisting such a node would hide its Retry-After.
@@ -162,7 +168,7 @@ func (s *Server) checkHealth(e *exchange) error {
 }
 
 func (s *Server) checkReady(e *exchange) error {
-	if err := s.coordinator.CheckReady(); err != nil {
+	if err := s.tasks.CheckReady(); err != nil {
 		return err
 	}
 	return s.checkHealth(e)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -55,7 +56,7 @@ func (s *Server) newHandler(r route) http.Handler {
 			s.writeProblem(r, e, err)
 		}
 		if slices.Equal(r.roles, adminRoles) && e.isOperator {
-			s.options.Logger.Info("admin request", "route", r.name, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
+			s.options.Logger.Info("admin request", "route", r.name, "task", e.taskName, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
 		}
 	})
 }
@@ -73,7 +74,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	}
 	// Most refusals of an overloaded node are these, and verifying a token would be their main cost.
 	if r.name == checkInRouteName {
-		if err := s.coordinator.ShedCheckIn(); err != nil {
+		if err := s.tasks.ShedCheckIn(e.taskName); err != nil {
 			return err
 		}
 	}
@@ -90,7 +91,13 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		}
 		defer usage.releaseSlot()
 	}
-	return r.handle(e)
+	if r.name == createTaskRouteName || r.name == restoreRouteName {
+		return r.handle(e)
+	}
+	return s.tasks.UseTask(e.ctx, e.taskName, func(ctx context.Context, coordinator Coordinator) error {
+		e.ctx, e.coordinator = ctx, coordinator
+		return r.handle(e)
+	})
 }
 
 // delayRefusal waits for rateLimitDelay. An unread HTTP/2 body would hold the connection's flow-control window
@@ -158,8 +165,8 @@ func (s *Server) checkOrigin(request *http.Request) error {
 func (s *Server) writeProblem(r route, e *exchange, err error) {
 	problem, isRefusal := errors.AsType[*api.Problem](err)
 	if !isRefusal {
-		if e.ctx.Err() == nil {
-			s.failureLog.Do(func() { s.options.Logger.Warn("request failed", "route", r.name, "error", err) })
+		if e.request.Context().Err() == nil {
+			s.failureLog.Do(func() { s.options.Logger.Warn("request failed", "route", r.name, "task", e.taskName, "error", err) })
 		}
 		// The cause can name peers and files, which must not be disclosed to a client.
 		problem = api.NewProblem(api.CodeOutcomeUnknown, "the request may or may not have taken effect")

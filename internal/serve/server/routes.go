@@ -3,6 +3,8 @@ package server
 import (
 	"net/http"
 	"net/http/pprof"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -14,11 +16,15 @@ import (
 )
 
 const (
-	checkInRouteName = "check_in"
-	fallbackPattern  = "/"
-	clientPathPrefix = "/v1/clients/"
+	checkInRouteName    = "check_in"
+	createTaskRouteName = "create_task"
+	restoreRouteName    = "restore_backup"
+	fallbackPattern     = "/"
+	clientPathPrefix    = "/v1/clients/"
 	// slashClientIDName names the path value that overrides {client_id}; see newRouter.
 	slashClientIDName = "slash_client_id"
+	// taskNameKey names the path value that selectTask sets.
+	taskNameKey = "task_name"
 )
 
 // route is one endpoint. Its name is the OpenAPI operationId and the route label of the metrics.
@@ -52,6 +58,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_model", "GET " + api.ModelsPath + "{name}", modelRoles, s.getNamedModel},
 
 		{"get_status", "GET /v1/status", operatorRoles, s.getStatus},
+		{"list_tasks", "GET /v1/tasks", operatorRoles, s.listTasks},
 		{"list_groups", "GET /v1/groups", operatorRoles, s.listGroups},
 		{"search_groups", "GET /v1/groups/search", operatorRoles, s.searchGroups},
 		{"get_group_history", "GET /v1/groups/{id}/history", operatorRoles, s.getGroupHistory},
@@ -59,7 +66,8 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_settings", "GET /v1/settings", operatorRoles, s.getSettings},
 		{"get_metrics", "GET /metrics", operatorRoles, adaptHandler(promhttp.HandlerFor(s.options.Registry, promhttp.HandlerOpts{}))},
 
-		{"create_task", "PUT /v1/task", adminRoles, s.createTask},
+		{createTaskRouteName, "PUT /v1/task", adminRoles, s.createTask},
+		{"delete_task", "DELETE /v1/tasks/{name}", adminRoles, s.deleteTask},
 		{"get_working_model", "GET /v1/groups/{id}/working-model", adminRoles, s.getWorkingModel},
 		{"get_candidate_model", "GET /v1/groups/{id}/candidate-model", adminRoles, s.getCandidateModel},
 		{"run_operation", "POST /v1/operations", adminRoles, s.runOperation},
@@ -71,7 +79,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"unblock_client", "DELETE /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"erase_client", "DELETE /v1/clients/{client_id}", adminRoles, s.eraseClient},
 		{"write_backup", "GET /v1/backup", adminRoles, s.writeBackup},
-		{"restore_backup", "POST /v1/restore", adminRoles, s.restoreBackup},
+		{restoreRouteName, "POST /v1/restore", adminRoles, s.restoreBackup},
 
 		{"check_health", "GET /healthz", nil, s.checkHealth},
 		{"check_ready", "GET /readyz", nil, s.checkReady},
@@ -96,12 +104,14 @@ func (s *Server) listOtherRoutes() []route {
 	return routes
 }
 
-// newRouter returns the mux, corrected for the values of {client_id} that it mishandles.
+// newRouter returns the mux, under the base path of each task and corrected for the values of {client_id} that it mishandles.
 func (s *Server) newRouter() http.Handler {
 	refuseClientID := s.newHandler(route{name: "unknown", handle: func(e *exchange) error {
 		return auth.ValidateClientID(e.request.PathValue("client_id"))
 	}})
+	refusePath := s.newHandler(route{name: "unknown", handle: refuseUnknownPath})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request = selectTask(request)
 		if suffix, isClientPath := strings.CutPrefix(request.URL.EscapedPath(), clientPathPrefix); isClientPath {
 			switch segment, _, _ := strings.Cut(suffix, "/"); segment {
 			case "", ".", "..":
@@ -116,8 +126,32 @@ func (s *Server) newRouter() http.Handler {
 				request.SetPathValue(slashClientIDName, "/")
 			}
 		}
+		// The mux would redirect to the cleaned path without the base path, which is that of the default task.
+		if escaped := request.URL.EscapedPath(); request.PathValue(taskNameKey) != "" && escaped != path.Clean(escaped) {
+			refusePath.ServeHTTP(writer, request)
+			return
+		}
 		s.mux.ServeHTTP(writer, request)
 	})
+}
+
+// selectTask moves the name of the task from the base path of request to the path value taskNameKey.
+func selectTask(request *http.Request) *http.Request {
+	suffix, isNamed := strings.CutPrefix(request.URL.EscapedPath(), api.TasksPath)
+	name, suffix, _ := strings.Cut(suffix, "/")
+	if !isNamed || name == "" {
+		return request
+	}
+	request = request.WithContext(request.Context())
+	request.URL = new(*request.URL)
+	request.URL.RawPath = "/" + suffix
+	request.URL.Path, _ = url.PathUnescape(request.URL.RawPath) // EscapedPath returns a valid encoding.
+	request.SetPathValue(taskNameKey, name)
+	return request
+}
+
+func refuseUnknownPath(e *exchange) error {
+	return api.NewProblem(api.CodeNotFound, "no endpoint has the path %.200q", e.request.URL.Path)
 }
 
 func adaptHandler(handler http.Handler) func(*exchange) error {
@@ -135,7 +169,7 @@ func (s *Server) refuseUnknownRoute(e *exchange) error {
 		return pattern == fallbackPattern
 	})
 	if len(allowed) == 0 {
-		return api.NewProblem(api.CodeNotFound, "no endpoint has the path %.200q", e.request.URL.Path)
+		return refuseUnknownPath(e)
 	}
 	allow := strings.Join(allowed, ", ")
 	e.Header().Set("Allow", allow)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
@@ -34,17 +35,31 @@ const (
 	failureLogInterval = time.Second
 )
 
-// Coordinator is the replicated service behind the endpoints.
+// TaskSet is the replicated service behind the endpoints.
 // A refusal is an *api.Problem; any other error means that the outcome is unknown.
+type TaskSet interface {
+	// UseTask calls use with the coordinator of a task, and a context that also ends when the task is deleted.
+	UseTask(ctx context.Context, name string, use func(context.Context, Coordinator) error) error
+	// ShedCheckIn runs before authentication.
+	ShedCheckIn(name string) error
+	CheckReady() error
+
+	ListTasks(ctx context.Context) (api.TaskList, error)
+	CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, err error)
+	RestoreTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
+	DeleteTask(ctx context.Context, name string) error
+	// These two apply to every task.
+	SetClientBlocked(ctx context.Context, clientID string, blocked bool) error
+	EraseClient(ctx context.Context, clientID string) error
+}
+
+// Coordinator is the part of a TaskSet that serves one task.
 type Coordinator interface {
 	GetTask(ctx context.Context) (api.Task, error)
 	GetReference(ctx context.Context, isCompact bool) (api.Model, error)
 	// AddFrozenTensors completes the body of a model, which holds only trainable tensors.
 	AddFrozenTensors(ctx context.Context, body []byte) (parts [][]byte, err error)
-	CreateTask(ctx context.Context, body []byte) (created api.Task, isNew bool, err error)
 
-	// ShedCheckIn runs before authentication.
-	ShedCheckIn() error
 	// AdmitCheckIn and AdmitUpload run before the body is read.
 	AdmitCheckIn(ctx context.Context, clientID string) (maxBodyBytes int64, err error)
 	AdmitUpload(ctx context.Context, clientID string, sequence uint64) (maxBodyBytes int64, err error)
@@ -65,7 +80,6 @@ type Coordinator interface {
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ListEvents(ctx context.Context, query api.EventQuery) (api.EventList, error)
 	GetStatus() api.Status
-	CheckReady() error
 	GetSettings(ctx context.Context) (api.Settings, error)
 	Operate(ctx context.Context, operation api.Operation) (api.Event, error)
 	Flush(ctx context.Context, request api.FlushRequest) (api.FlushReply, error)
@@ -73,10 +87,7 @@ type Coordinator interface {
 	AddMember(ctx context.Context, member api.Member) error
 	ReplaceMember(ctx context.Context, member api.Member) error
 	RemoveMember(ctx context.Context, nodeID uint64) error
-	SetClientBlocked(ctx context.Context, clientID string, blocked bool) error
-	EraseClient(ctx context.Context, clientID string) error
 	WriteBackup(ctx context.Context, writer io.Writer) error
-	Restore(ctx context.Context, reader io.Reader) (api.Event, error)
 }
 
 // Options configure a Server.
@@ -96,7 +107,7 @@ type Options struct {
 
 // Server serves the API over HTTP/1.1 and HTTP/2.
 type Server struct {
-	coordinator Coordinator
+	tasks       TaskSet
 	options     Options
 	http        *http.Server
 	mux         *http.ServeMux
@@ -109,14 +120,14 @@ type Server struct {
 	failureLog                   rate.Sometimes
 }
 
-// New returns a Server for coordinator. options.Limits must be valid.
-func New(coordinator Coordinator, options Options) (*Server, error) {
+// New returns a Server for tasks. options.Limits must be valid.
+func New(tasks TaskSet, options Options) (*Server, error) {
 	s := &Server{
-		coordinator:    coordinator,
+		tasks:          tasks,
 		options:        options,
 		mux:            http.NewServeMux(),
-		clientBodies:   &bodyBudget{limitBytes: options.Limits.MaxBufferedBytes},
-		operatorBodies: &bodyBudget{limitBytes: 2 * task.MaxTaskBytes},
+		clientBodies:   newBodyBudget(options.Limits.MaxBufferedBytes, options.Limits.MaxBufferedBytes/ledger.MaxTaskCount),
+		operatorBodies: newBodyBudget(2*task.MaxTaskBytes, 0),
 		failureLog:     rate.Sometimes{Interval: failureLogInterval},
 	}
 	var err error

@@ -26,12 +26,12 @@ const (
 	abortTimeout = 5 * time.Second
 )
 
-// Restore loads a backup into a cluster that has no task. Until its last step it has no visible effect.
+// Restore loads a backup into a ledger that has no task. Until its last step it has no visible effect.
 // After a failure it deletes the imported records. If it cannot, the creation of the next task does.
 //
 // The original cluster may have issued versions and seed IDs after the backup, and the same backup may be
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
-func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, input io.Reader, now time.Time) (eventSequence uint64, err error) {
+func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, taskName string, input io.Reader, now time.Time) (eventSequence uint64, err error) {
 	reader, err := newFrameReader(input)
 	if err != nil {
 		return 0, err
@@ -68,6 +68,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
 	state.Generation, state.Task.Namespace = control.Generation, namespace
+	catalog.BindTask(state.Task, taskName)
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
 	_, err = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}})
 	return restored.EventCount + 1, err

@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/hex"
 	"slices"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/task"
@@ -19,6 +23,25 @@ func (b *Batch) AddTask(id string, definition []byte) *ledgerpb.Task {
 		digests = append(digests, b.Add(part))
 	}
 	return &ledgerpb.Task{Id: id, Definition: digests[0], FurtherDefinitionParts: digests[1:]}
+}
+
+// GetDefinitionID returns the ID that task.Parse derives from the definition of record.
+func GetDefinitionID(record *ledgerpb.Task) string { return cmp.Or(record.DefinitionId, record.Id) }
+
+// BindTask makes record, which is new or from a backup, that of the task called name.
+//
+// Tickets, model URLs and the stored state of clients are bound to the task's ID. So a named task gets a random one,
+// which no other task with the same definition has. It keeps that ID only if it is restored under the same name.
+func BindTask(record *ledgerpb.Task, name string) {
+	switch definitionID := GetDefinitionID(record); name {
+	case record.Name:
+	case api.DefaultTaskName:
+		record.Id, record.Name, record.DefinitionId = definitionID, "", ""
+	default:
+		id := make([]byte, hex.DecodedLen(len(definitionID)))
+		rand.Read(id)
+		record.Id, record.Name, record.DefinitionId = hex.EncodeToString(id), name, definitionID
+	}
 }
 
 func listDefinitionParts(record *ledgerpb.Task) [][]byte {
@@ -38,5 +61,9 @@ func (s *Store) readTask(ctx context.Context, view *ledger.View) (*task.Task, er
 		}
 		definition = append(definition, part...)
 	}
-	return task.Parse(definition)
+	parsed, err := task.Parse(definition)
+	if record := view.Control.Task; err == nil && record.Name != "" {
+		parsed.ID = record.Id
+	}
+	return parsed, err
 }

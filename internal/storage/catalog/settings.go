@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/task"
 )
@@ -18,6 +19,7 @@ type Settings struct {
 	ClientConfig   json.RawMessage `json:"client_config"`
 	ReviewerPaused bool            `json:"reviewer_paused"`
 	Grouping       grouping.Config `json:"grouping"`
+	Quota          api.Quota       `json:"quota,omitzero"`
 }
 
 // Encode returns the stored form of the settings.
@@ -50,6 +52,9 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 		if err := task.ValidateClientConfig(s.ClientConfig, previousConfig); err != nil {
 			return Settings{}, err
 		}
+	}
+	if s.Quota.MaxUpdatesPerSecond < 0 {
+		return Settings{}, fmt.Errorf("quota.max_updates_per_second is %v; expected a positive value, or 0 for no limit", s.Quota.MaxUpdatesPerSecond)
 	}
 	return s, s.Grouping.Validate()
 }

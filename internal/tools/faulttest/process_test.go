@@ -69,7 +69,7 @@ func (m *machine) startProcess() error {
 		close(p.stopped)
 		return err
 	}
-	httpServer, serverErr := server.New(p.node.Coordinator, server.Options{Limits: config.NewDefault().Limits, Logger: options.Logger, Registry: registry})
+	httpServer, serverErr := server.New(p.node, server.Options{Limits: config.NewDefault().Limits, Logger: options.Logger, Registry: registry})
 	listener, listenErr := poweredNetwork{host, p, false}.Listen(formatHTTPAddress(m.nodeID))
 	if err := errors.Join(serverErr, listenErr); err != nil {
 		panic(err)

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -88,7 +88,11 @@ type Command struct {
 	//	*Command_Import
 	//	*Command_AbortImport
 	//	*Command_Report
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	//	*Command_AddTask
+	//	*Command_DeleteTask
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The task whose ledger applies the command. The default task has number 0.
+	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +222,31 @@ func (x *Command) GetReport() *Report {
 	return nil
 }
 
+func (x *Command) GetAddTask() *NamedTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddTask); ok {
+			return x.AddTask
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteTask() *DeleteTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteTask); ok {
+			return x.DeleteTask
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTaskNumber() uint64 {
+	if x != nil {
+		return x.TaskNumber
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -258,6 +287,15 @@ type Command_Report struct {
 	Report *Report `protobuf:"bytes,70,opt,name=report,proto3,oneof"`
 }
 
+type Command_AddTask struct {
+	// The number must follow TaskList.last_number.
+	AddTask *NamedTask `protobuf:"bytes,90,opt,name=add_task,json=addTask,proto3,oneof"`
+}
+
+type Command_DeleteTask struct {
+	DeleteTask *DeleteTask `protobuf:"bytes,91,opt,name=delete_task,json=deleteTask,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -276,6 +314,172 @@ func (*Command_AbortImport) isCommand_Kind() {}
 
 func (*Command_Report) isCommand_Kind() {}
 
+func (*Command_AddTask) isCommand_Kind() {}
+
+func (*Command_DeleteTask) isCommand_Kind() {}
+
+// TaskList holds the tasks other than the default one.
+type TaskList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In increasing order of number.
+	Tasks []*NamedTask `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Numbers are never reused, so a task is deleted if its number is at most this one and not in tasks.
+	LastNumber    uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskList) Reset() {
+	*x = TaskList{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskList) ProtoMessage() {}
+
+func (x *TaskList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
+func (*TaskList) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TaskList) GetTasks() []*NamedTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *TaskList) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+// NamedTask has a ledger of its own, which is empty until its CreateTask.
+type NamedTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedTask) Reset() {
+	*x = NamedTask{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedTask) ProtoMessage() {}
+
+func (x *NamedTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedTask.ProtoReflect.Descriptor instead.
+func (*NamedTask) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NamedTask) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *NamedTask) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// DeleteTask removes a named task and all of its keys.
+type DeleteTask struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Rejects the command if the task's CreateTask was applied.
+	OnlyIfEmpty   bool `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteTask) Reset() {
+	*x = DeleteTask{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteTask) ProtoMessage() {}
+
+func (x *DeleteTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteTask.ProtoReflect.Descriptor instead.
+func (*DeleteTask) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeleteTask) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DeleteTask) GetOnlyIfEmpty() bool {
+	if x != nil {
+		return x.OnlyIfEmpty
+	}
+	return false
+}
+
 // CreateTask installs the first catalog, of a new task or of a restored backup.
 type CreateTask struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +495,7 @@ type CreateTask struct {
 
 func (x *CreateTask) Reset() {
 	*x = CreateTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +507,7 @@ func (x *CreateTask) String() string {
 func (*CreateTask) ProtoMessage() {}
 
 func (x *CreateTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +520,7 @@ func (x *CreateTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTask.ProtoReflect.Descriptor instead.
 func (*CreateTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTask) GetGeneration() uint64 {
@@ -363,13 +567,16 @@ type Task struct {
 	Namespace uint32 `protobuf:"fixed32,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The digests of the remaining parts of the body, in order.
 	FurtherDefinitionParts [][]byte `protobuf:"bytes,4,rep,name=further_definition_parts,json=furtherDefinitionParts,proto3" json:"further_definition_parts,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Both are empty for the default task, whose id is that of its definition. The id of a named task is random.
+	Name          string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
+	DefinitionId  string `protobuf:"bytes,91,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +588,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +601,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetId() string {
@@ -425,6 +632,20 @@ func (x *Task) GetFurtherDefinitionParts() [][]byte {
 	return nil
 }
 
+func (x *Task) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Task) GetDefinitionId() string {
+	if x != nil {
+		return x.DefinitionId
+	}
+	return ""
+}
+
 type AcceptBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accepts       []*Accept              `protobuf:"bytes,1,rep,name=accepts,proto3" json:"accepts,omitempty"`
@@ -434,7 +655,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +667,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +680,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -484,7 +705,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +717,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +730,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -552,7 +773,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +785,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +798,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -623,7 +844,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +856,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +869,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Update) GetClient() []byte {
@@ -753,7 +974,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +986,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +999,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -812,7 +1033,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1045,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1058,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetClient() []byte {
@@ -907,7 +1128,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1140,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1153,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -970,7 +1191,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1203,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1216,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -1075,7 +1296,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1308,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1321,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1145,7 +1366,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1378,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1391,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1206,7 +1427,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1439,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1452,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1266,7 +1487,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1499,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1512,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1328,7 +1549,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1561,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1574,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1394,7 +1615,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1627,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1640,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -1439,7 +1660,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1672,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1685,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1501,7 +1722,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1734,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1747,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -1603,7 +1824,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1836,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1849,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -1663,7 +1884,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1896,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1909,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -1752,7 +1973,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1985,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1998,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -1826,7 +2047,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2059,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2072,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1935,7 +2156,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2168,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2181,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -2086,7 +2307,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2319,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2332,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NamedVector) GetName() string {
@@ -2143,7 +2364,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2376,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2389,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -2230,7 +2451,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2463,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2476,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2357,7 +2578,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2590,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2603,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -2466,7 +2687,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xb2\x04\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xc4\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -2478,8 +2699,24 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
 	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImport\x12-\n" +
-	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\xe2\x01\n" +
+	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x123\n" +
+	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
+	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
+	"deleteTask\x12\x1f\n" +
+	"\vtask_number\x18\x0f \x01(\x04R\n" +
+	"taskNumberB\x06\n" +
+	"\x04kind\"Y\n" +
+	"\bTaskList\x12,\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x16.acfl.ledger.NamedTaskR\x05tasks\x12\x1f\n" +
+	"\vlast_number\x18\x02 \x01(\x04R\n" +
+	"lastNumber\"7\n" +
+	"\tNamedTask\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"H\n" +
+	"\n" +
+	"DeleteTask\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xe2\x01\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
@@ -2488,14 +2725,16 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\x8e\x01\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xc7\x01\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\fR\n" +
 	"definition\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\aR\tnamespace\x128\n" +
-	"\x18further_definition_parts\x18\x04 \x03(\fR\x16furtherDefinitionParts\"<\n" +
+	"\x18further_definition_parts\x18\x04 \x03(\fR\x16furtherDefinitionParts\x12\x12\n" +
+	"\x04name\x18Z \x01(\tR\x04name\x12#\n" +
+	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\"<\n" +
 	"\vAcceptBatch\x12-\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xad\x01\n" +
 	"\x06Accept\x12+\n" +
@@ -2702,81 +2941,87 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
-	(*CreateTask)(nil),       // 2: acfl.ledger.CreateTask
-	(*Task)(nil),             // 3: acfl.ledger.Task
-	(*AcceptBatch)(nil),      // 4: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 5: acfl.ledger.Accept
-	(*Observation)(nil),      // 6: acfl.ledger.Observation
-	(*Update)(nil),           // 7: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 8: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 9: acfl.ledger.Report
-	(*Seal)(nil),             // 10: acfl.ledger.Seal
-	(*Publish)(nil),          // 11: acfl.ledger.Publish
-	(*Tally)(nil),            // 12: acfl.ledger.Tally
-	(*Operation)(nil),        // 13: acfl.ledger.Operation
-	(*Outcome)(nil),          // 14: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 15: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 16: acfl.ledger.Import
-	(*AbortImport)(nil),      // 17: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 18: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 19: acfl.ledger.Client
-	(*Erasure)(nil),          // 20: acfl.ledger.Erasure
-	(*Control)(nil),          // 21: acfl.ledger.Control
-	(*Counters)(nil),         // 22: acfl.ledger.Counters
-	(*Catalog)(nil),          // 23: acfl.ledger.Catalog
-	(*Seed)(nil),             // 24: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 25: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 26: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 27: acfl.ledger.Event
-	(*GroupSample)(nil),      // 28: acfl.ledger.GroupSample
+	(*TaskList)(nil),         // 2: acfl.ledger.TaskList
+	(*NamedTask)(nil),        // 3: acfl.ledger.NamedTask
+	(*DeleteTask)(nil),       // 4: acfl.ledger.DeleteTask
+	(*CreateTask)(nil),       // 5: acfl.ledger.CreateTask
+	(*Task)(nil),             // 6: acfl.ledger.Task
+	(*AcceptBatch)(nil),      // 7: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 8: acfl.ledger.Accept
+	(*Observation)(nil),      // 9: acfl.ledger.Observation
+	(*Update)(nil),           // 10: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 11: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 12: acfl.ledger.Report
+	(*Seal)(nil),             // 13: acfl.ledger.Seal
+	(*Publish)(nil),          // 14: acfl.ledger.Publish
+	(*Tally)(nil),            // 15: acfl.ledger.Tally
+	(*Operation)(nil),        // 16: acfl.ledger.Operation
+	(*Outcome)(nil),          // 17: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 18: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 19: acfl.ledger.Import
+	(*AbortImport)(nil),      // 20: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 21: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 22: acfl.ledger.Client
+	(*Erasure)(nil),          // 23: acfl.ledger.Erasure
+	(*Control)(nil),          // 24: acfl.ledger.Control
+	(*Counters)(nil),         // 25: acfl.ledger.Counters
+	(*Catalog)(nil),          // 26: acfl.ledger.Catalog
+	(*Seed)(nil),             // 27: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 28: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 29: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 30: acfl.ledger.Event
+	(*GroupSample)(nil),      // 31: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	2,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	4,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	10, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	11, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	13, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	15, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	16, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	17, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	9,  // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
-	3,  // 9: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	23, // 10: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	22, // 11: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	27, // 12: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	5,  // 13: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	7,  // 14: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	6,  // 15: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	19, // 16: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	7,  // 17: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	24, // 18: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	12, // 19: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	27, // 20: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	14, // 21: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	28, // 22: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 23: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	18, // 24: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	27, // 25: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	28, // 26: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	19, // 27: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	3,  // 28: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	10, // 29: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	13, // 30: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	20, // 31: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	24, // 32: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	26, // 33: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	25, // 34: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	24, // 35: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	24, // 36: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
+	7,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	13, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	14, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	16, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	18, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	19, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	20, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	12, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	3,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	4,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	3,  // 11: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	6,  // 12: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	26, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	25, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	30, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	8,  // 16: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	10, // 17: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	9,  // 18: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	22, // 19: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	10, // 20: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	27, // 21: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	15, // 22: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	30, // 23: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	17, // 24: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	31, // 25: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 26: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	21, // 27: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	30, // 28: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	31, // 29: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	22, // 30: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	6,  // 31: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	13, // 32: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	16, // 33: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	23, // 34: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	27, // 35: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	29, // 36: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	28, // 37: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	27, // 38: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	27, // 39: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -2794,16 +3039,18 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_Import)(nil),
 		(*Command_AbortImport)(nil),
 		(*Command_Report)(nil),
+		(*Command_AddTask)(nil),
+		(*Command_DeleteTask)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

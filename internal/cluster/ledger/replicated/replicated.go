@@ -4,22 +4,21 @@ package replicated
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
-	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// Ledger is one node's access to the replicated ledger.
+// Ledger is one node's access to the replicated ledger of one task.
 type Ledger struct {
-	Replica *consensus.Replica
-	machine *stateMachine
+	Replica    *Replica
+	machine    *stateMachine
+	taskNumber uint64
 }
 
-// Open opens the consensus replica with the ledger as its state machine.
+// Open opens the consensus replica with the ledgers as its state machine, and returns that of the default task.
 func Open(options consensus.Options) (*Ledger, error) {
 	machine := newStateMachine()
 	options.StateMachine = machine
@@ -27,63 +26,32 @@ func Open(options consensus.Options) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Ledger{Replica: replica, machine: machine}, nil
+	return &Ledger{Replica: &Replica{Replica: replica}, machine: machine}, nil
 }
 
-type stateMachine struct {
-	*ledger.Ledger
-	latest atomic.Pointer[committedView]
-	// loadCount changes before a view can go back in time: a replica that discards a damaged disk loads an older state.
-	loadCount atomic.Uint64
+// SelectTask returns the ledger of another task. While this node's state lacks that task, its view is empty.
+func (l *Ledger) SelectTask(taskNumber uint64) *Ledger {
+	return &Ledger{Replica: &Replica{l.Replica.Replica, ledger.GetKeyPrefix(taskNumber)}, machine: l.machine, taskNumber: taskNumber}
 }
 
-type committedView struct {
-	view *ledger.View
-	// changed is closed when Control changes. Accepted updates alone wake no waiter.
-	changed chan struct{}
-	// sealTime is when this node first saw the sealed epoch.
-	sealTime time.Time
-	// loadCount identifies the Load that view descends from.
-	loadCount uint64
+// GetTaskList returns the named tasks in this node's state, and a channel that is closed when they change.
+func (l *Ledger) GetTaskList() (_ *ledgerpb.TaskList, changed <-chan struct{}) {
+	latest := l.machine.latest.Load()
+	return latest.taskList, latest.absentTask.changed
 }
 
-func newStateMachine() *stateMachine {
-	machine := &stateMachine{Ledger: ledger.New()}
-	machine.latest.Store(&committedView{view: machine.GetView(), changed: make(chan struct{})})
-	return machine
-}
-
-func (m *stateMachine) Load(reader kv.Reader) error {
-	m.loadCount.Add(1)
-	if err := m.Ledger.Load(reader); err != nil {
-		return err
-	}
-	m.Commit()
-	return nil
-}
-
-func (m *stateMachine) Commit() {
-	previous := m.latest.Load()
-	next := *previous
-	next.view, next.loadCount = m.GetView(), m.loadCount.Load()
-	if next.view.GetOpenEpoch() != previous.view.GetOpenEpoch() {
-		next.sealTime = time.Now()
-	}
-	if next.view.Control != previous.view.Control {
-		next.changed = make(chan struct{})
-		defer close(previous.changed)
-	}
-	m.latest.Store(&next)
+func (l *Ledger) getLatest() *committedView {
+	return l.machine.latest.Load().findTask(l.taskNumber)
 }
 
 // GetView returns this node's state, which may be behind the cluster's.
 func (l *Ledger) GetView() *ledger.View {
-	return l.machine.latest.Load().view
+	return l.getLatest().view
 }
 
 // GetPublicationDelay returns how long the sealed epoch has been unpublished, or 0 if there is none.
 func (l *Ledger) GetPublicationDelay() time.Duration {
-	latest := l.machine.latest.Load()
+	latest := l.getLatest()
 	if latest.view.Control.Sealed == nil {
 		return 0
 	}
@@ -92,36 +60,43 @@ func (l *Ledger) GetPublicationDelay() time.Duration {
 
 // ReadView returns a view that holds every command committed before the call.
 func (l *Ledger) ReadView(ctx context.Context) (*ledger.View, error) {
+	state, err := l.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.findTask(l.taskNumber).view, nil
+}
+
+// ReadTaskList is ReadView for the list of named tasks.
+func (l *Ledger) ReadTaskList(ctx context.Context) (*ledgerpb.TaskList, error) {
+	state, err := l.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.taskList, nil
+}
+
+func (l *Ledger) readState(ctx context.Context) (*committedState, error) {
 	for {
 		loadCount := l.machine.loadCount.Load()
 		if err := l.Replica.WaitForRead(ctx); err != nil {
 			return nil, err
 		}
-		if view := l.GetView(); l.machine.loadCount.Load() == loadCount {
-			return view, nil
+		if state := l.machine.latest.Load(); l.machine.loadCount.Load() == loadCount {
+			return state, nil
 		}
 	}
 }
 
 // ObserveClient reads the local record of a client, for the Accept of its update.
 func (l *Ledger) ObserveClient(client []byte) (*ledgerpb.Observation, error) {
-	return l.machine.observeClient(l.Replica, client)
-}
-
-func (m *stateMachine) observeClient(reader ledger.Getter, client []byte) (*ledgerpb.Observation, error) {
-	latest := m.latest.Load()
-	observation, err := latest.view.ObserveClient(reader, client)
-	if latest.loadCount != m.loadCount.Load() {
-		// The state was replaced, and may be older than the view. No replica uses an observation with a count of 0.
-		observation.AcceptedUpdateCount = 0
-	}
-	return observation, err
+	return l.machine.observeClient(l.taskNumber, l.Replica, client)
 }
 
 // WaitForView returns the first view that satisfies condition, which must not depend on the counters.
 func (l *Ledger) WaitForView(ctx context.Context, condition func(*ledger.View) bool) (*ledger.View, error) {
 	for {
-		latest := l.machine.latest.Load()
+		latest := l.getLatest()
 		if condition(latest.view) {
 			return latest.view, nil
 		}
@@ -140,6 +115,7 @@ func (l *Ledger) WaitForVersion(ctx context.Context, version uint64) (*ledger.Vi
 
 // Propose commits and applies command. An error that does not wrap ledger.ErrRejected leaves the outcome unknown.
 func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger.Result, error) {
+	command.TaskNumber = l.taskNumber
 	encoded, err := l.GetView().EncodeCommand(command)
 	if err != nil {
 		return ledger.Result{}, err
@@ -161,7 +137,7 @@ func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration) (uint64, 
 			return 0, nil, err
 		}
 		seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(elapsed.Milliseconds())}
-		encoded, err := ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
+		encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Seal{Seal: seal}})
 		if err != nil {
 			return 0, nil, err
 		}

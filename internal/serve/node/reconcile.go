@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/cluster/transport"
+)
+
+const (
+	reconcileRetryDelay     = 5 * time.Second
+	reconcileFailureMessage = "cannot open or remove the files of a task"
+	taskDirectoryFormat     = "%d-%s"
+)
+
+var methodOpenTasks = transport.Method{Name: "node.v1.OpenTasks"}
+
+func (o *Options) getTaskPath(task *ledgerpb.NamedTask) string {
+	return o.FS.PathJoin(o.getPath(tasksDirectory), fmt.Sprintf(taskDirectoryFormat, task.Number, task.Name))
+}
+
+// listStoredTasks returns the tasks that have a directory on this node.
+func (o *Options) listStoredTasks() (tasks []*ledgerpb.NamedTask, _ error) {
+	names, err := o.FS.List(o.getPath(tasksDirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		task := &ledgerpb.NamedTask{}
+		_, err := fmt.Sscanf(name, taskDirectoryFormat, &task.Number, &task.Name)
+		if err == nil && task.Number != ledger.DefaultTaskNumber && api.ValidateTaskName(task.Name) == nil {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks, err
+}
+
+// followTaskList reconciles the tasks after each change of the ledger's list, until ctx ends.
+func (n *Node) followTaskList(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, changed := n.ledger.GetTaskList()
+		var retry <-chan time.Time
+		if err := n.reconcileTasks(ctx); err != nil && ctx.Err() == nil {
+			n.options.Logger.Error(reconcileFailureMessage, "error", err)
+			retry = time.After(reconcileRetryDelay)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reconcileTasks closes and removes the deleted tasks, and opens the others.
+//
+// The ledger's list can be older than the directories, or empty, after a crash or the loss of the ledger's files. A task that
+// it merely lacks may hold acknowledged updates, so it is opened for the peers. Only proof of its deletion removes a directory.
+func (n *Node) reconcileTasks(ctx context.Context) error {
+	if err := n.reconciling.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.reconciling.Release(1)
+	list, _ := n.ledger.GetTaskList()
+	stored, err := n.options.listStoredTasks()
+	errs, previous := []error{err}, *n.namedTasks.Load()
+	isDeleted := func(task *runningTask) bool { return ledger.IsTaskDeleted(list, task.Number) }
+	n.namedTasks.Store(new(slices.DeleteFunc(slices.Clone(previous), isDeleted)))
+	for _, task := range previous {
+		if isDeleted(task) {
+			errs = append(errs, task.closeComponents())
+		}
+	}
+	for _, record := range slices.Concat(list.Tasks, stored) {
+		if ledger.IsTaskDeleted(list, record.Number) {
+			n.options.Logger.Info("removing the files of a deleted task", "task", record.Name)
+			errs = append(errs, n.options.FS.RemoveAll(n.options.getTaskPath(record)))
+		} else if n.findOpenTask(record) == nil {
+			errs = append(errs, n.addOpenTask(record))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (n *Node) addOpenTask(record *ledgerpb.NamedTask) error {
+	task, err := n.openTask(record)
+	if err != nil {
+		return fmt.Errorf("task %q: %w", record.Name, err)
+	}
+	n.namedTasks.Store(new(append(slices.Clone(*n.namedTasks.Load()), task)))
+	return nil
+}
+
+// findOpenTask returns nil if record is nil, or not that of an open named task.
+func (n *Node) findOpenTask(record *ledgerpb.NamedTask) *runningTask {
+	for _, task := range *n.namedTasks.Load() {
+		if task.Number == record.GetNumber() {
+			return task
+		}
+	}
+	return nil
+}
+
+// ensureOpenTask returns the task of a record that this node's list has held.
+func (n *Node) ensureOpenTask(ctx context.Context, record *ledgerpb.NamedTask) (*runningTask, error) {
+	if task := n.findOpenTask(record); task != nil {
+		return task, nil
+	}
+	// followTaskList logs the error, which may concern another task.
+	_ = n.reconcileTasks(ctx)
+	if task := n.findOpenTask(record); task != nil {
+		return task, nil
+	}
+	return nil, api.NewProblem(api.CodeUnavailable, "task %q is not open on node %d", record.Name, n.options.NodeID)
+}
+
+func (n *Node) listOpenTasks() []*runningTask {
+	return append([]*runningTask{n.defaultTask}, *n.namedTasks.Load()...)
+}
+
+// ensureOpenTasks returns the default task and every task of list.
+func (n *Node) ensureOpenTasks(ctx context.Context, list *ledgerpb.TaskList) ([]*runningTask, error) {
+	tasks := []*runningTask{n.defaultTask}
+	for _, record := range list.Tasks {
+		task, err := n.ensureOpenTask(ctx, record)
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, task)
+	}
+	return tasks, nil
+}
+
+// runOnAllTasks is runOnTasks for every task that was added before the call. The node need not be serving.
+func (n *Node) runOnAllTasks(ctx context.Context, run func(*runningTask, context.Context) error) error {
+	list, err := n.ledger.ReadTaskList(ctx)
+	if err != nil {
+		return err
+	}
+	tasks, err := n.ensureOpenTasks(ctx, list)
+	if err != nil {
+		return err
+	}
+	return runOnTasks(ctx, tasks, run)
+}
+
+func (n *Node) handleOpenTasks(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
+	return nil, n.runOnAllTasks(ctx, func(*runningTask, context.Context) error { return nil })
+}
+
+// closeTasks closes the default task last, and with it the transport.
+func (n *Node) closeTasks() error {
+	// The semaphore is never released, so that no request opens a task again.
+	errs := []error{n.reconciling.Acquire(context.Background(), 1)}
+	for _, task := range slices.Backward(n.listOpenTasks()) {
+		errs = append(errs, task.closeComponents())
+	}
+	return errors.Join(errs...)
+}
+
+// namedTaskCollector reports the metrics of the named tasks in the ledger's list, in which names are unique.
+type namedTaskCollector struct{ node *Node }
+
+// Describe describes nothing, which registers the collector as unchecked: its set of task labels changes.
+func (namedTaskCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c namedTaskCollector) Collect(metrics chan<- prometheus.Metric) {
+	list, _ := c.node.ledger.GetTaskList()
+	for _, record := range list.Tasks {
+		if task := c.node.findOpenTask(record); task != nil {
+			task.registry.Collect(metrics)
+		}
+	}
+}

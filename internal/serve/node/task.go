@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/epoch"
+	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/serve/coordinator"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
+	"github.com/acfl/acfl/internal/storage/sample"
+)
+
+// runningTask holds the components that a node has once for each task.
+type runningTask struct {
+	*ledgerpb.NamedTask
+	components
+	ledger      *replicated.Ledger
+	catalog     *catalog.Store
+	coordinator *coordinator.Coordinator
+	// registry holds the metrics of a named task, so that they end with it.
+	registry *prometheus.Registry
+	// lifetime ends when the task is closed.
+	lifetime context.Context
+}
+
+// openTask opens the stores of a task and starts its loops. Only this function knows
+// that a named task has its own directory, peer methods, log attribute and metric label.
+func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) {
+	t, o, peers := &runningTask{NamedTask: record, ledger: n.ledger.SelectTask(record.Number)}, n.options, n.transport
+	if record.Number != ledger.DefaultTaskNumber {
+		t.registry, peers = prometheus.NewRegistry(), peers.NewScope(record.Number)
+		o.DataDirectory, o.Logger = o.getTaskPath(record), o.Logger.With("task", record.Name)
+		o.Registerer = prometheus.WrapRegistererWith(prometheus.Labels{"task": record.Name}, t.registry)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, peers.Close(), t.closeComponents())
+		}
+	}()
+	reserve := n.disk.AddTask()
+	t.closers = append(t.closers, func() error {
+		reserve.Release()
+		return nil
+	})
+	payloads, err := payload.Open(payload.Options{
+		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
+		Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
+		GetReservedBytes: reserve.GetPublicationBytes,
+		GetLeader:        func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the payload store: %w", err)
+	}
+	t.closers = append(t.closers, payloads.Close)
+	blobs, err := blob.Open(blob.Options{
+		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
+		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
+		CheckRepairSpace: payloads.CheckWritable,
+		Transport:        peers, Logger: o.Logger, Registerer: o.Registerer,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the blob store: %w", err)
+	}
+	t.closers = append(t.closers, blobs.Close, peers.Close)
+
+	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, o.Logger)
+	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
+	if err := samples.Load(); err != nil {
+		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)
+	}
+	monitor := capacity.NewMonitor(capacity.Options{
+		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Blobs: blobs, Reserve: reserve,
+		Transport: peers, Registerer: o.Registerer,
+	})
+	epochs := epoch.NewRunner(epoch.Options{
+		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
+		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
+	})
+	t.coordinator = coordinator.New(coordinator.Options{
+		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
+		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,
+		Capacity: monitor, Transport: peers, Registerer: o.Registerer,
+	})
+	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, t.coordinator.Run)
+	return t, nil
+}
+
+func (t *runningTask) isDeleted() bool {
+	list, _ := t.ledger.GetTaskList()
+	return ledger.IsTaskDeleted(list, t.Number)
+}
+
+// runUntilDeleted calls run with a context that also ends when the task is deleted.
+func (t *runningTask) runUntilDeleted(ctx context.Context, run func(*runningTask, context.Context) error) error {
+	if t.Number == ledger.DefaultTaskNumber {
+		return run(t, ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.lifetime, cancel)()
+	return run(t, ctx)
+}
+
+// runOnTasks calls run for all tasks at once, so that one that is stalled delays no other. It ignores the failure of a deleted task.
+func runOnTasks(ctx context.Context, tasks []*runningTask, run func(*runningTask, context.Context) error) error {
+	errs := make([]error, len(tasks))
+	var running sync.WaitGroup
+	for index, task := range tasks {
+		running.Go(func() {
+			if err := task.runUntilDeleted(ctx, run); err != nil && !task.isDeleted() {
+				errs[index] = fmt.Errorf("task %q: %w", task.Name, err)
+			}
+		})
+	}
+	running.Wait()
+	return errors.Join(errs...)
+}
+
+func (t *runningTask) finishRequests(ctx context.Context) error { return t.coordinator.Drain(ctx) }
+
+func (t *runningTask) publishAcceptedUpdates(ctx context.Context) error {
+	if counters := t.ledger.GetView().Counters; counters.Accepted == counters.Applied+counters.Discarded {
+		return nil
+	}
+	_, err := t.ledger.Flush(ctx, 0)
+	return err
+}

@@ -1,0 +1,192 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/serve/coordinator"
+	"github.com/acfl/acfl/internal/serve/server"
+)
+
+// openTasksTimeout is the time in which a majority must open a new task.
+const openTasksTimeout = 30 * time.Second
+
+var _ server.TaskSet = (*Node)(nil)
+
+// findLocalTask returns the open task that has name in this node's state, or nil.
+func (n *Node) findLocalTask(name string) *runningTask {
+	if name == api.DefaultTaskName {
+		return n.defaultTask
+	}
+	list, _ := n.ledger.GetTaskList()
+	return n.findOpenTask(ledger.FindTask(list, name))
+}
+
+// readTaskRecord returns the record of a named task in linearizable state.
+func (n *Node) readTaskRecord(ctx context.Context, name string) (*ledgerpb.NamedTask, error) {
+	if err := api.ValidateTaskName(name); err != nil {
+		return nil, err
+	}
+	list, err := n.Coordinator.ReadTaskList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if record := ledger.FindTask(list, name); record != nil {
+		return record, nil
+	}
+	return nil, coordinator.NewTaskNotFoundProblem(name)
+}
+
+// UseTask implements server.TaskSet.
+func (n *Node) UseTask(ctx context.Context, name string, use func(context.Context, server.Coordinator) error) error {
+	task := n.findLocalTask(name)
+	if task == nil {
+		record, err := n.readTaskRecord(ctx, name)
+		if err != nil {
+			return err
+		}
+		if task, err = n.ensureOpenTask(ctx, record); err != nil {
+			return err
+		}
+	}
+	return n.serveRequest(ctx, task, func(task *runningTask, ctx context.Context) error { return use(ctx, task.coordinator) })
+}
+
+// serveRequest replaces the error of a request whose task was deleted meanwhile, as that is its cause.
+func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*runningTask, context.Context) error) error {
+	if err := task.runUntilDeleted(ctx, serve); err == nil || !task.isDeleted() {
+		return err
+	}
+	if _, err := n.readTaskRecord(ctx, task.Name); err != nil {
+		return err
+	}
+	return api.NewProblem(api.CodeUnavailable, "task %q was deleted and created again during the request", task.Name)
+}
+
+// ShedCheckIn implements server.TaskSet. Each task has its own limit of requests in progress.
+func (n *Node) ShedCheckIn(name string) error {
+	if task := n.findLocalTask(name); task != nil {
+		return task.coordinator.ShedCheckIn()
+	}
+	return nil
+}
+
+// CheckReady returns nil if the node can serve clients.
+func (n *Node) CheckReady() error { return n.Coordinator.CheckReady() }
+
+// readTasks returns every task that was added before the call.
+func (n *Node) readTasks(ctx context.Context) ([]*runningTask, error) {
+	list, err := n.Coordinator.ReadTaskList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return n.ensureOpenTasks(ctx, list)
+}
+
+// ListTasks describes every task.
+func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
+	tasks, err := n.readTasks(ctx)
+	list := api.TaskList{MaxTaskCount: ledger.MaxTaskCount}
+	for _, task := range tasks {
+		status := task.coordinator.GetStatus()
+		list.Tasks = append(list.Tasks, api.TaskSummary{
+			Name: task.Name, TaskID: status.TaskID, Version: status.Version, AcceptedUpdateCount: status.AcceptedUpdateCount,
+			ClientCount: status.ClientCount, GroupCount: status.GroupCount, StalledEpoch: status.StalledEpoch,
+		})
+	}
+	return list, err
+}
+
+// CreateTask is coordinator.Coordinator.CreateTask for the task called name, which it adds if necessary.
+func (n *Node) CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, _ error) {
+	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
+		created, isNew, err = task.coordinator.CreateTask(ctx, body)
+		return err
+	})
+	return created, isNew, err
+}
+
+// RestoreTask is coordinator.Coordinator.Restore for the task called name, which it adds if necessary.
+func (n *Node) RestoreTask(ctx context.Context, name string, input io.Reader) (event api.Event, _ error) {
+	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
+		event, err = task.coordinator.Restore(ctx, input)
+		return err
+	})
+	return event, err
+}
+
+// installTask adds a task, and calls install to give it a model. If that fails, it deletes the task again unless it has one.
+func (n *Node) installTask(ctx context.Context, name string, install func(*runningTask, context.Context) error) (err error) {
+	if name == api.DefaultTaskName {
+		return install(n.defaultTask, ctx)
+	}
+	if err := api.ValidateTaskName(name); err != nil {
+		return err
+	}
+	record, isAdded, err := n.Coordinator.AddTask(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil && isAdded {
+			// If this fails too, the task stays in the list without a model, and the request can be repeated.
+			_ = n.Coordinator.DeleteTask(context.WithoutCancel(ctx), &ledgerpb.DeleteTask{Number: record.Number, OnlyIfEmpty: true})
+		}
+	}()
+	task, err := n.ensureOpenTask(ctx, record)
+	if err != nil {
+		return err
+	}
+	// A peer stores the task's blobs only once it has opened the task.
+	openContext, cancel := context.WithTimeout(ctx, openTasksTimeout)
+	defer cancel()
+	if err := n.callMajority(openContext, methodOpenTasks); err != nil {
+		return err
+	}
+	return n.serveRequest(ctx, task, install)
+}
+
+// DeleteTask deletes a named task. Each node removes its files when it learns of that.
+func (n *Node) DeleteTask(ctx context.Context, name string) error {
+	if name == api.DefaultTaskName {
+		return api.NewProblem(api.CodeOperationRejected, "the default task cannot be deleted")
+	}
+	record, err := n.readTaskRecord(ctx, name)
+	if err != nil {
+		return err
+	}
+	return n.Coordinator.DeleteTask(ctx, &ledgerpb.DeleteTask{Number: record.Number})
+}
+
+// SetClientBlocked is coordinator.Coordinator.SetClientBlocked for every task, and those that are created later.
+func (n *Node) SetClientBlocked(ctx context.Context, clientID string, blocked bool) error {
+	return n.changeClient(ctx, func(task *runningTask, ctx context.Context) error {
+		return task.coordinator.SetClientBlocked(ctx, clientID, blocked)
+	})
+}
+
+// EraseClient is coordinator.Coordinator.EraseClient for every task.
+func (n *Node) EraseClient(ctx context.Context, clientID string) error {
+	return n.changeClient(ctx, func(task *runningTask, ctx context.Context) error { return task.coordinator.EraseClient(ctx, clientID) })
+}
+
+func (n *Node) changeClient(ctx context.Context, change func(*runningTask, context.Context) error) error {
+	tasks, err := n.readTasks(ctx)
+	if err != nil {
+		return err
+	}
+	if len(tasks) == 1 && !n.ledger.GetView().HasTask() {
+		return coordinator.NewTaskNotFoundProblem(api.DefaultTaskName)
+	}
+	err = runOnTasks(ctx, tasks, change)
+	// A refusal would state that the request had no effect, but the other tasks have carried it out.
+	if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && len(tasks) > 1 {
+		return api.NewProblem(api.CodeOutcomeUnknown, "%v", err)
+	}
+	return err
+}
