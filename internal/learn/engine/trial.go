@@ -164,6 +164,9 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			}
 		}
 	}
+	if seed.GetState().Optimizer.AdaptToTrial(result.Fraction/check.Fractions[0], result.LossChange) {
+		delete(group.Vectors, trailingModel)
+	}
 	if group.closeTrial(); result.Diverged {
 		group.resetCandidate(seed, e.version)
 	}

@@ -15,9 +15,9 @@ type Geometry struct {
 	// Length is that of the parameter vector, which also holds the running statistics.
 	Length int
 
-	tensors                  []tensorRows
-	rowCount, parameterCount int
-	initialSquaredNorm       float64
+	tensors                               []tensorRows
+	rowCount, parameterCount, matrixCount int
+	initialSquaredNorm                    float64
 }
 
 // Span is a range of indexes in the parameter vector.
@@ -30,7 +30,7 @@ func (s Span) ComputeDot(left, right []float32) float64 {
 
 type tensorRows struct {
 	Span
-	rowLength, firstRow int
+	rowLength, firstRow, columnCount int
 }
 
 // AddTensor adds the tensor whose initial values start at offset in the parameter vector, after all earlier tensors.
@@ -39,12 +39,13 @@ func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
 	if length == 0 {
 		return
 	}
-	rowLength := 1
+	rowLength, columnCount := 1, length
 	if len(shape) > 1 {
-		rowLength = length / shape[0]
+		rowLength, columnCount = length/shape[0], length/shape[0]
+		g.matrixCount++
 	}
 	rowLength *= (minRowLength + rowLength - 1) / rowLength
-	g.tensors = append(g.tensors, tensorRows{Span{offset, offset + length}, rowLength, g.rowCount})
+	g.tensors = append(g.tensors, tensorRows{Span{offset, offset + length}, rowLength, g.rowCount, columnCount})
 	g.rowCount += (length + rowLength - 1) / rowLength
 	g.parameterCount += length
 	g.initialSquaredNorm += float64(Dot(initialValues, initialValues))
@@ -52,6 +53,9 @@ func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
 
 // CountParameters returns the number of optimized parameters.
 func (g *Geometry) CountParameters() int { return g.parameterCount }
+
+// CountMatrices returns the number of optimized tensors that have at least two dimensions.
+func (g *Geometry) CountMatrices() int { return g.matrixCount }
 
 // CountRows returns the length of a vector of moments.
 func (g *Geometry) CountRows() int { return g.rowCount }
@@ -65,6 +69,17 @@ func (g *Geometry) ListRows() iter.Seq2[int, Span] {
 				if !yield(index, Span{begin, min(begin+rows.rowLength, rows.End)}) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// ListTensors yields each tensor with its number of columns as a matrix. A vector is a matrix of one row.
+func (g *Geometry) ListTensors() iter.Seq2[Span, int] {
+	return func(yield func(Span, int) bool) {
+		for _, rows := range g.tensors {
+			if !yield(rows.Span, rows.columnCount) {
+				return
 			}
 		}
 	}

@@ -1,0 +1,83 @@
+package optimizer
+
+import (
+	"math"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// journal/trust-region.md has what each of these gains.
+const (
+	// trustRadius bounds the sum, over a model's matrices, of a step's spectral norm relative to the matrix's.
+	trustRadius = 0.3
+	// maxWidening bounds the factor by which the averaging of several releases widens the radius.
+	maxWidening = 4
+	// maxRowChange bounds the change of one row in one release, relative to the scale of the parameters.
+	maxRowChange = 0.1
+	// stableStepSize is the largest step size that cannot diverge, even if each client reaches its optimum.
+	stableStepSize = 2
+)
+
+// limitStep projects step onto the trust region. releaseCount is the number of releases that are averaged before clients see one.
+func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount float64) {
+	r.limitRows(step, gain)
+	r.limitSingularValues(step, stepSize, releaseCount)
+	r.restoreDominanceLimit(step)
+}
+
+// limitRows bounds the rows that the preconditioner amplifies most. The loss of a rare token is far from
+// quadratic, and a saturated unit sends no delta that would reverse its step.
+func (r *Release) limitRows(step []float32, gain float64) {
+	maxScale := maxRowChange / gain * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
+	for _, row := range r.Geometry.ListRows() {
+		maxNorm := max(maxScale*math.Sqrt(float64(row.End-row.Begin)), stableStepSize*math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum))/r.CoefficientSum)
+		if norm := math.Sqrt(row.ComputeDot(step, step)); norm > maxNorm {
+			tensor.Scale(float32(maxNorm/norm), step[row.Begin:row.End])
+		}
+	}
+}
+
+// limitSingularValues bounds the spectral norm of each tensor's step.
+//
+// The step size extrapolates a mean delta tenfold or more. That suits most directions of a matrix, but not the few
+// in which its inputs are large: there the clients have already converged, and the step overshoots. These directions
+// have the step's largest singular values, so clipping them stops the overshoot and leaves the rest of the step.
+//
+// A layer's output changes by at most the spectral norm of its step, and the relative changes of layers add up.
+// So each matrix gets an equal part of trustRadius, times the spectral norm of a random matrix of its scale.
+// A tensor may always move as far as at stableStepSize, since it can start at zero.
+func (r *Release) limitSingularValues(step []float32, stepSize, releaseCount float64) {
+	if stepSize <= stableStepSize {
+		return
+	}
+	relativeRadius := trustRadius * min((1+releaseCount)/2, maxWidening) / float64(max(r.Geometry.CountMatrices(), 1))
+	for span, columnCount := range r.Geometry.ListTensors() {
+		values := step[span.Begin:span.End]
+		shapeFactor := 1/math.Sqrt(float64(columnCount)) + 1/math.Sqrt(float64(len(values)/columnCount))
+		radius := relativeRadius * shapeFactor * math.Sqrt(span.ComputeDot(r.Base, r.Base))
+		// The Frobenius norm bounds the spectral norm.
+		if span.ComputeDot(step, step) <= radius*radius {
+			continue
+		}
+		if spectrum := computeSpectrum(values, columnCount); spectrum != nil {
+			spectrum.clipValues(max(radius, spectrum.getLargestValue()*stableStepSize/stepSize))
+		}
+	}
+}
+
+// restoreDominanceLimit lowers the rows of step in which one client dominates after the others were clipped.
+func (r *Release) restoreDominanceLimit(step []float32) {
+	factors, limitedFactors := make([]float64, r.Geometry.CountRows()), make([]float64, r.Geometry.CountRows())
+	for index, row := range r.Geometry.ListRows() {
+		if squaredNorm := row.ComputeDot(r.DeltaSum, r.DeltaSum); squaredNorm > 0 {
+			factors[index] = math.Sqrt(row.ComputeDot(step, step) / squaredNorm)
+		}
+	}
+	copy(limitedFactors, factors)
+	r.LimitDominance(limitedFactors)
+	for index, row := range r.Geometry.ListRows() {
+		if limitedFactors[index] < factors[index] {
+			tensor.Scale(float32(limitedFactors[index]/factors[index]), step[row.Begin:row.End])
+		}
+	}
+}
