@@ -20,8 +20,8 @@ func (e *Epoch) finishComparison(seed *grouping.Seed, group *Group, population c
 	if result == nil {
 		return
 	}
-	// A gain over the neighbor is outdated once the served model is replaced.
-	if result.Neighbor != 0 && result.Winner == nil {
+	// A gain over the neighbor is outdated once the group returns to the initial model.
+	if result.Neighbor != 0 && (result.Winner == nil || *result.Winner == check.NeighborModel) {
 		gain := result.Estimates[check.NeighborModel]
 		seed.GetState().NeighborComparison = &grouping.NeighborComparison{
 			Neighbor: result.Neighbor, ClientCount: uint32(gain.ClientCount), MeanGain: gain.Mean, StandardError: gain.StandardError, StartedAt: result.StartedAt,
@@ -51,8 +51,21 @@ func (e *Epoch) openComparison(seed *grouping.Seed, group *Group) {
 		return
 	}
 	group.Check.Comparison = &check.Comparison{Version: e.version, Neighbor: neighbor, Revision: state.Revision, StartedAt: e.taskTime}
+	if state.NeighborComparison == nil {
+		// Without one the reviewer takes the clients for ones that report no losses, and merges without a measurement.
+		state.NeighborComparison = &grouping.NeighborComparison{StartedAt: e.taskTime}
+	}
 	if delete(group.Vectors, neighborModel); neighbor != 0 {
 		group.Vectors[neighborModel] = e.previous.Groups[neighbor].Vectors[ServedModel]
+	}
+}
+
+// adoptFoldedModel keeps the larger side of a merge on its checked model, if the successor has never had a release.
+func (g *Group) adoptFoldedModel(folded *Group, foldWeight float32, version uint64, taskTime float64) {
+	if g.ReleasedVersion == 0 && folded.ReleasedVersion != 0 && foldWeight > 0.5 {
+		g.closeTrial()
+		g.closeComparison()
+		g.passModel(folded.Vectors[ServedModel], version, taskTime)
 	}
 }
 

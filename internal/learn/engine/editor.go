@@ -188,6 +188,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		seed := e.state.Pool.GetSeed(change.Successor)
 		successor.replaceCandidate(seed.GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
 		successor.beginLag(e.state.Version, seed.GetReleasedMass())
+		successor.adoptFoldedModel(folded, change.FoldWeight, e.state.Version, e.state.TaskTime)
 		successor.submitCandidate(e.state.isChecked(successor), seed.GetReleasedMass(), e.state.Version, e.state.TaskTime)
 		delete(successor.Vectors, statisticsSum)
 	}

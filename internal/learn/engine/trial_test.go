@@ -243,6 +243,19 @@ func TestMergeKeepsTheSuccessorsCheckedModel(t *testing.T) {
 	}
 }
 
+func TestMergeIntoAnUntrainedGroupKeepsTheTrainedModel(t *testing.T) {
+	c := newCheckedTraining(t, []float32{1, 0}, []float32{0, 1})
+	for range 10 {
+		c.runEpoch(c.runRounds(8, 1), c.reports[c.Version]...)
+	}
+	if c.Pool.GetSeed(1).GetState().NeighborComparison == nil {
+		t.Error("the reviewer cannot tell that a merge of group 1 needs a measurement")
+	}
+	served := c.readVector(1, ServedModel)
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 1, Successor: 2})
+	c.expectVector(2, ServedModel, served...)
+}
+
 func TestChildOfASplitLeavesAModelThatIsWorseThanTheInitialOne(t *testing.T) {
 	c := newCheckedTraining(t, []float32{1, 0})
 	c.runCheckedEpochs(30, 6)
