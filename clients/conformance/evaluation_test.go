@@ -137,4 +137,26 @@ func checkFailedEvaluation(t *testing.T, d *device) {
 			t.Errorf("%s: the client sent %d check-ins and %d reports, expected at least %d and exactly %d", name, checkInCount, reportCount, test.minCheckInCount, test.reportCount)
 		}
 	}
+	checkEvaluationAfterUpload(t, d)
+}
+
+// checkEvaluationAfterUpload requires one more check-in only if the receipt asks an evaluator for it. Its refusal must not hide the receipt.
+func checkEvaluationAfterUpload(t *testing.T, d *device) {
+	for _, test := range []struct {
+		isEvaluator   bool
+		header        string
+		expectedCount int
+	}{{true, api.EvaluateOffer, 1}, {true, "", 0}, {false, api.EvaluateOffer, 0}} {
+		if d.injectFaults(http.MethodPost, removeEvaluationOffer); test.isEvaluator {
+			d.checkInAndEvaluate(noNaN)
+		} else {
+			d.checkIn()
+		}
+		d.injectFaults(http.MethodPost, sendProblem(api.CodeInvalidRequest))
+		d.injectFaults(http.MethodPut, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
+		d.sendCommand(upload)
+		if reply, count := d.readReply(), len(d.listPosts("checkins")); !strings.HasPrefix(reply, "receipt") || count != test.expectedCount {
+			t.Errorf("%+v: the reply is %q after %d check-ins", test, reply, count)
+		}
+	}
 }

@@ -65,6 +65,7 @@ class Assignment(Model):
     _training_path: str | None = field(repr=False)
     _evaluation_request: EvaluationRequest | None = field(repr=False)
     served_loss: float | None = None
+    _evaluate: EvaluateFunction | None = field(default=None, repr=False)
 
     @cached_property
     def training_parameters(self) -> Parameters:
@@ -200,7 +201,8 @@ class Client:
         )
         if evaluate is None:
             return assignment
-        return replace(assignment, served_loss=self._report_losses(assignment, evaluate))
+        served_loss = self._report_losses(assignment, evaluate)
+        return replace(assignment, served_loss=served_loss, _evaluate=evaluate)
 
     def get_group_model(self, group: int) -> Model:
         """Return the model of group, or of its successor if it was merged away or retired."""
@@ -218,7 +220,8 @@ class Client:
     ) -> Receipt:
         """Store trained minus the assignment's training model in the outbox, then send it.
 
-        After an UnavailableError or a crash, call resume_upload, not upload again.
+        After an UnavailableError or a crash, call resume_upload, not upload again. After a late
+        upload the cluster may ask for another report, which calls the check-in's evaluate.
 
         Args:
             assignment: The check-in whose model was trained.
@@ -248,7 +251,14 @@ class Client:
         self._state.set_values(
             {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
         )
-        return self._send_outbox(*update)
+        receipt, is_evaluation_requested = self._send_outbox(*update)
+        if is_evaluation_requested and assignment._evaluate is not None:
+            try:
+                self.check_in(assignment.signature, assignment._evaluate)
+            except Exception:
+                # The update is acknowledged, so no failure may hide its receipt.
+                _logger.warning("omitting the evaluation after an upload", exc_info=True)
+        return receipt
 
     def has_pending_upload(self) -> bool:
         """Report whether the outbox holds an update that is neither acknowledged nor refused."""
@@ -258,7 +268,7 @@ class Client:
         """Resend the update in the outbox unchanged. Return None if the outbox is empty."""
         if not self.has_pending_upload():
             return None
-        return self._send_outbox(*(self._state.get_value(key) for key in _OUTBOX_KEYS))
+        return self._send_outbox(*(self._state.get_value(key) for key in _OUTBOX_KEYS))[0]
 
     def load_local_tensors(self) -> Parameters:
         """Return the tensors of the last save_local_tensors call for this task."""
@@ -349,13 +359,16 @@ class Client:
             parameters = self._model_reader.read_parameters(reply)
         return Model(int(reply.headers["Acfl-Group"]), version, reply.headers["ETag"], parameters)
 
-    def _send_outbox(self, sequence: int, ticket: str, example_count: int, body: bytes) -> Receipt:
+    def _send_outbox(
+        self, sequence: int, ticket: str, example_count: int, body: bytes
+    ) -> tuple[Receipt, bool]:
+        """Return the receipt, and whether the cluster asks for another evaluation."""
         headers = {"Acfl-Ticket": ticket, "Acfl-Example-Count": str(example_count)}
         max_sequence = sequence + _MAX_RENUMBERING_COUNT
         while True:
             parse_receipt = partial(_parse_receipt, sequence)
             try:
-                receipt = self.cluster.connection.send_request(
+                result = self.cluster.connection.send_request(
                     "PUT", f"{self._path}/updates/{sequence}", parse_receipt, headers, body
                 )
             except RefusedError as refusal:
@@ -369,11 +382,12 @@ class Client:
                     self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
                 raise
             self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
-            return receipt
+            return result
 
 
-def _parse_receipt(sequence: int, reply: httpx.Response) -> Receipt:
+def _parse_receipt(sequence: int, reply: httpx.Response) -> tuple[Receipt, bool]:
     document = reply.json()
     if document["sequence"] != sequence:
         raise ValueError(f"the receipt has sequence {document['sequence']!r}, expected {sequence}")
-    return Receipt(*(document[receipt_field.name] for receipt_field in fields(Receipt)))
+    receipt = Receipt(*(document[receipt_field.name] for receipt_field in fields(Receipt)))
+    return receipt, reply.headers.get("Acfl-Evaluate") == "1"

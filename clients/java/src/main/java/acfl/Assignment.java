@@ -2,6 +2,7 @@ package acfl;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /** The immutable result of a check-in: a group's model, and the permission to upload an update. */
 public final class Assignment {
@@ -25,6 +26,8 @@ public final class Assignment {
   private final Task task;
   // The served model's held-out loss. CheckIn sets it before it returns, if it has measured it.
   double servedLoss = Double.NaN;
+  // The argument of the check-in, or null.
+  ToDoubleFunction<Map<String, float[]>> evaluator;
 
   Assignment(
       Headers headers,

@@ -82,6 +82,7 @@ final class CheckIn {
       throw refusal;
     }
     Assignment assignment = reply.assignment;
+    assignment.evaluator = evaluator;
     if (assignment.getVersion() > versionFloor) {
       floorFile.writeContent(
           task.id(), Bytes.allocateBuffer(Long.BYTES).putLong(assignment.getVersion()).array());

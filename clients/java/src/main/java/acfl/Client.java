@@ -106,12 +106,23 @@ public final class Client implements Closeable {
 
   /**
    * Stores update in the outbox, then sends it. The cluster applies it exactly once. After an
-   * exception or a crash, call resumeUpload, and never uploadUpdate with the same update.
+   * exception or a crash, call resumeUpload, and never uploadUpdate with the same update. After a
+   * late upload the cluster may ask for another report, which calls the check-in's evaluator.
    */
   public Receipt uploadUpdate(Assignment assignment, Update update) throws IOException {
     Encoding encoding = selectEncoding(assignment.getTask());
     byte[] body = update.encodeBody(assignment, encoding, ThreadLocalRandom.current());
-    return runExclusively(() -> outbox.uploadBody(assignment.headers, update.exampleCount(), body));
+    Outbox.Acknowledgment acknowledgment =
+        runExclusively(() -> outbox.uploadBody(assignment.headers, update.exampleCount(), body));
+    if (acknowledgment.isEvaluationRequested() && assignment.evaluator != null) {
+      try {
+        checkIn(assignment.signature, assignment.evaluator);
+      } catch (IOException | RuntimeException failure) {
+        // The update is acknowledged, so no failure may hide its receipt. An interrupt stays set.
+        LOGGER.warning("omitting the evaluation after an upload: " + failure);
+      }
+    }
+    return acknowledgment.receipt();
   }
 
   /** Reports whether the outbox holds an update that is neither acknowledged nor refused. */

@@ -34,6 +34,8 @@ final class Outbox {
     }
   }
 
+  record Acknowledgment(Receipt receipt, boolean isEvaluationRequested) {}
+
   private final StateDirectory directory;
   private final Sender sender;
   private final String clientId;
@@ -50,7 +52,8 @@ final class Outbox {
     return loadEntry().body.length > 0;
   }
 
-  Receipt uploadBody(Assignment.Headers checkIn, int exampleCount, byte[] body) throws IOException {
+  Acknowledgment uploadBody(Assignment.Headers checkIn, int exampleCount, byte[] body)
+      throws IOException {
     Entry previous = loadEntry();
     if (previous.body.length > 0) {
       throw new IllegalStateException(
@@ -65,21 +68,24 @@ final class Outbox {
 
   Optional<Receipt> resumeUpload() throws IOException {
     Entry entry = loadEntry();
-    return entry.body.length == 0 ? Optional.empty() : Optional.of(sendEntry(entry, 0));
+    return entry.body.length == 0 ? Optional.empty() : Optional.of(sendEntry(entry, 0).receipt);
   }
 
-  private Receipt sendEntry(Entry entry, int renumberCount) throws IOException {
+  private Acknowledgment sendEntry(Entry entry, int renumberCount) throws IOException {
     Map<String, String> headers = new HashMap<>();
     headers.put("Acfl-Ticket", entry.ticket);
     headers.put("Acfl-Example-Count", Integer.toString(entry.exampleCount));
     String path = clientPath + "/updates/" + entry.sequence;
     try {
-      Receipt receipt =
+      Acknowledgment acknowledgment =
           sender.sendRequest(
               new Request("PUT", path, headers, entry.body),
-              reply -> Receipt.parseBody(reply.readBody(), entry.sequence));
+              reply ->
+                  new Acknowledgment(
+                      Receipt.parseBody(reply.readBody(), entry.sequence),
+                      reply.getHeader("Acfl-Evaluate").equals("1")));
       saveEntry(Entry.createEmpty(entry.sequence));
-      return receipt;
+      return acknowledgment;
     } catch (RefusedException refusal) {
       // A conflict proves that another body holds this number, so this one was never applied.
       // sequence_superseded proves nothing, and is final.
