@@ -34,7 +34,9 @@ type testCluster struct {
 	options map[uint64]Options
 	nodes   map[uint64]*Node
 	task    api.Task
-	network *memnet.Network
+	// taskName selects the task that the methods call.
+	taskName string
+	network  *memnet.Network
 }
 
 func runWithCluster(t *testing.T, test func(*testCluster)) {
@@ -55,7 +57,7 @@ func startCluster(t *testing.T) *testCluster {
 
 // newCluster returns stopped nodes with empty disks.
 func newCluster(t *testing.T, nodeCount uint64) *testCluster {
-	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}, network: memnet.New(1)}
+	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}, network: memnet.New(1), taskName: api.DefaultTaskName}
 	peers := map[uint64]string{}
 	for id := uint64(1); id <= nodeCount; id++ {
 		peers[id] = fmt.Sprintf("host%d:1", id)
@@ -100,7 +102,7 @@ func (c *testCluster) createTaskWithStatistics(tensorName string, statistics map
 		Options:    api.TaskOptions{SignatureSize: testSignatureSize, Statistics: statistics},
 	})
 	require.NoError(c, err)
-	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, body)
+	c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, body)
 	require.NoError(c, err)
 }
 
@@ -123,7 +125,7 @@ func (c *testCluster) stopNode(id uint64) {
 }
 
 func (c *testCluster) getCoordinator(id uint64) *coordinator.Coordinator {
-	return c.nodes[id].Coordinator
+	return c.nodes[id].findLocalTask(c.taskName).coordinator
 }
 
 // encodeBody returns the signature of community 0 or 1, and with marker >= 0 a delta of 1 at that parameter.

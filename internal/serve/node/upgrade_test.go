@@ -20,12 +20,16 @@ func TestLedgerOfFormat1AcceptsNoUpdateBeforeAnEpoch(t *testing.T) {
 		c.extractDataDirectories(filepath.Join(directory, fixtureDataFile))
 		c.startNodes()
 		c.readPublishedContent()
+		_, _, err := c.nodes[1].CreateTask(c.ctx, "emoji", nil)
+		require.ErrorContains(t, err, "a named task needs ledger format 3")
 		if strings.HasPrefix(filepath.Base(directory), "0.1.") {
-			_, err := c.getCoordinator(1).Upload(c.ctx, manifest.Unsent)
+			_, err = c.getCoordinator(1).Upload(c.ctx, manifest.Unsent)
 			require.ErrorContains(t, err, "needs ledger format 2, and the cluster has format 1")
 			c.flushEpoch(1)
 		}
 		c.sendUpload(1, manifest.Unsent)
+		c.flushEpoch(1)
+		c.addNamedTask("emoji").contributeUpdate(1, 0, 0)
 	})
 }
 
@@ -42,6 +46,8 @@ func TestMixedClusterRefusesAFirstCatalog(t *testing.T) {
 		time.Sleep(5 * time.Second)
 
 		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))
+		require.ErrorContains(t, err, "nodes [3] run an earlier release")
+		_, _, err = c.nodes[1].CreateTask(c.ctx, "emoji", nil)
 		require.ErrorContains(t, err, "nodes [3] run an earlier release")
 		backup := require.Value(os.Open(filepath.Join("testdata", "0.2.0", fixtureBackupFile)))
 		defer backup.Close()

@@ -15,11 +15,13 @@ import (
 // but one that floods is by definition recently used, and so is never forgotten.
 const maxTrackedClientCount = 1 << 16
 
-// clientLimiter applies the rate and concurrency limits of each client.
+// clientLimiter applies the rate and concurrency limits of each client, separately in each task.
 type clientLimiter struct {
 	limits config.Limits
-	usages *lru.Cache[string, *clientUsage]
+	usages *lru.Cache[clientKey, *clientUsage]
 }
+
+type clientKey struct{ taskName, clientID string }
 
 type clientUsage struct {
 	rate        *rate.Limiter
@@ -27,17 +29,17 @@ type clientUsage struct {
 }
 
 func newClientLimiter(limits config.Limits) (*clientLimiter, error) {
-	usages, err := lru.New[string, *clientUsage](maxTrackedClientCount)
+	usages, err := lru.New[clientKey, *clientUsage](maxTrackedClientCount)
 	return &clientLimiter{limits: limits, usages: usages}, err
 }
 
 // acquireSlot admits one request of clientID. The caller must call releaseSlot when that request ends.
-func (l *clientLimiter) acquireSlot(clientID string) (*clientUsage, error) {
-	usage, ok := l.usages.Get(clientID)
+func (l *clientLimiter) acquireSlot(taskName, clientID string) (*clientUsage, error) {
+	usage, ok := l.usages.Get(clientKey{taskName, clientID})
 	if !ok {
 		usage = &clientUsage{rate: rate.NewLimiter(rate.Limit(l.limits.ClientRequestsPerSecond), l.limits.ClientRequestBurst)}
-		// The clone keeps the table from retaining the request line that clientID is a part of.
-		if previous, exists, _ := l.usages.PeekOrAdd(strings.Clone(clientID), usage); exists {
+		// The clones keep the table from retaining the request line that both are a part of.
+		if previous, exists, _ := l.usages.PeekOrAdd(clientKey{strings.Clone(taskName), strings.Clone(clientID)}, usage); exists {
 			usage = previous
 		}
 	}

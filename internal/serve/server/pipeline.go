@@ -83,19 +83,19 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		return err
 	}
 	e.isOperator = identity.Role.IsOperator()
-	if identity.ClientID != "" {
-		usage, err := s.clients.acquireSlot(identity.ClientID)
-		if err != nil {
-			e.delayRefusal()
-			return err
-		}
-		defer usage.releaseSlot()
-	}
 	if r.name == createTaskRouteName || r.name == restoreRouteName {
 		return r.handle(e)
 	}
 	return s.tasks.UseTask(e.ctx, e.taskName, func(ctx context.Context, coordinator Coordinator) error {
 		e.ctx, e.coordinator = ctx, coordinator
+		if identity.ClientID != "" {
+			usage, err := s.clients.acquireSlot(e.taskName, identity.ClientID)
+			if err != nil {
+				e.delayRefusal()
+				return err
+			}
+			defer usage.releaseSlot()
+		}
 		return r.handle(e)
 	})
 }

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		stalled := c.addNamedTask("stalled")
+		stalled.contributeUpdate(1, 0, 0)
+		for id, options := range c.options {
+			c.stopNode(id)
+			require.NoError(c, options.FS.RemoveAll(options.FS.PathJoin(options.getPath(tasksDirectory), "1-stalled", payloadDirectory)))
+			c.startNode(id)
+			time.Sleep(startupDuration)
+		}
+		c.contributeUpdate(1, 0, 0)
+		require.ErrorContains(c, c.nodes[1].EraseClient(c.ctx, "client0"), `task "stalled"`)
+		if tasks := require.Value(c.nodes[2].ListTasks(c.ctx)).Tasks; tasks[0].ClientCount != 0 || tasks[1].StalledEpoch == 0 {
+			c.Errorf("the tasks are %+v, expected no client in the first and a stalled epoch in the second", tasks)
+		}
+		c.expectCode(stalled.serveUpload(1, stalled.prepareUpload(1, 0, 1)), api.CodeOverloaded)
+		require.NoError(c, c.serveUpload(1, c.prepareUpload(1, 0, 1)))
+		c.flushEpoch(2)
+
+		// A node with an empty disk waits for every task, until the stalled one is deleted.
+		c.stopNode(3)
+		require.NoError(c, c.options[3].FS.RemoveAll(c.options[3].DataDirectory))
+		c.startNode(3)
+		time.Sleep(startupDuration)
+		c.expectCode(c.nodes[3].CheckReady(), api.CodeUnavailable)
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "stalled"))
+		time.Sleep(startupDuration)
+		require.NoError(c, c.nodes[3].CheckReady())
+	})
+}
+
+func TestOverloadOfOneTaskRefusesNoClientOfAnother(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		busy := c.addNamedTask("busy")
+		c.network.SetDelay(time.Millisecond, time.Millisecond)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range 600 {
+			requests.Go(func() { _, _ = busy.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "load"}) })
+		}
+		synctest.Wait()
+		c.expectCode(c.nodes[1].ShedCheckIn("busy"), api.CodeOverloaded)
+		require.NoError(c, c.nodes[1].ShedCheckIn(api.DefaultTaskName))
+	})
+}
+
+func TestQuotaLimitsTheRateOfAllNodesTogether(t *testing.T) {
+	const quota, offeredRate, seconds = 10, 50, 20
+	runWithCluster(t, func(c *testCluster) {
+		limited := c.addNamedTask("limited")
+		limited.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"quota":{"max_updates_per_second":10}}`)})
+		limitedRequest, request := limited.prepareUpload(1, 0, 0), c.prepareUpload(1, 0, 0)
+		ticks := time.Tick(time.Second / offeredRate)
+		startTime := time.Now()
+		for sequence := uint64(1); sequence <= offeredRate*seconds; sequence++ {
+			<-ticks
+			limitedRequest.Sequence, request.Sequence = sequence, sequence
+			// These uploads count as admitted, like those whose bodies arrive slowly.
+			if _, err := limited.getCoordinator(1+sequence%testNodeCount).Upload(c.ctx, limitedRequest); err != nil {
+				c.expectCode(err, api.CodeRateLimited)
+				_, err = limited.getCoordinator(1+sequence%testNodeCount).AdmitUpload(c.ctx, "new client", 1)
+				c.expectCode(err, api.CodeRateLimited)
+			}
+			require.NoError(c, c.serveUpload(1, request))
+		}
+		// The bucket holds two bursts of one second.
+		expected := quota * (time.Since(startTime).Seconds() + 2)
+		if count := limited.getCoordinator(1).GetStatus().AcceptedUpdateCount; math.Abs(float64(count)-expected) > quota {
+			c.Errorf("the task accepted %d updates, expected %.0f", count, expected)
+		}
+	})
+}
+
+func TestTaskThatFillsItsShareOfTheDisksLeavesTheOtherShare(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		const poolBytes = 4 << 20
+		ledgerBytes, publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetLedgerBytes(), c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
+		busy := c.addNamedTask("busy")
+		for id := range c.nodes {
+			c.setFreeBytes(id, 2*publicationBytes-ledgerBytes+poolBytes)
+		}
+		fillShare := func(task *testCluster) (uploadCount uint64) {
+			for request := task.prepareUpload(1, 0, 0); ; request.Sequence++ {
+				if _, err := task.getCoordinator(1).Upload(c.ctx, request); err != nil {
+					time.Sleep(3 * time.Second)
+					return request.Sequence - 1
+				}
+			}
+		}
+		busyCount, defaultCount := fillShare(busy), fillShare(c.testCluster)
+		c.Logf("the first task stored %d uploads, and the second %d", busyCount, defaultCount)
+		if busyCount == 0 || defaultCount < busyCount/2 {
+			c.Error("expected the second task to store at least half as many")
+		}
+		busy.flushEpoch(1)
+		c.flushEpoch(1)
+	})
+}
