@@ -82,7 +82,11 @@ func TestNginxCachesOnlyModels(t *testing.T) {
 	deviceToken, otherToken := require.Value(nodes.Credentials.IssueClientToken("device")), require.Value(nodes.Credentials.IssueClientToken("other"))
 	checkIn, _ := p.expectReply(204, "", deviceToken, "POST /v1/clients/device/checkins", api.HeaderTask, taskID, "Prefer", api.PreferMinimal)
 
-	for _, path := range []string{checkIn.Get(api.HeaderModelURL), "/v1/task/reference", "/v1/task/reference?form=compact"} {
+	admin := require.Value(client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), Task: "emoji", RootCAs: nodes.Credentials.RootCAs}, nodes.Credentials.AdminToken))
+	defer admin.Close()
+	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"weight": {2}}}))))
+
+	for _, path := range []string{checkIn.Get(api.HeaderModelURL), "/tasks/emoji/v1/task/reference", "/v1/task/reference", "/v1/task/reference?form=compact"} {
 		request := "GET " + path
 		_, uncachedTail := p.expectReply(206, "MISS", deviceToken, request, "Range", "bytes=10-")
 		header, body := p.expectReply(200, "HIT", otherToken, request)

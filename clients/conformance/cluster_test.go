@@ -24,8 +24,9 @@ const (
 // cluster has TLS, authentication, and a task with the matrix "w" and a frozen tensor.
 type cluster struct {
 	*localcluster.Cluster
-	admin *client.Admin
-	task  *task.Task
+	admin      *client.Admin
+	task       *task.Task
+	definition []byte
 	// receiptCount is the number of updates that were acknowledged to a client.
 	receiptCount atomic.Uint64
 }
@@ -41,7 +42,7 @@ func startCluster(t *testing.T, executable string, nodeCount, rowCount int) *clu
 		Frozen:     map[string]client.Tensor{"vocabulary": {DType: "U8", Shape: []int{len(frozenData)}, Data: []byte(frozenData)}},
 		Options:    api.TaskOptions{SignatureSize: 64},
 	}))
-	c.task = require.Value(task.Parse(definition))
+	c.task, c.definition = require.Value(task.Parse(definition)), definition
 	require.Value(c.admin.CreateTask(t.Context(), definition))
 	t.Cleanup(func() {
 		require.Value(c.admin.Flush(context.Background(), api.FlushRequest{}))

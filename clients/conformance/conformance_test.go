@@ -31,6 +31,7 @@ var suites = map[string]struct {
 }{
 	"small_model": {nodeCount: 1, rowCount: 16, scenarios: map[string]scenario{
 		"delta":                 checkDelta,
+		"named_task":            checkNamedTask,
 		"locale":                checkLocale,
 		"unknown_outcome":       checkUnknownOutcome,
 		"transient_refusals":    checkTransientRefusals,

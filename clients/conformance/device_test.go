@@ -34,6 +34,7 @@ type device struct {
 	command, endpoints, environment             []string
 	clientID, stateDirectory, caFile, tokenFile string
 	encoding                                    api.Encoding
+	taskName                                    string
 	usesModelURLs                               bool
 	requestTimeout, retryTimeout                time.Duration
 
@@ -49,7 +50,7 @@ func newDevice(t *testing.T, cluster *cluster, command []string) *device {
 		// The ID needs percent-encoding.
 		clientID:       "a/b c+%?" + rand.Text(),
 		stateDirectory: t.TempDir(), caFile: filepath.Join(directory, "ca.pem"), tokenFile: filepath.Join(directory, "token"),
-		encoding: api.EncodingI8, requestTimeout: time.Minute, retryTimeout: time.Minute,
+		taskName: api.DefaultTaskName, encoding: api.EncodingI8, requestTimeout: time.Minute, retryTimeout: time.Minute,
 	}
 	require.NoError(t, os.WriteFile(d.caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
 	d.setToken(cluster.issueToken(d.clientID))
@@ -71,7 +72,7 @@ func (d *device) setToken(token string) {
 func (d *device) startDriver() {
 	arguments := slices.Concat(d.command, []string{
 		strings.Join(d.endpoints, ","), d.clientID, d.stateDirectory, d.caFile, d.tokenFile, string(d.encoding),
-		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()), fmt.Sprint(d.usesModelURLs),
+		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()), fmt.Sprint(d.usesModelURLs), d.taskName,
 	})
 	ctx, cancel := context.WithTimeout(d.t.Context(), driverTimeout)
 	d.t.Cleanup(cancel)

@@ -3,7 +3,7 @@
 // Each scenario is written once, and runs every client as a process against real nodes, behind a
 // TLS proxy that injects faults. A client takes part through a driver in the directory driver:
 //
-//	DRIVER ENDPOINTS CLIENT_ID STATE_DIRECTORY CA_FILE TOKEN_FILE ENCODING REQUEST_TIMEOUT_MS RETRY_TIMEOUT_MS USE_MODEL_URLS
+//	DRIVER ENDPOINTS CLIENT_ID STATE_DIRECTORY CA_FILE TOKEN_FILE ENCODING REQUEST_TIMEOUT_MS RETRY_TIMEOUT_MS USE_MODEL_URLS TASK
 //
 // The driver answers each line of its standard input with one line:
 //

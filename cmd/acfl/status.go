@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 )
 
@@ -106,13 +105,10 @@ func newClusterStatusCommand() *cobra.Command {
 	return command
 }
 
-// checkTaskProgress fails if any task has a stalled epoch. A node of release 0.2.0 has one task, and no list.
+// checkTaskProgress fails if any task has a stalled epoch.
 func checkTaskProgress(call operatorCall) error {
-	list, err := call.admin.ListTasks(call.ctx)
-	if client.HasCode(err, api.CodeNotFound) {
-		return nil
-	}
-	for _, task := range list.Tasks {
+	tasks, err := call.listTasks()
+	for _, task := range tasks {
 		if task.StalledEpoch != 0 {
 			err = errors.Join(err, fmt.Errorf("epoch %d of task %q is stalled", task.StalledEpoch, task.Name))
 		}

@@ -20,9 +20,10 @@ import (
 
 // clusterTarget is the cluster that a command calls.
 type clusterTarget struct {
-	// Endpoints include the base path of the selected task.
-	Endpoints   []string
-	Credentials auth.Credentials
+	// Endpoints include the base path of the selected task, and ClusterEndpoints do not.
+	Endpoints        []string
+	ClusterEndpoints []string
+	Credentials      auth.Credentials
 	// OperatorDirectory is empty unless --operator-dir selected the cluster.
 	OperatorDirectory string
 	// Local is nil unless the command started the cluster.
@@ -86,7 +87,7 @@ func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, e
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	return &clusterTarget{Endpoints: f.selectTask(endpoints), Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
+	return &clusterTarget{Endpoints: f.selectTask(endpoints), ClusterEndpoints: endpoints, Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
 }
 
 // clusterFlags select the cluster of a load tool: its own by default, or a running one.
@@ -131,5 +132,5 @@ func (f *clusterFlags) openTarget(ctx context.Context, configure func(*config.Co
 	if err != nil {
 		return nil, fmt.Errorf("start local cluster: %w", err)
 	}
-	return &clusterTarget{Endpoints: f.selectTask(cluster.GetEndpoints()), Credentials: cluster.Credentials, Local: cluster}, nil
+	return &clusterTarget{Endpoints: f.selectTask(cluster.GetEndpoints()), ClusterEndpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -72,6 +73,15 @@ func newTaskDeleteCommand() *cobra.Command {
 	}, func(output io.Writer, result map[string]string) {
 		fmt.Fprintf(output, "Task %q is deleted\n", result["deleted"])
 	})
+}
+
+// listTasks returns nothing for a node of release 0.2.0, which has only the default task.
+func (call operatorCall) listTasks() ([]api.TaskSummary, error) {
+	list, err := call.admin.ListTasks(call.ctx)
+	if client.HasCode(err, api.CodeNotFound) {
+		return nil, nil
+	}
+	return list.Tasks, err
 }
 
 func printTaskList(output io.Writer, list api.TaskList) {

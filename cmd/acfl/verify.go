@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,10 +26,11 @@ import (
 const noFaults = "none"
 
 type verifyFlags struct {
-	cluster    clusterFlags
-	options    verify.Options
-	faultNames []string
-	reportFile string
+	cluster        clusterFlags
+	options        verify.Options
+	faultNames     []string
+	reportFile     string
+	otherTaskNames []string
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -39,8 +42,9 @@ func newVerifyCommand() *cobra.Command {
 history against the guarantees. The exit status is 0 only if all of them hold.
 
 By default it starts a local cluster and injects faults into it. With --endpoints or --operator-dir
-it injects none, so that faults can come from outside. That cluster must be new: verify creates its task.`,
+it injects none, so that faults can come from outside. verify creates its tasks, so they must not exist.`,
 		Example: `  acfl verify --nodes 5 --seed 7 --duration 2m --report verify.json
+  acfl verify --other-tasks emoji,trial
   acfl verify --operator-dir cluster/operator --rate 667 --parameters 50000 --duration 10m`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -60,6 +64,7 @@ it injects none, so that faults can come from outside. That cluster must be new:
 	flags.IntVar(&f.options.LostNodeCount, "lost-nodes", 0, "number of endpoints that may still be down at the end")
 	flags.StringSliceVar(&f.faultNames, "faults", listFaultNames(), "fault `names` for the command's own cluster, or "+noFaults)
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report, which has a series by second")
+	flags.StringSliceVar(&f.otherTaskNames, "other-tasks", nil, "`names` of further tasks, each with the same load and its own checks")
 	command.MarkFlagsMutuallyExclusive("faults", "endpoints")
 	command.MarkFlagsMutuallyExclusive("faults", "operator-dir")
 	return command
@@ -90,10 +95,27 @@ func (f *verifyFlags) selectFaults() ([]verify.FaultKind, error) {
 	return kinds, nil
 }
 
+func (f *verifyFlags) listTaskNames() []string {
+	return append([]string{cmp.Or(f.cluster.taskName, api.DefaultTaskName)}, f.otherTaskNames...)
+}
+
+func (f *verifyFlags) validateTaskNames() error {
+	names := f.listTaskNames()
+	for index, name := range names {
+		if err := api.ValidateTaskName(name); err != nil {
+			return fmt.Errorf("--other-tasks: %w", err)
+		}
+		if slices.Contains(names[:index], name) {
+			return fmt.Errorf("--other-tasks: task %q is selected twice", name)
+		}
+	}
+	return nil
+}
+
 func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err error) {
 	const maxIdleConnectionsPerNode = 256
 	kinds, err := f.selectFaults()
-	if err = errors.Join(err, f.options.Validate(), checkReportDirectory(f.reportFile)); err != nil {
+	if err = errors.Join(err, f.options.Validate(), f.validateTaskNames(), checkReportDirectory(f.reportFile)); err != nil {
 		return err
 	}
 	target, err := f.cluster.openTarget(ctx, nil)
@@ -102,31 +124,56 @@ func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err erro
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	options := f.options
-	options.Endpoints, options.AdminToken = target.Endpoints, target.Credentials.AdminToken
+	options.AdminToken = target.Credentials.AdminToken
 	options.IssueClientToken = target.Credentials.IssueClientToken
 	options.HTTPClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: target.Credentials.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,
 	}}
-	run, err := verify.Start(ctx, options)
-	if err != nil {
-		return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var runs []*verify.Run
+	for index, name := range f.listTaskNames() {
+		options.Endpoints, options.Seed = api.FormatTaskURLs(target.ClusterEndpoints, name), f.options.Seed+uint64(index)
+		run, err := verify.Start(ctx, options)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, run)
 	}
 	fmt.Fprintf(output, "running %g check-ins a second against %d nodes for %v\n", options.Rate, len(options.Endpoints), options.Duration)
 	if target.Local == nil {
 		syncutil.Sleep(ctx, options.Duration)
 	} else {
-		verify.NewInjector(run, processCluster{target.Local}).InjectFaults(kinds)
+		verify.NewInjector(runs[0], processCluster{target.Local}, runs[1:]...).InjectFaults(kinds)
 	}
-	report := run.Finish()
+	reports := make([]*verify.Report, len(runs))
+	var finishing sync.WaitGroup
+	for index, run := range runs {
+		finishing.Go(func() { reports[index] = run.Finish() })
+	}
+	finishing.Wait()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	err = errors.Join(report.WriteSummary(output), writeReport(f.reportFile, report))
-	if !report.Passed {
+	return f.writeReports(output, reports)
+}
+
+// writeReports takes one report for each of listTaskNames, and fails unless all have passed.
+func (f *verifyFlags) writeReports(output io.Writer, reports []*verify.Report) (err error) {
+	combined := *reports[0]
+	combined.OtherTasks = map[string]*verify.Report{}
+	for index, name := range f.listTaskNames() {
+		if index > 0 {
+			fmt.Fprintf(output, "\ntask %s:\n", name)
+			combined.OtherTasks[name], combined.Passed = reports[index], combined.Passed && reports[index].Passed
+		}
+		err = errors.Join(err, reports[index].WriteSummary(output))
+	}
+	if !combined.Passed {
 		err = errors.Join(err, errors.New("the history violates a guarantee"))
 	}
-	return err
+	return errors.Join(err, writeReport(f.reportFile, &combined))
 }
 
 // processCluster gives the fault injector access to the nodes' files.

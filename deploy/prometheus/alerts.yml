@@ -40,15 +40,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.instance }} reports an alarm.
-          description: Read it with "acfl status" or on that node's dashboard.
+          summary: Node {{ $labels.instance }} reports an alarm in task {{ or $labels.task "default" }}.
+          description: Read it with "acfl status --task NAME" or on that node's dashboard.
 
       - alert: AcflPublicationStalled
-        expr: min(acfl_publication_delay_seconds) > 60
+        expr: min by (task) (acfl_publication_delay_seconds) > 60
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Acknowledged updates are not being published.
+          summary: Acknowledged updates of task {{ or $labels.task "default" }} are not being published.
           description: The leader's log names the cause.
 
       - alert: AcflSlowAcknowledgments
@@ -69,6 +69,14 @@ groups:
         annotations:
           summary: More than 5% of uploads are refused as overloaded or unavailable.
           description: Clients retry, so nothing is lost. Restore the quorum or add capacity.
+
+      - alert: AcflQuotaExceeded
+        expr: sum by (task) (rate(acfl_quota_refusals_total[5m])) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Task {{ or $labels.task "default" }} has been refusing uploads beyond its quota for an hour.
+          description: Raise its setting quota.max_updates_per_second, or let its clients train less often.
 
       - alert: AcflStorageFailures
         expr: |
@@ -99,31 +107,31 @@ groups:
 
       - alert: AcflGroupWorseThanLocal
         expr: |
-          max by (group) (acfl_group_worse_than_local_share) > 0.5
-          and max by (group) (acfl_group_support) > 20
+          max by (task, group) (acfl_group_worse_than_local_share) > 0.5
+          and max by (task, group) (acfl_group_support) > 20
         for: 6h
         labels: {severity: warning}
         annotations:
-          summary: Most clients of group {{ $labels.group }} would do better training alone.
+          summary: Most clients of group {{ $labels.group }} in task {{ or $labels.task "default" }} would do better training alone.
           description: Inspect its events, then consider "acfl group split" or "acfl group rollback".
 
       - alert: AcflGroupNotLearning
         expr: |
-          max by (group) (acfl_group_clipped_share + acfl_group_excluded_share) > 0.3
-          or max by (group) (min_over_time(acfl_group_unreleased_updates[30m])) > 100
-          unless max by (group) (resets(acfl_group_unreleased_updates[30m])) > 0
+          max by (task, group) (acfl_group_clipped_share + acfl_group_excluded_share) > 0.3
+          or max by (task, group) (min_over_time(acfl_group_unreleased_updates[30m])) > 100
+          unless max by (task, group) (resets(acfl_group_unreleased_updates[30m])) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Many updates of group {{ $labels.group }} do not reach its served model.
+          summary: Many updates of group {{ $labels.group }} in task {{ or $labels.task "default" }} do not reach its served model.
           description: They are oversized, all zeros, or from fewer than min_release_clients clients. Check the clients' training.
 
       - alert: AcflReleaseHeld
-        expr: max by (group) (acfl_group_diverged_candidates) >= 2
+        expr: max by (task, group) (acfl_group_diverged_candidates) >= 2
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The candidates of group {{ $labels.group }} keep diverging, so its releases are held.
+          summary: The candidates of group {{ $labels.group }} in task {{ or $labels.task "default" }} keep diverging, so its releases are held.
           description: Clients still get the last checked model. Run "acfl release status", and check recent changes to client_config and the clients' training.
 
       - alert: AcflCertificateExpiring

@@ -11,7 +11,10 @@ tests:
       - {series: acfl_consensus_leader_id, values: 1x30 0x420}
       - {series: acfl_consensus_leader_changes_total, values: 1x30 2+1x420}
       - {series: acfl_alarms, values: 0x30 1x420}
-      - {series: acfl_publication_delay_seconds, values: 1x30 61+60x420}
+      - {series: acfl_publication_delay_seconds, values: 1x450}
+      - {series: 'acfl_publication_delay_seconds{task="emoji"}', values: 1x30 61+60x420}
+      - {series: 'acfl_quota_refusals_total{task="emoji"}', values: 0x30 1+1x420}
+      - {series: 'acfl_group_unreleased_updates{task="emoji",group="1"}', values: 45-0.1x450}
       - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="0.25"}', values: 0+100x30 3090+90x420}
       - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="0.5"}', values: 0+100x450}
       - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="+Inf"}', values: 0+100x450}
@@ -47,6 +50,7 @@ tests:
           - {labels: '{alertname="AcflPublicationStalled"}', value: 1}
           - {labels: '{alertname="AcflSlowAcknowledgments"}', value: 1}
           - {labels: '{alertname="AcflUploadsRefused"}', value: 1}
+          - {labels: '{alertname="AcflQuotaExceeded"}', value: 1}
           - {labels: '{alertname="AcflStorageFailures"}', value: 1}
           - {labels: '{alertname="AcflDiskHeadroomLow"}', value: 1}
           - {labels: '{alertname="AcflMemoryHeadroomLow"}', value: 1}

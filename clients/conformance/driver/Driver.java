@@ -52,6 +52,7 @@ final class Driver {
             .setSslSocketFactory(context.getSocketFactory())
             .setTokenSource(() -> Files.readString(Path.of(arguments[4])))
             .setEncoding(Encoding.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
+            .setTask(arguments[9])
             .setLocale(Locale.forLanguageTag("de-CH"))
             .setUseModelUrls(Boolean.parseBoolean(arguments[8]))
             .setRequestTimeout(Duration.ofMillis(Long.parseLong(arguments[6])))

@@ -20,6 +20,7 @@ class Driver:
         encoding = cast(Any, sys.argv[6])
         cluster = acfl.Cluster(
             endpoints,
+            task=sys.argv[10],
             ca_file=ca_file,
             token=Path(token_file).read_text,
             request_timeout=int(sys.argv[7]) / 1000,

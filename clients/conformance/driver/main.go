@@ -40,6 +40,7 @@ func (d *driver) createClient(ctx context.Context) error {
 	roots.AppendCertsFromPEM(require.Value(os.ReadFile(os.Args[4])))
 	cluster, err := client.Connect(ctx, client.Options{
 		Endpoints:      strings.Split(os.Args[1], ","),
+		Task:           os.Args[10],
 		RootCAs:        roots,
 		Token:          func(context.Context) (string, error) { return string(require.Value(os.ReadFile(os.Args[5]))), nil },
 		Encoding:       api.Encoding(os.Args[6]),

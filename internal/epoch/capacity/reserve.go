@@ -96,7 +96,7 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 	}
 	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
 	r.blobBytes.Store(epochBytes + max(0, epochBytes-payloadBytes))
-	r.payloadBytes.Store(payloads.LiveBytes + payloads.GarbageBytes)
+	r.payloadBytes.Store(payloads.FileBytes)
 	r.disk.dividePool(payloads.AvailableBytes - r.sumReservedBytes(true))
 }
 

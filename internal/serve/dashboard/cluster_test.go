@@ -78,6 +78,7 @@ func TestPageOnRealNodes(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	for name, test := range map[string]func(*testing.T, string){
 		"node failures": testNodeFailures, "recreated cluster": testRecreatedCluster, "200 groups": testManyGroups, "tokens": testTokens,
+		"several tasks": testSeveralTasks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,7 +170,7 @@ func testRecreatedCluster(t *testing.T, executable string) {
 
 	require.NoError(t, c.Close())
 	c = startCluster(t, options, 2)
-	p.waitForTexts("main h2", "This cluster has no task yet")
+	p.waitForTexts("main h2", `This cluster has no task "default"`)
 	require.Value(c.admin.Restore(t.Context(), &backup))
 	p.expectZeroRate(throughputTile)
 
@@ -270,4 +271,28 @@ func testTokens(t *testing.T, executable string) {
 	p.waitForTexts("#group-title", "Group 1")
 	p.runActions(chromedp.Click("#sign-out"), chromedp.WaitVisible("#sign-in"), chromedp.Reload())
 	p.waitForTexts("main h2, #sign-out", "This cluster needs a token")
+}
+
+func testSeveralTasks(t *testing.T, executable string) {
+	c := startCluster(t, localcluster.Options{Executable: executable, NodeCount: 1}, 4)
+	c.createTask()
+	emoji := c
+	emoji.options.Task = "emoji"
+	emoji.admin = require.Value(client.NewAdmin(emoji.options, ""))
+	defer emoji.admin.Close()
+	emoji.createTask()
+	emoji.applyOperation(api.Operation{Type: api.EventMerge, Group: 1, Successor: 2})
+	p := c.openPage(1)
+	p.waitForTexts("#task", "default emoji")
+	p.waitForCount("#groups tr", 4)
+	p.runActions(chromedp.SendKeys("#task", "e"))
+	p.waitForCount("#groups tr", 3)
+	p.waitForCount("#task:has(option:nth-child(2):checked)", 1)
+	p.expectReadableLayout()
+
+	require.NoError(t, c.admin.DeleteTask(t.Context(), "emoji"))
+	p.waitForTexts("#no-task h2", `This cluster has no task "emoji"`)
+	p.waitForCount("#alarms li", 0)
+	emoji.createTask()
+	p.waitForCount("#groups tr", 4)
 }

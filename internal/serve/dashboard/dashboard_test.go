@@ -76,6 +76,8 @@ func (n *fakeNode) startServer(t *testing.T) string {
 		case n.isOverloaded.Load():
 			refusals.Add(100)
 			reply = api.NewProblem(api.CodeOverloaded, "node 1 is overloaded")
+		case r.URL.Path == "/v1/tasks":
+			reply = api.TaskList{Tasks: []api.TaskSummary{{Name: api.DefaultTaskName}}}
 		case r.URL.Path == "/v1/groups":
 			reply = n.groups
 		case r.URL.Path == "/v1/groups/9/history":

@@ -32,7 +32,7 @@ type exchange struct {
 	limits     *config.Limits
 
 	taskName string
-	// coordinator is that of the task. It is nil in a route that needs no token, or may create the task.
+	// coordinator is that of the task. It is nil in a route that needs no token or no task.
 	coordinator Coordinator
 	clientID    string
 	isOperator  bool

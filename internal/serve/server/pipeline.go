@@ -83,7 +83,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		return err
 	}
 	e.isOperator = identity.Role.IsOperator()
-	if r.name == createTaskRouteName || r.name == restoreRouteName {
+	if slices.Contains(clusterRouteNames, r.name) {
 		return r.handle(e)
 	}
 	return s.tasks.UseTask(e.ctx, e.taskName, func(ctx context.Context, coordinator Coordinator) error {

@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	checkInRouteName    = "check_in"
-	createTaskRouteName = "create_task"
-	restoreRouteName    = "restore_backup"
-	fallbackPattern     = "/"
-	clientPathPrefix    = "/v1/clients/"
+	checkInRouteName = "check_in"
+	fallbackPattern  = "/"
+	clientPathPrefix = "/v1/clients/"
 	// slashClientIDName names the path value that overrides {client_id}; see newRouter.
 	slashClientIDName = "slash_client_id"
 	// taskNameKey names the path value that selectTask sets.
@@ -44,6 +42,9 @@ var (
 	adminRoles    = []auth.Role{auth.RoleAdmin}
 )
 
+// clusterRouteNames are the routes that need a token, but no existing task.
+var clusterRouteNames = []string{"list_tasks", "create_task", "restore_backup", "delete_task"}
+
 // listAPIRoutes returns the routes of api/openapi.yaml.
 func (s *Server) listAPIRoutes() []route {
 	return []route{
@@ -66,7 +67,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_settings", "GET /v1/settings", operatorRoles, s.getSettings},
 		{"get_metrics", "GET /metrics", operatorRoles, adaptHandler(promhttp.HandlerFor(s.options.Registry, promhttp.HandlerOpts{}))},
 
-		{createTaskRouteName, "PUT /v1/task", adminRoles, s.createTask},
+		{"create_task", "PUT /v1/task", adminRoles, s.createTask},
 		{"delete_task", "DELETE /v1/tasks/{name}", adminRoles, s.deleteTask},
 		{"get_working_model", "GET /v1/groups/{id}/working-model", adminRoles, s.getWorkingModel},
 		{"get_candidate_model", "GET /v1/groups/{id}/candidate-model", adminRoles, s.getCandidateModel},
@@ -79,7 +80,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"unblock_client", "DELETE /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"erase_client", "DELETE /v1/clients/{client_id}", adminRoles, s.eraseClient},
 		{"write_backup", "GET /v1/backup", adminRoles, s.writeBackup},
-		{restoreRouteName, "POST /v1/restore", adminRoles, s.restoreBackup},
+		{"restore_backup", "POST /v1/restore", adminRoles, s.restoreBackup},
 
 		{"check_health", "GET /healthz", nil, s.checkHealth},
 		{"check_ready", "GET /readyz", nil, s.checkReady},
@@ -126,8 +127,8 @@ func (s *Server) newRouter() http.Handler {
 				request.SetPathValue(slashClientIDName, "/")
 			}
 		}
-		// The mux would redirect to the cleaned path without the base path, which is that of the default task.
-		if escaped := request.URL.EscapedPath(); request.PathValue(taskNameKey) != "" && escaped != path.Clean(escaped) {
+		// A redirect of the mux would lack the base path, and so lead to the default task.
+		if request.PathValue(taskNameKey) != "" && !isFinalPath(request.URL.EscapedPath()) {
 			refusePath.ServeHTTP(writer, request)
 			return
 		}
@@ -148,6 +149,11 @@ func selectTask(request *http.Request) *http.Request {
 	request.URL.Path, _ = url.PathUnescape(request.URL.RawPath) // EscapedPath returns a valid encoding.
 	request.SetPathValue(taskNameKey, name)
 	return request
+}
+
+// isFinalPath reports whether the mux serves escapedPath without a redirect.
+func isFinalPath(escapedPath string) bool {
+	return escapedPath == dashboard.Path || escapedPath == path.Clean(escapedPath) && escapedPath != "/" && escapedPath+"/" != dashboard.Path
 }
 
 func refuseUnknownPath(e *exchange) error {

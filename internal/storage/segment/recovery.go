@@ -78,7 +78,7 @@ func (s *Store) recoverSegment(g *segment) error {
 	if _, err := io.ReadFull(file, content); err != nil {
 		return err
 	}
-	s.segments[g] = struct{}{}
+	s.segments[g], g.fileBytes = struct{}{}, info.Size()
 	g.addGarbage(scanRecords(content, g.salt, func(h header, offset int64) {
 		s.indexRecord(h.key, entry{location: location{g, offset, headerBytes + h.bodyBytes}, stamp: h.stamp})
 	}))

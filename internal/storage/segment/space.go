@@ -23,6 +23,8 @@ type Space struct {
 	AvailableBytes, ReservedBytes int64
 	// GarbageBytes are collected records that are still on disk.
 	LiveBytes, GarbageBytes int64
+	// FileBytes is the size of all files of the store.
+	FileBytes int64
 	// MeanRecordBytes covers about the last recordHistoryLength records. It is 0 before the first.
 	MeanRecordBytes float64
 }
@@ -34,6 +36,7 @@ func (s *Store) GetSpace() Space {
 	defer s.mutex.Unlock()
 	space.AvailableBytes, space.MeanRecordBytes = s.availableBytes, s.meanRecordBytes
 	for g := range s.segments {
+		space.FileBytes += g.fileBytes
 		space.LiveBytes += g.liveBytes
 		space.GarbageBytes += g.garbageBytes
 	}

@@ -73,6 +73,8 @@ type segment struct {
 	// isSealed means that no record will be added.
 	isSealed                bool
 	liveBytes, garbageBytes int64
+	// fileBytes also counts the padding of blocks, and the previous content of a recycled file.
+	fileBytes int64
 	// garbageTime is when garbageBytes became positive.
 	garbageTime time.Time
 	// staleTime is the garbageTime of a recycled file's previous content. It is

@@ -195,6 +195,9 @@ func (w *writer) writeRecords(records []pendingRecord) error {
 	}
 	err := w.file.syncBlocks()
 	w.store.metrics.writtenBytes.Add(float64(w.file.offset - start))
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	w.active.fileBytes = max(w.file.offset, w.staleBytes)
 	return err
 }
 

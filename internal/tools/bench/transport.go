@@ -64,7 +64,7 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	if !found {
 		scope = &connectionScope{transport: t.shared}
 	}
-	if scope.trainingURL != "" && request.URL.RequestURI() == scope.trainingURL {
+	if scope.trainingURL != "" && strings.HasSuffix(request.URL.RequestURI(), scope.trainingURL) {
 		scope.startEvaluation()
 	}
 	if t.randomHosts == nil {

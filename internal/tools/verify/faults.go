@@ -66,16 +66,18 @@ func ListProcessFaults() []FaultKind {
 
 // Injector injects a seeded sequence of faults during a run.
 type Injector struct {
-	Random  *rand.Rand
-	run     *Run
+	Random *rand.Rand
+	run    *Run
+	// allRuns has run, and the runs of the cluster's other tasks.
+	allRuns []*Run
 	cluster Cluster
 	// mayExit holds the nodes whose disk was damaged. They may stop by themselves, and are then restarted.
 	mayExit map[uint64]bool
 }
 
-// NewInjector returns an injector whose choices follow from the run's seed.
-func NewInjector(run *Run, cluster Cluster) *Injector {
-	return &Injector{rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, cluster, map[uint64]bool{}}
+// NewInjector returns an injector whose choices follow from the run's seed. otherRuns load other tasks of the cluster.
+func NewInjector(run *Run, cluster Cluster, otherRuns ...*Run) *Injector {
+	return &Injector{rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, append(otherRuns, run), cluster, map[uint64]bool{}}
 }
 
 // InjectFaults injects kinds in shuffled rounds until the load's duration has passed or a fault fails.
@@ -101,12 +103,14 @@ func (i *Injector) InjectFault(ctx context.Context, kind FaultKind) bool {
 	if err == nil {
 		err = i.WaitForVoters(i.SelectAll())
 	}
-	i.run.recordHistory(func(history *History) {
-		history.Faults = append(history.Faults, fault)
-		if err != nil {
-			history.RecoveryFailures = append(history.RecoveryFailures, fmt.Sprintf("fault %+v: %v", fault, err))
-		}
-	})
+	for _, run := range i.allRuns {
+		run.recordHistory(func(history *History) {
+			history.Faults = append(history.Faults, fault)
+			if err != nil {
+				history.RecoveryFailures = append(history.RecoveryFailures, fmt.Sprintf("fault %+v: %v", fault, err))
+			}
+		})
+	}
 	return err == nil
 }
 

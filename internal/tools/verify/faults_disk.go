@@ -68,8 +68,10 @@ func (i *Injector) damageDisks(restarted, damaged []uint64, damage func(fs vfs.F
 	err := i.WaitForVoters(restarted)
 	ctx, cancel := context.WithTimeout(i.run.runContext, i.run.options.RecoveryTimeout)
 	defer cancel()
-	for count := 0; count < epochCount && err == nil; count++ {
-		err = repeatUntilSuccess(ctx, func() error { return i.run.publishEpoch(ctx) })
+	for _, run := range slices.Repeat(i.allRuns, epochCount) {
+		if err == nil {
+			err = repeatUntilSuccess(ctx, func() error { return run.publishEpoch(ctx) })
+		}
 	}
 	return err
 }

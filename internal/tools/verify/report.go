@@ -34,6 +34,8 @@ type Report struct {
 	FinalStatuses []api.Status `json:"final_statuses"`
 	// Faults omits those that came from outside.
 	Faults []Fault `json:"faults,omitempty"`
+	// OtherTasks has the reports of the runs that shared the cluster, by task name. Passed covers them too.
+	OtherTasks map[string]*Report `json:"other_tasks,omitempty"`
 }
 
 // Period summarizes the replies of a time span. An acknowledgment's latency runs from the intended time

@@ -16,7 +16,7 @@ import (
 
 // Options configure a run.
 type Options struct {
-	// Endpoints are the base URLs of the nodes. The cluster must not have accepted an update.
+	// Endpoints are the base URLs of the task on each node. It must not have accepted an update.
 	Endpoints  []string
 	HTTPClient *http.Client
 	// AdminToken and IssueClientToken are unset for a cluster without authentication.
@@ -142,7 +142,7 @@ func (r *Run) createTask(ctx context.Context) error {
 		}
 		status, err := r.readStatus(ctx, endpointIndex)
 		if r.taskID = status.TaskID; status.AcceptedUpdateCount > 0 {
-			rejection = fmt.Errorf("the cluster has already accepted %d updates, expected none", status.AcceptedUpdateCount)
+			rejection = fmt.Errorf("the task has already accepted %d updates, expected none", status.AcceptedUpdateCount)
 			return nil
 		}
 		if err == nil {

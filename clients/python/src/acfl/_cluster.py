@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
@@ -12,12 +13,16 @@ from acfl._task import Task
 
 _Self = TypeVar("_Self", bound="Cluster")
 
+_DEFAULT_TASK_NAME = "default"
+_TASK_NAME_PATTERN = "[a-z0-9][a-z0-9_-]{0,62}"
+
 
 class Cluster:
     """A connection to a cluster, which several clients and threads can share.
 
     Args:
         endpoints: The base URLs of the nodes or load balancers, as a sequence or comma-separated.
+        task: The name of the task. Each task needs its own Cluster, and its own state files.
         token: A bearer token, or a function that returns a current one before each request.
         ca_file: A PEM file of the certificates to trust. The default is the system's.
         request_timeout: Seconds without progress after which a request moves to the next node.
@@ -28,6 +33,7 @@ class Cluster:
         self,
         endpoints: str | Sequence[str],
         *,
+        task: str = _DEFAULT_TASK_NAME,
         token: Token | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         request_timeout: float = 15.0,
@@ -35,6 +41,10 @@ class Cluster:
     ) -> None:
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
+        if not re.fullmatch(_TASK_NAME_PATTERN, task):
+            raise ValueError(f"task {task!r} must match {_TASK_NAME_PATTERN}")
+        if task != _DEFAULT_TASK_NAME:
+            endpoints = [f"{url.strip().rstrip('/')}/tasks/{task}" for url in endpoints]
         self.connection = Connection(endpoints, token, ca_file, request_timeout, retry_timeout)
         self._task: Task | None = None
         self.shared_bodies = SharedBodies(self.connection, self.get_task)

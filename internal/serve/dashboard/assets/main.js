@@ -11,6 +11,7 @@ import { renderMap } from "./map.js";
 import { parseMetrics } from "./metrics.js";
 import { resetRenameForm, submitRename } from "./rename.js";
 import { getFilter, renderTable, selectSortKey } from "./table.js";
+import { openTask, renderTaskSelector, taskName } from "./task.js";
 import { renderTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -19,6 +20,9 @@ let cluster = new ClusterData();
 // The messages of the last poll: nodeError if the status request failed, queryError if a later request failed.
 let errors = {};
 let isSignInRequired = false;
+let tasks = [];
+// Is set while the URL names a task that does not exist, which has no status.
+let isTaskUnknown = false;
 // Ends the wait between two polls.
 let wakeUp = Promise.withResolvers();
 
@@ -34,6 +38,7 @@ function getSelectedGroup() {
 
 function selectView() {
   if (isSignInRequired) return "sign-in";
+  if (isTaskUnknown) return "no-task";
   if (cluster.status?.task_id) return getSelectedGroup() ? "group-page" : "overview";
   // A node that is not serving may not have received the task yet.
   return cluster.status?.state === "serving" ? "no-task" : null;
@@ -45,6 +50,8 @@ function renderPage() {
   for (const element of document.querySelectorAll("main > *")) element.hidden = element.id !== view;
   getElement("sign-out").hidden = !sessionStorage.getItem(TOKEN_KEY);
   renderAlarms(cluster, errors);
+  renderTaskSelector(tasks);
+  for (const id of ["summary", "nodes"]) getElement(id).hidden = isTaskUnknown;
   if (!status) return;
   document.body.classList.toggle("outdated", Boolean(errors.nodeError || errors.queryError) || status.state !== "serving");
   renderHeader(status, Boolean(errors.nodeError));
@@ -64,6 +71,7 @@ function renderPage() {
 async function refreshCluster() {
   // The status and the metrics are the node's own, so they stay current without a quorum.
   const [status, metrics] = await Promise.all([requestJson("/v1/status"), requestPath("/metrics").then((reply) => reply.text())]);
+  isTaskUnknown = false;
   if (!cluster.isSameTask(status)) cluster = new ClusterData();
   cluster.addReading(status, parseMetrics(metrics));
   const canQuery = status.task_id && status.state === "serving";
@@ -74,6 +82,12 @@ async function refreshCluster() {
   const requests = group ? [cluster.refreshSelection(group)] : [cluster.refreshEvents(), cluster.refreshEndedMatches(getFilter())];
   const results = await Promise.allSettled([cluster.refreshGroups(), ...requests]);
   errors.queryError = results.find((result) => result.reason)?.reason.message;
+}
+
+// The last list stays while the node has no quorum, which has its own alarm.
+async function refreshTasks() {
+  tasks = await requestJson("/v1/tasks").then((list) => list.tasks, () => tasks);
+  renderTaskSelector(tasks);
 }
 
 function requestToken(error) {
@@ -89,9 +103,11 @@ async function pollNode() {
   for (;;) {
     wakeUp = Promise.withResolvers();
     try {
-      if (!isSignInRequired) await refreshCluster();
+      if (!isSignInRequired) await Promise.all([refreshCluster(), refreshTasks()]);
     } catch (error) {
-      errors = { nodeError: error.message };
+      isTaskUnknown = error.code === "task_not_found";
+      errors = isTaskUnknown ? {} : { nodeError: error.message };
+      if (isTaskUnknown) cluster = new ClusterData();
       if (error.isTokenRefused) requestToken(error);
     }
     renderPage();
@@ -107,6 +123,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   isSignInRequired = false;
   wakeUp.resolve();
 });
+getElement("task").addEventListener("change", ({ target }) => openTask(target.value));
 getElement("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN_KEY);
   location.reload();
@@ -143,5 +160,6 @@ addEventListener("hashchange", () => {
 for (const id of ["group-filter", "loss-range"]) getElement(id).addEventListener("input", renderPage);
 addEventListener("resize", renderPage);
 for (const element of document.querySelectorAll(".endpoint")) element.textContent = new URL("..", location).href.slice(0, -1);
+getElement("no-task-title").textContent = `This cluster has no task "${taskName}"`;
 
 pollNode();

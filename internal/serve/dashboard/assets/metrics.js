@@ -1,5 +1,7 @@
 // Rates and quantiles from the node's Prometheus metrics.
 
+import { taskLabel } from "./task.js";
+
 const DURATION_BUCKET_METRIC = "acfl_http_request_duration_seconds_bucket";
 const REQUEST_METRIC = "acfl_http_requests_total";
 const PUBLICATION_DELAY_METRIC = "acfl_publication_delay_seconds";
@@ -25,7 +27,7 @@ export function parseMetrics(text) {
       metrics.uploadBuckets.set(bound, (metrics.uploadBuckets.get(bound) ?? 0) + value);
     } else if (name === REQUEST_METRIC && CLIENT_ROUTES.includes(labels.route) && REFUSAL_STATUSES.includes(labels.code)) {
       metrics.refusalCount += value;
-    } else if (name === PUBLICATION_DELAY_METRIC) {
+    } else if (name === PUBLICATION_DELAY_METRIC && labels.task === taskLabel) {
       metrics.publicationDelay = value;
     }
   }

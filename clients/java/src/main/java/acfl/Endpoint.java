@@ -20,7 +20,7 @@ final class Endpoint {
   private final SSLSocketFactory sslSocketFactory;
 
   Endpoint(String address, Options options) {
-    baseUrl = address.trim().replaceAll("/+$", "");
+    baseUrl = address.trim().replaceAll("/+$", "") + options.taskPath;
     URI uri = URI.create(baseUrl);
     boolean isEncrypted = "https".equalsIgnoreCase(uri.getScheme());
     Arguments.checkArgument(
@@ -41,6 +41,12 @@ final class Endpoint {
       secure.setSSLSocketFactory(sslSocketFactory);
     }
     return (HttpURLConnection) connection;
+  }
+
+  /** Returns the location of a redirect relative to the base URL, if it starts with its path. */
+  String removeBasePath(String location) {
+    String basePath = URI.create(baseUrl).getRawPath();
+    return location.startsWith(basePath + "/") ? location.substring(basePath.length()) : location;
   }
 
   @Override

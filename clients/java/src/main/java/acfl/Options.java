@@ -17,8 +17,10 @@ public final class Options {
 
   // Keeps arithmetic in nanoseconds from overflowing.
   private static final Duration MAX_TIMEOUT = Duration.ofDays(7);
+  private static final String TASK_NAME_PATTERN = "[a-z0-9][a-z0-9_-]{0,62}";
 
   final List<String> endpoints;
+  String taskPath = "";
   TokenSource tokenSource;
   SSLSocketFactory sslSocketFactory;
   Encoding encoding;
@@ -31,6 +33,14 @@ public final class Options {
   public Options(String... endpoints) {
     Arguments.checkArgument(endpoints.length > 0, "endpoints is empty");
     this.endpoints = Arrays.asList(endpoints.clone());
+  }
+
+  /** Selects a task by name. Each task needs its own state directory. */
+  public Options setTask(String name) {
+    Arguments.checkArgument(
+        name.matches(TASK_NAME_PATTERN), "task name \"%s\" must match %s", name, TASK_NAME_PATTERN);
+    taskPath = name.equals("default") ? "" : "/tasks/" + name;
+    return this;
   }
 
   /** Sets the credentials. Every endpoint must then use https or a loopback address. */

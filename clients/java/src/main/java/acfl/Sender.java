@@ -72,7 +72,7 @@ final class Sender {
         return reader.readReply(exchange);
       }
       // Only a path is followed, so the token never leaves the configured endpoints.
-      String location = exchange.getHeader("Location");
+      String location = endpoints.get(0).removeBasePath(exchange.getHeader("Location"));
       if ((status == 307 || status == 308)
           && Request.isApiPath(location)
           && redirectCount < MAX_REDIRECT_COUNT) {
