@@ -52,6 +52,9 @@ func (p *pendingSplit) setCandidate(found candidate) {
 	p.gain, p.testedCount = found.PredictedLossGain, len(p.members)
 }
 
+// getTestSize returns the number of members at which the next test is due.
+func (p *pendingSplit) getTestSize() int { return max(2*p.testedCount, minPendingTestClients) }
+
 // findClient returns the index of client in members, or -1.
 func (p *pendingSplit) findClient(client grouping.ClientKey) int {
 	return slices.IndexFunc(p.members, func(m *member) bool { return m.client == client })
@@ -60,7 +63,7 @@ func (p *pendingSplit) findClient(client grouping.ClientKey) int {
 // collectMember offers m, whose report is sample, to the pending splits of its group.
 func (r *Reviewer) collectMember(m *member, sample *Sample) {
 	for _, p := range r.pendingSplits {
-		if p.parent != sample.Group || len(p.members) >= r.getPendingLimit() {
+		if p.parent != sample.Group || len(p.members) >= min(p.getTestSize(), r.getPendingLimit()) {
 			continue
 		}
 		p.reportCount++
@@ -80,12 +83,17 @@ func (r *Reviewer) collectMember(m *member, sample *Sample) {
 // getPendingLimit returns the size at which a pending split is decided by its estimated gain.
 func (r *reservoir) getPendingLimit() int { return r.getCohortLimit() / 4 }
 
-// addPendingSplit does nothing if most of found's clients are in one pending split already.
+// isPending reports whether most of found's clients are in a pending split. One with far less gain does
+// not count: it may be a topic that includes a dialect, and fails each time.
+func (r *round) isPending(found candidate) bool {
+	inside := found.listInside()
+	return slices.ContainsFunc(r.pendingSplits, func(p *pendingSplit) bool {
+		return p.gain > mergeCostShare*found.PredictedLossGain && isMostlyWithin(inside, p.members)
+	})
+}
+
 func (r *round) addPendingSplit(parent *grouping.Seed, found candidate) {
 	inside := found.listInside()
-	if slices.ContainsFunc(r.pendingSplits, func(p *pendingSplit) bool { return isMostlyWithin(inside, p.members) }) {
-		return
-	}
 	p := &pendingSplit{
 		parent: parent.ID, revision: parent.GetState().Revision, extendedAt: r.lastSeenAt,
 		insideCount: float64(len(inside)), reportCount: float64(len(inside) + len(excludeMembers(r.getSample(parent.ID).members, inside))),
@@ -104,7 +112,9 @@ func (r *round) reviewPendingSplits() {
 		if parent == nil || parent.Pinned || parent.GetState().Revision != p.revision || r.isChanged[p.parent] {
 			continue
 		}
-		if r.work+r.searchExcessWork < workPerReview && r.testPendingSplit(parent, p) {
+		expiredAt := r.lastSeenAt - memberExpiryMultiple*r.getAbsenceLimit(parent)
+		p.members = slices.DeleteFunc(p.members, func(m *member) bool { return m.seenAt < expiredAt })
+		if len(p.members) == 0 || r.work+r.searchExcessWork < workPerReview && r.testPendingSplit(parent, p) {
 			continue
 		}
 		if memberCount += len(p.members); memberCount <= maxPendingCohorts*r.getCohortLimit() {
@@ -119,7 +129,7 @@ func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDeci
 	sample := r.getSample(parent.ID)
 	hasAllClients := r.isComplete() && (p.repeatCount >= min(maxRepeatCount, len(p.members)) || r.now-p.extendedAt > pendingIdleSeconds)
 	isFinal := hasAllClients || p.repeatCount >= maxRepeatCount || len(p.members) >= r.getPendingLimit()
-	if !isFinal && len(p.members) < max(2*p.testedCount, minPendingTestClients) {
+	if !isFinal && len(p.members) < p.getTestSize() {
 		return false
 	}
 	p.members = slices.DeleteFunc(p.members, func(m *member) bool { return r.competeMember(r.pool, m).Group != parent.ID })

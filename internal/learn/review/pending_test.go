@@ -22,7 +22,7 @@ func newPendingRound(t *testing.T, g *generator, candidate []Sample) *round {
 
 func TestPendingDialectIsSplitWithItsShareOfLaterReports(t *testing.T) {
 	g := newGenerator()
-	dialect := g.drawCommunity(40, 0.3)
+	dialect := g.drawCommunity(32, 0.3)
 	r := newPendingRound(t, g, dialect[:16])
 	r.Observe(slices.Concat(dialect[16:24], g.drawSamples(2*maxCohortClients, nil)), 1)
 	r.now = 10 * pendingIdleSeconds
@@ -32,11 +32,11 @@ func TestPendingDialectIsSplitWithItsShareOfLaterReports(t *testing.T) {
 	r.Observe(dialect[24:], r.now)
 	r.reviewPendingSplits()
 	requireIntents(t, r, api.EventSplit)
-	if actual, expected := r.intents[0].ChildShare, 40.0/(440+2*maxCohortClients); actual < 0.8*expected || actual > 1.2*expected {
+	if actual, expected := r.intents[0].ChildShare, 32.0/(432+2*maxCohortClients); actual < 0.8*expected || actual > 1.2*expected {
 		t.Errorf("the child's share is %v; expected about %v", actual, expected)
 	}
-	if count := len(slices.DeleteFunc(r.listMembers(dialect), func(m *member) bool { return m == nil })); count < 38 {
-		t.Errorf("the sample has %d of the dialect's 40 clients; expected the evicted ones to return", count)
+	if count := len(slices.DeleteFunc(r.listMembers(dialect), func(m *member) bool { return m == nil })); count < 30 {
+		t.Errorf("the sample has %d of the dialect's 32 clients; expected the evicted ones to return", count)
 	}
 }
 
@@ -92,10 +92,11 @@ func TestUndecidedSplitHappensOnlyIfTheSampleIsComplete(t *testing.T) {
 	}
 }
 
-func TestPendingSplitEndsWithAnErasureOrAnEventOfItsParent(t *testing.T) {
+func TestPendingSplitEndsWithItsClientsOrAnEventOfItsParent(t *testing.T) {
 	for name, change := range map[string]func(*round){
 		"erasure":  func(r *round) { r.Forget(r.pendingSplits[0].members[0].client) },
 		"revision": func(r *round) { r.pool.GetSeed(1).GetState().Revision++ },
+		"expiry":   func(r *round) { r.lastSeenAt = 2 * r.config.RetireAfterSeconds },
 		"pin":      func(r *round) { r.pool.GetSeed(1).Pinned = true },
 	} {
 		g := newGenerator()
@@ -103,6 +104,18 @@ func TestPendingSplitEndsWithAnErasureOrAnEventOfItsParent(t *testing.T) {
 		change(r)
 		if r.reviewPendingSplits(); len(r.pendingSplits) > 0 {
 			t.Errorf("the split is still pending after the %s", name)
+		}
+	}
+}
+
+func TestCandidateIsPendingOnceUnlessItsGainDoubles(t *testing.T) {
+	g := newGenerator()
+	r := newPendingRound(t, g, g.drawCommunity(16, 0.3))
+	for _, expected := range []int{1, 2} {
+		r.pendingSplits[0].gain *= 0.6
+		r.getSample(1).search = testRecord{}
+		if r.searchGroup(r.pool.GetSeed(1)); len(r.pendingSplits) != expected {
+			t.Errorf("there are %d pending splits; expected %d", len(r.pendingSplits), expected)
 		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// searchGroup splits off the subset of group that gains most from a group of its own.
+// searchGroup splits off the subset of group that gains most from a group of its own. Subsets whose gain is in
+// doubt become pending splits. So do all subsets of an incomplete sample, whose outliers overstate their gain and share.
 func (r *round) searchGroup(group *grouping.Seed) {
 	sample := r.getSample(group.ID)
 	sample.screenedCount = sample.arrivalCount
@@ -21,13 +22,15 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	var rejected []*member
 	for _, found := range r.searchMembers(sample.members) {
 		inside := found.listInside()
-		if isMostlyWithin(inside, rejected) {
-			continue
-		}
-		if r.submitCandidate(group, found) {
+		switch {
+		case isMostlyWithin(inside, rejected) || r.isPending(found):
+		case !r.isComplete() || !found.exceedsCost(conclusiveErrors):
+			r.addPendingSplit(group, found)
+		case r.proposeSplit(group, found, r.measureSampledShare(group, found)):
 			return
+		default:
+			rejected = append(rejected, inside...)
 		}
-		rejected = append(rejected, inside...)
 	}
 }
 
@@ -39,15 +42,6 @@ func (r *round) searchMembers(members []*member) []candidate {
 	candidates := c.searchCandidates(r.config)
 	r.work += c.work
 	return candidates
-}
-
-// submitCandidate reports whether found is split off at once. If it needs more clients, it becomes a pending split.
-func (r *round) submitCandidate(parent *grouping.Seed, found candidate) (isSplit bool) {
-	if found.exceedsCost(conclusiveErrors) && r.isComplete() {
-		return r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
-	}
-	r.addPendingSplit(parent, found)
-	return false
 }
 
 // measureSampledShare returns the share of found's clients among them and parent's sample.
