@@ -217,3 +217,39 @@ func TestUntestedGroupsWaitForAWarmSample(t *testing.T) {
 		t.Errorf("a sample of 10 clients caused a %s; expected no intent", intents[0].Type)
 	}
 }
+
+// newSpareRound returns a round with one group, and a spare that has won community.
+func newSpareRound(t *testing.T, g *generator, community []Sample) *round {
+	r := newTestRound(t, slices.Concat(community, g.drawSamples(200, nil)))
+	for _, m := range r.listMembers(community) {
+		m.spare = 2
+	}
+	return r
+}
+
+func TestSpareNeedsAConclusiveLossGain(t *testing.T) {
+	for errorCount, expected := range map[float64][]api.EventType{6: {api.EventSplit, grouping.IntentRenewSpares}, 1: nil} {
+		g := newGenerator()
+		r := newSpareRound(t, g, g.drawCommunity(16, 1))
+		r.config.GroupCost = r.compareWithOwnGroups(r.getSample(1).members[:16]).boundLossGain(-errorCount)
+		r.reviewSpares()
+		requireIntents(t, r, expected...)
+	}
+}
+
+func TestSpareIsNotPromotedAfterAnotherSplit(t *testing.T) {
+	g := newGenerator()
+	r := newSpareRound(t, g, g.drawCommunity(16, 1))
+	r.splitCount = 1
+	r.reviewSpares()
+	requireIntents(t, r)
+}
+
+func TestMembersOfAReplacedSpareCompeteAgain(t *testing.T) {
+	r := newTestRound(t, newGenerator().drawCommunity(20, 1))
+	m := r.getSample(1).members[0]
+	m.spare = 99
+	if r.applyEvents(r.pool); m.spare != 0 {
+		t.Errorf("the member belongs to the spare %d; expected none", m.spare)
+	}
+}

@@ -6,15 +6,18 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
+
+const testChildID = 100
 
 // applyIntents returns the next round, whose pool has r's intents applied.
 func (r *round) applyIntents(t *testing.T) *round {
 	pool := r.pool
 	for _, intent := range r.intents {
 		var err error
-		pool, _, err = pool.ApplyIntent(intent, 100, r.now)
+		pool, _, err = pool.ApplyIntent(intent, testChildID, r.now)
 		require.NoError(t, err)
 	}
 	return r.newRound(pool, r.now)
@@ -82,8 +85,8 @@ func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	requireIntents(t, r, grouping.IntentRefit)
 	r = r.applyIntents(t)
 	state := r.pool.GetSeed(3).GetState()
-	if neighbor := state.Boundaries[0].Neighbor; neighbor != 1 {
-		t.Fatalf("the first boundary is with group %d; expected 1", neighbor)
+	if boundary := state.Boundaries[0]; boundary.Neighbor != 1 || boundary.Offset != 0 || boundary.LogPrior != 0 {
+		t.Fatalf("the first boundary is %v; expected one with group 1 that decides nothing", boundary)
 	}
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	r.intents, state.NeighborComparison = nil, &grouping.NeighborComparison{Neighbor: 1, StartedAt: 1}
@@ -150,5 +153,34 @@ func TestDistinctCommunityReplacesWeakGroupAtMaxGroups(t *testing.T) {
 			requireIntents(t, r, test.expected...)
 			r.applyIntents(t)
 		})
+	}
+}
+
+func TestOneReviewDoesNotSplitBeyondMaxGroups(t *testing.T) {
+	g := newGenerator()
+	first, second := g.drawCommunity(60, 4), g.drawCommunity(60, 4)
+	shift := g.drawVector(1)
+	for _, sample := range slices.Concat(first[:20], second[:20]) {
+		tensor.Axpy(1, shift, sample.Signature)
+	}
+	r := newTestRound(t, first, second)
+	r.config.MaxGroups = 3
+	r.runDueTests(new(float64), r.measureSearchUrgency, r.searchGroup)
+	requireIntents(t, r, api.EventSplit)
+}
+
+func TestGroupIsNotTestedAgainstASmallerSample(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawCommunity(3, 1), g.drawCommunity(30, 1))
+	r.pool.GetSeed(1).GetState().Support = 1000
+	r.testGroup(r.pool.GetSeed(2))
+	requireIntents(t, r)
+}
+
+func TestOnlyTheNearestNeighborMayHaveASmallSample(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawCommunity(100, 4), g.drawCommunity(20, 1), g.drawCommunity(20, 2), g.drawSamples(10, nil))
+	if neighbors := r.listLargerNeighbors(r.pool.GetSeed(4)); len(neighbors) != 2 || neighbors[0].ID != 2 || neighbors[1].ID != 1 {
+		t.Errorf("there are %d neighbors; expected the groups 2 and 1", len(neighbors))
 	}
 }

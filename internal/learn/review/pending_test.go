@@ -144,3 +144,57 @@ func TestFullSampleAccumulatesRareDialect(t *testing.T) {
 		t.Errorf("a sample of a sixth of the clients has %d of the dialect's 20; expected at least 16", count)
 	}
 }
+
+func TestResidualIsRelativeToClientsWithAsManyExamples(t *testing.T) {
+	r, samples := New(1), newGenerator().drawSamples(100, nil)
+	for index := range samples {
+		samples[index].ExampleCount, samples[index].SquaredDistance = uint32(100+900*(index%2)), float32(10-8*(index%2))
+	}
+	samples[99].SquaredDistance = 3
+	r.Observe(samples, 0)
+	if typical, shifted := r.members[samples[98].Client].residual, r.members[samples[99].Client].residual; typical != 1 || shifted < 1.4 {
+		t.Errorf("the residuals are %v and %v; expected 1 and about 1.5", typical, shifted)
+	}
+}
+
+func TestSampleIsCompleteWhileItsMembersSendMostReports(t *testing.T) {
+	r, samples := New(1), truncateSignatures(newGenerator().drawSamples(maxCohortClients+500, nil), 8)
+	if r.Observe(samples, 0); r.isComplete() {
+		t.Error("the sample is complete after 500 consecutive evictions")
+	}
+	if r.Observe(samples[maxCohortClients:], 0); !r.isComplete() {
+		t.Error("the sample is incomplete after 500 reports of its members")
+	}
+}
+
+func TestPendingSplitOmitsClientsThatAnotherGroupHasWon(t *testing.T) {
+	g := newGenerator()
+	community := g.drawCommunity(40, 1)
+	r := newTestRound(t, slices.Concat(community[:30], g.drawSamples(200, nil)), community[30:])
+	r.addPendingSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0])
+	r.now = pendingIdleSeconds + 1
+	r.reviewPendingSplits()
+	requireIntents(t, r)
+}
+
+func TestPendingSplitIsDecidedAtItsSizeLimit(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, slices.Concat(g.drawCommunity(maxCohortClients/4, 1), g.drawSamples(600, nil)))
+	r.evictionRate = 1
+	r.searchGroup(r.pool.GetSeed(1))
+	r.work = 0
+	r.reviewPendingSplits()
+	requireIntents(t, r, api.EventSplit)
+}
+
+func TestIntermediateTestIsSmallAndNeedsOnlyMergeBenefit(t *testing.T) {
+	g := newGenerator()
+	dialect := g.drawCommunity(32, 0.3)
+	r := newPendingRound(t, g, dialect[:16])
+	r.Observe(slices.Concat(dialect[16:], g.drawSamples(1000, nil)), 1)
+	r.config.SplitBenefit, r.work = 1e6, 0
+	r.reviewPendingSplits()
+	if requireIntents(t, r); len(r.pendingSplits) != 1 || r.pendingSplits[0].testedCount != len(dialect) || r.work > 5e8 {
+		t.Errorf("%d splits are pending after %v multiply-adds; expected a tested one, after at most 5e8", len(r.pendingSplits), r.work)
+	}
+}

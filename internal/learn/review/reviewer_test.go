@@ -44,6 +44,10 @@ func TestLargeCommonOffsetHidesNoDialect(t *testing.T) {
 			tensor.Axpy(1, offset, sample.Signature)
 		}
 		t.Run(name, func(t *testing.T) { requireSplitOfFirst(t, buildTestCohort(samples), 20, 0) })
+		for index, sample := range samples {
+			samples[index].SquaredDistance = tensor.Dot(sample.Signature, sample.Signature)
+		}
+		t.Run(name+" and a seed at the origin", func(t *testing.T) { requireSplitOfFirst(t, buildTestCohort(samples), 20, 0) })
 	}
 }
 

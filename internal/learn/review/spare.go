@@ -26,8 +26,7 @@ func (r *round) reviewSpares() {
 			}
 		}
 	}
-	// Several spares may hold one community, so at most one is promoted at a time.
-	testSizes, hasPromoted := map[uint64]int{}, false
+	testSizes := map[uint64]int{}
 	for _, spare := range r.pool.ListSeeds() {
 		if !spare.Spare {
 			continue
@@ -35,10 +34,10 @@ func (r *round) reviewSpares() {
 		members, state := bySpare[spare.ID], spare.GetState()
 		testSizes[spare.ID] = r.spareTestSizes[spare.ID]
 		isPromoted := false
-		if len(members) >= r.config.MinGroupClients && float64(len(members)) > (1+searchGrowth)*float64(testSizes[spare.ID]) && !hasPromoted {
+		// An earlier split of this review may be of the same community.
+		if len(members) >= r.config.MinGroupClients && float64(len(members)) > (1+searchGrowth)*float64(testSizes[spare.ID]) && r.splitCount == 0 {
 			testSizes[spare.ID], isPromoted = len(members), r.promoteSpare(members)
 		}
-		hasPromoted = hasPromoted || isPromoted
 		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && r.now-state.CreatedAt > r.config.SupportHalfLifeSeconds
 		isRedundant := testSizes[spare.ID] >= spareClientMultiple*r.config.MinGroupClients || state.CentroidMass >= r.config.CentroidMemory
 		isErased := len(members) == 0 && slices.Contains(r.erasedSpares, spare.ID)
@@ -78,7 +77,7 @@ func (r *round) compareWithOwnGroups(members []*member) candidate {
 func (r *round) promoteSpare(members []*member) bool {
 	found := r.compareWithOwnGroups(members)
 	// A spare wins the extremes of far more clients than the cohort has, which ChanceGain does not allow for.
-	if !found.supportsSplit(r.config) || found.Separation < conclusiveSeparation {
+	if !found.supportsSplit(r.config) || !found.exceedsCost(conclusiveErrors) {
 		return false
 	}
 	parent := r.pool.FindNearestGroup(estimateMembers(found.listInside()).Centroid, func(*grouping.Seed) bool { return true })
@@ -86,10 +85,7 @@ func (r *round) promoteSpare(members []*member) bool {
 		return false
 	}
 	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate
-	if !found.supportsSplit(r.config) {
-		return false
-	}
-	remainingCount := len(excludeMembers(r.getSample(parent.ID).members, found.listInside()))
-	isSupported := remainingCount >= r.config.MinGroupClients && (r.isComplete() || found.exceedsCost(conclusiveErrors))
-	return isSupported && r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
+	remaining := r.getSample(parent.ID).members
+	return found.supportsSplit(r.config) && len(excludeMembers(remaining, found.listInside())) >= r.config.MinGroupClients &&
+		r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
 }
