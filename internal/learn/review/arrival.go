@@ -28,13 +28,3 @@ func listArrivals(members []*member) []float64 {
 	}
 	return arrivals
 }
-
-// listRecentStarts returns, for each run of the latest arrivals, the size clients that are most typical of it.
-func (c *cohort) listRecentStarts(size int) (starts [][]int) {
-	order := sortIndexes(listArrivals(c.members))
-	for count := 2 * size; count <= min(2*quickTestClients, len(order)/2); count *= 2 {
-		latest := order[len(order)-count:]
-		starts = append(starts, c.newPartition(latest).selectTypical(latest, size))
-	}
-	return starts
-}

@@ -163,9 +163,9 @@ func (c *cohort) fitHardPartition(start []int) *partition {
 	return p
 }
 
-// selectTypical returns the count of indexes whose held-out scores are the most deviations above the outside's.
-func (p *partition) selectTypical(indexes []int, count int) []int {
-	return selectLargest(indexes, count, func(index int) float64 { return (p.scores[index] - p.outside.mean) / p.cohort.radii[index] })
+// selectTypical returns the indexes of the count clients whose held-out scores are the most deviations above the outside's.
+func (p *partition) selectTypical(count int) []int {
+	return selectLargest(len(p.scores), count, func(index int) float64 { return (p.scores[index] - p.outside.mean) / p.cohort.radii[index] })
 }
 
 // listInside returns the clients that are more probably inside than outside.

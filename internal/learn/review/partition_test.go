@@ -233,7 +233,7 @@ func TestPredictedLossGainOfATailIsBelowTheCost(t *testing.T) {
 	samples := slices.Concat(g.drawTail(200, topic), g.drawSamples(800, nil))
 	getProjection := func(index int) float64 { return float64(tensor.Dot(samples[index].Signature, topic)) }
 	c := buildTestCohort(samples)
-	e := c.newPartition(selectLargest(listRange(len(samples)), 60, getProjection)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
+	e := c.newPartition(selectLargest(len(samples), 60, getProjection)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
 	if e.Benefit <= 0 || e.PredictedLossGain >= e.Cost {
 		t.Errorf("the evidence is %+v; expected a positive benefit, and a loss gain below the cost", e)
 	}

@@ -45,7 +45,7 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 			narrow = append(narrow, candidate{p, e})
 		}
 	}
-	for _, start := range slices.Concat(c.listNeighborhoodStarts(), c.listRecentStarts(config.MinGroupClients)) {
+	for _, start := range c.listNeighborhoodStarts() {
 		addCandidate(c.fitPartition(start, false, maxRelabelPasses), false)
 	}
 	for index := range broadStarts {
@@ -56,7 +56,6 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 		order := c.sortByComponent(index*len(c.members)/componentStarts, mixtureIterations)
 		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
 	}
-	addCandidate(c.fitHardPartition(c.sortByComponent(0, principalIterations)[:len(c.members)/4]), false)
 	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.Gain, a.Gain) })
 	return candidates
@@ -79,13 +78,12 @@ func excludeCrossedCandidates(candidates []candidate) []candidate {
 
 // listNearest returns the indexes of the count clients that are most like the one at index center, but at most a third of the cohort.
 func (c *cohort) listNearest(center, count int) []int {
-	return selectLargest(listRange(len(c.members)), min(count, len(c.members)/3+1), func(index int) float64 { return float64(c.gram[center][index]) })
+	return selectLargest(len(c.members), min(count, len(c.members)/3+1), func(index int) float64 { return float64(c.gram[center][index]) })
 }
 
 // listNeighborhoodStarts covers the cohort with sets of nearest neighbors, refines each, and returns those with the
 // most loss gain. The tightest sets would all be the extremes of a few topics.
 func (c *cohort) listNeighborhoodStarts() (starts [][]int) {
-	all := listRange(len(c.members))
 	var sets [][]int
 	var gains []float64
 	isCovered := make([]bool, len(c.members))
@@ -97,7 +95,7 @@ func (c *cohort) listNeighborhoodStarts() (starts [][]int) {
 		coverClients(isCovered, set)
 		p := c.newPartition(set)
 		for range refinementPasses {
-			set = p.selectTypical(all, len(set))
+			set = p.selectTypical(len(set))
 			p = c.newPartition(set)
 		}
 		sets, gains = append(sets, set), append(gains, p.predictLossGain())

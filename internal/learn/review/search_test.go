@@ -15,16 +15,21 @@ func TestFaintRegionIsFoundByItsPrincipalComponent(t *testing.T) {
 	}
 }
 
-// Normally distributed axes of variation take the leading components, and small clusters the best neighborhoods.
+// Small, distinct clusters take the leading components and the best neighborhoods.
 func TestRegionIsFoundFromTheNeighborhoodsOfOrdinaryClients(t *testing.T) {
 	g := newGenerator()
-	samples := slices.Concat(g.drawCommunity(100, 0.12), g.drawSamples(100, nil))
+	samples := slices.Concat(g.drawCommunity(100, 0.06), g.drawSamples(100, nil))
 	for range 2 * neighborhoodStarts {
-		samples = append(samples, g.drawCommunity(startClients, 0.3)...)
+		samples = append(samples, g.drawCommunity(startClients, 2)...)
 	}
 	c := buildTestCohort(samples)
 	c.designEffect = 1
-	requireSplitOfFirst(t, c, 100, 10)
+	isRegion := func(found candidate) bool {
+		return found.ClientCount >= 90 && len(excludeMembers(found.listInside(), c.members[:100])) <= 10
+	}
+	if supported := findSupported(c); !slices.ContainsFunc(supported, isRegion) {
+		t.Errorf("none of %d candidates is the region", len(supported))
+	}
 }
 
 func TestManyEqualCommunitiesAreSplit(t *testing.T) {

@@ -81,10 +81,10 @@ func sortIndexes(keys []float64) []int {
 	return indexes
 }
 
-// selectLargest returns the count of indexes with the largest keys, in descending order of key. count is small and positive.
-func selectLargest(indexes []int, count int, getKey func(index int) float64) []int {
+// selectLargest returns the count indexes below indexCount with the largest keys, in descending order of key. count is small and positive.
+func selectLargest(indexCount, count int, getKey func(index int) float64) []int {
 	selected, negatedKeys := make([]int, 0, count+1), make([]float64, 0, count+1)
-	for _, index := range indexes {
+	for index := range indexCount {
 		if key := -getKey(index); len(selected) < count || key < negatedKeys[count-1] {
 			position, _ := slices.BinarySearch(negatedKeys, key)
 			size := min(len(selected)+1, count)
