@@ -15,7 +15,7 @@ type Config struct {
 	InitialSeeds int `toml:"initial_seeds" json:"initial_seeds"`
 	// SpareSeeds is the number of seeds that compete without serving clients.
 	SpareSeeds int `toml:"spare_seeds" json:"spare_seeds"`
-	// MaxGroups is the group count at which splits stop.
+	// MaxGroups is the group count at which a split must replace a weaker group.
 	MaxGroups int `toml:"max_groups" json:"max_groups"`
 	// CentroidMemory caps the balanced mass in a centroid's running mean, so that it follows drift.
 	CentroidMemory float64 `toml:"centroid_memory" json:"centroid_memory"`
@@ -28,7 +28,7 @@ type Config struct {
 
 	// GroupCost is the held-out loss, in nats an example, that a group must save its own clients.
 	GroupCost float64 `toml:"group_cost" json:"group_cost"`
-	// SplitBenefit is the benefit from which clients get a group, and MergeBenefit that below which they lose it.
+	// SplitBenefit is the benefit that shows two sets of clients to differ, and MergeBenefit that below which a group does not.
 	// A benefit is a held-out gain beyond chance, in nats, over the square root of the number of sampled clients.
 	SplitBenefit float64 `toml:"split_benefit" json:"split_benefit"`
 	MergeBenefit float64 `toml:"merge_benefit" json:"merge_benefit"`

@@ -127,3 +127,15 @@ func TestCutThroughOneAxisDoesNotConfirmItself(t *testing.T) {
 		t.Errorf("the mean separation is %v; expected at most 0.7", mean)
 	}
 }
+
+func TestSmallCandidateHasFewOfItsParentsClients(t *testing.T) {
+	foreignCount := 0
+	for _, squaredShift := range []float64{0.045, 0.055, 0.08} {
+		g := newGenerator()
+		c := buildTestCohort(g.drawCommunity(45, squaredShift), g.drawSamples(600, nil))
+		foreignCount += len(excludeMembers(findSupported(c)[0].listInside(), c.members[:45]))
+	}
+	if foreignCount > 3 {
+		t.Errorf("three dialects have %d of their parents' clients; expected at most 3, where broad fits have 6", foreignCount)
+	}
+}
