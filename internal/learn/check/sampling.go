@@ -22,7 +22,7 @@ type Traffic struct {
 }
 
 // ComputeSampledShare returns the share of the group's clients that are asked to evaluate. Half of the task's
-// sample is divided by traffic, and half equally, so that a quiet group asks most of its clients.
+// sample is divided by traffic, and half equally, so that a group with few check-ins asks most of its clients.
 func (s *State) ComputeSampledShare(task Traffic) float64 {
 	if task.UpdatesPerSecond == 0 {
 		return 1
