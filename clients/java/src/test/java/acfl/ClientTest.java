@@ -46,11 +46,15 @@ public final class ClientTest {
   private static class Bf16Learner implements Learner {
     Map<String, float[]> parameters;
     double target = Double.NaN;
+    // The unrounded variances of the last loaded model, and of the last one that was trained.
+    float loadedVariance;
+    float baseVariance;
 
     @Override
     public void loadParameters(Map<String, float[]> loaded, Map<String, Tensor> frozen) {
       assertEquals(7, frozen.get("vocabulary").getData().get());
       parameters = loaded;
+      loadedVariance = loaded.get(VARIANCE)[0];
       for (float[] values : parameters.values()) {
         for (int index = 0; index < values.length; index++) {
           values[index] = Float.intBitsToFloat(Float.floatToIntBits(values[index]) & ~0xffff);
@@ -70,6 +74,7 @@ public final class ClientTest {
 
     @Override
     public int trainModel(Object clientConfig) {
+      baseVariance = loadedVariance;
       parameters.get("w")[0] += 0.5f;
       parameters.get(VARIANCE)[0] = 0.25f;
       return 10;
@@ -131,7 +136,7 @@ public final class ClientTest {
     }
   }
 
-  private void leaveUpdateInOutbox() {
+  private Bf16Learner leaveUpdateInOutbox() {
     var learner =
         new Bf16Learner() {
           @Override
@@ -142,6 +147,7 @@ public final class ClientTest {
         };
     assertFails(IOException.class, "offline", () -> runRound(NODE_URL, learner));
     isOffline = false;
+    return learner;
   }
 
   private ByteBuffer readStateFile(String name) throws IOException {
@@ -156,13 +162,12 @@ public final class ClientTest {
 
   @Test
   public void deltaHoldsTrainingAndNoRoundingError() throws IOException {
-    leaveUpdateInOutbox();
+    float baseVariance = leaveUpdateInOutbox().baseVariance;
     ByteBuffer entry = readStateFile("outbox.acfl").order(ByteOrder.BIG_ENDIAN);
     int bodyOffset = 18 + entry.getChar(12);
     var update = TensorFile.parseBody(Bytes.sliceBuffer(entry, bodyOffset, entry.limit()));
     assertArrayEquals(new float[] {0.5f, 0}, update.decodeFloats("w", 2), 1e-6f);
-    float served = TensorFile.parseBody(readStateFile("model.acfl")).decodeFloats(VARIANCE, 2)[0];
-    assertEquals(0.25f, served + update.getData(VARIANCE, "F32", 8).getFloat(), 1e-6f);
+    assertEquals(0.25f, baseVariance + update.getData(VARIANCE, "F32", 8).getFloat(), 1e-6f);
   }
 
   @Test
