@@ -151,8 +151,9 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 }
 
 func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration) error {
+	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout+transport.SteadyPacingDuration)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
 	defer cancel()
 	sealed, err := d.loadSealedEpoch(ctx, number)
 	if err != nil {
@@ -178,7 +179,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 		return err
 	})
 	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+transport.SteadyPacingDuration)
+	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return err
 	}

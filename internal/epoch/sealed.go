@@ -64,9 +64,21 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 	sealed, err := planEpoch(view, state)
 	if err == nil {
 		r.sealed = sealed
-		r.Transport.BeginBackgroundPeriod()
+		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
 	}
 	return sealed, err
+}
+
+// computeLoadFactor returns how many times its usual share of the clients a node carries, from 1 to 2.
+// Its link then has less room, so the epoch's transfers are slowed by that factor.
+func (r *Runner) computeLoadFactor() float64 {
+	voters, reachableCount := r.Ledger.GetView().Control.Voters, 0
+	for _, voter := range voters {
+		if r.Transport.IsReachable(voter) {
+			reachableCount++
+		}
+	}
+	return min(float64(max(len(voters), 1))/float64(max(reachableCount, 1)), 2)
 }
 
 func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {

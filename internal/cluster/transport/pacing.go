@@ -44,9 +44,11 @@ type pacer struct {
 }
 
 type period struct {
-	limiter               *rate.Limiter
-	startTime             time.Time
-	byteCount, steadyRate float64
+	limiter        *rate.Limiter
+	startTime      time.Time
+	steadyDuration time.Duration
+	// meanByteCount covers the last few periods, since a node's share of the releases varies.
+	byteCount, meanByteCount, steadyRate float64
 }
 
 func newPacer() *pacer { return &pacer{periods: map[uint8]*period{}} }
@@ -59,12 +61,15 @@ func (p *pacer) getPeriod(index uint8) *period {
 	return p.periods[index]
 }
 
-// BeginBackgroundPeriod announces a set of Background transfers that resembles the previous one.
-func (t *Transport) BeginBackgroundPeriod() {
+// BeginBackgroundPeriod announces a set of Background transfers that resembles the previous ones.
+// slowdown, at least 1, divides their rate and multiplies SteadyPacingDuration.
+func (t *Transport) BeginBackgroundPeriod(slowdown float64) {
 	t.pacer.mutex.Lock()
 	defer t.pacer.mutex.Unlock()
 	current := t.pacer.getPeriod(t.scope.getPeriodIndex())
-	current.steadyRate = max(minPacedBytesPerSecond, current.byteCount/targetPeriodDuration.Seconds())
+	current.meanByteCount = (current.meanByteCount + current.byteCount) / 2
+	current.steadyRate = max(minPacedBytesPerSecond, current.meanByteCount/targetPeriodDuration.Seconds()) / slowdown
+	current.steadyDuration = time.Duration(slowdown * float64(SteadyPacingDuration))
 	current.startTime, current.byteCount = time.Now(), 0
 }
 
@@ -80,7 +85,7 @@ func (p *pacer) reserveWrite(periodIndex uint8) time.Duration {
 	defer p.mutex.Unlock()
 	current := p.getPeriod(periodIndex)
 	current.byteCount += pacedWriteBytes
-	doublings := max(0, (time.Since(current.startTime)-SteadyPacingDuration).Seconds()/rateDoublingInterval.Seconds())
+	doublings := max(0, (time.Since(current.startTime)-current.steadyDuration).Seconds()/rateDoublingInterval.Seconds())
 	if time.Since(p.lastForegroundTime) >= foregroundTimeout || doublings > maxRateDoublings {
 		return 0
 	}

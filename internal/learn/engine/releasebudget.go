@@ -11,7 +11,7 @@ import (
 // at most minReleaseBytes of models, or releaseBytesPerSecond of its duration. See journal/epoch-traffic.md.
 const (
 	minReleaseBytes       = 32 << 20
-	releaseBytesPerSecond = 4 << 20
+	releaseBytesPerSecond = 2 << 20
 )
 
 // CountMaxReleases returns the number of models that an epoch of that duration may release.

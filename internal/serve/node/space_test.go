@@ -189,7 +189,7 @@ func TestRepairLeavesTheSpaceForPublicationFree(t *testing.T) {
 		c.contributeUpdate(leader, 0, 0)
 		c.flushEpoch(leader)
 		reserve := c.getCoordinator(full).Capacity.Reserve
-		c.setFreeBytes(full, reserve.GetPublicationBytes()-1)
+		c.setFreeBytes(full, reserve.GetLedgerBytes()/2)
 		c.areBlobsFailing[full].Store(false)
 		require.ErrorContains(c, c.nodes[full].defaultTask.ensureBlobs(c.ctx), "the payload store must leave")
 		c.setFreeBytes(full, 2*reserve.GetPublicationBytes())
