@@ -164,7 +164,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			}
 		}
 	}
-	if seed.GetState().Optimizer.AdaptToTrial(result.Fraction/check.Fractions[0], result.LossChange) {
+	if seed.GetState().Optimizer.AdaptToTrial(result.Verdict == check.Result_VERDICT_PASSED, result.Diverged) {
 		delete(group.Vectors, trailingModel)
 	}
 	if group.closeTrial(); result.Diverged {

@@ -10,11 +10,15 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// maxRank is the number of singular values that are computed. Each costs 4 multiplications for each parameter.
-const maxRank = 16
+const (
+	// maxRank is the number of singular values that are computed. Each costs 5 multiplications for each parameter.
+	maxRank = 20
+	// oversampling is the number of the smallest of them that are too inaccurate to bound the remaining ones.
+	oversampling = 4
+)
 
-// spectrum is a matrix with its largest singular values, from one step of randomized subspace iteration
-// (Halko, Martinsson and Tropp). It is exact for a matrix whose rank is at most maxRank.
+// spectrum is a matrix with its largest singular values, from randomized subspace iteration
+// (Halko, Martinsson and Tropp). It is exact for a matrix whose rank is less than maxRank - oversampling.
 type spectrum struct {
 	// rows share the matrix's memory.
 	rows [][]float32
@@ -29,20 +33,12 @@ type spectrum struct {
 func computeSpectrum(matrix []float32, columnCount int) *spectrum {
 	s := &spectrum{rows: slices.Collect(slices.Chunk(matrix, columnCount))}
 	random := rand.New(rand.NewPCG(1, 1))
-	for range min(maxRank, len(s.rows), len(s.rows[0])) {
-		s.basis = append(s.basis, make([]float32, len(s.rows[0])))
-		s.projections = append(s.projections, make([]float32, len(s.rows)))
+	for range min(maxRank, len(s.rows), columnCount) {
+		s.basis = append(s.basis, make([]float32, columnCount))
+		s.projections = append(s.projections, tensor.DrawNormal(random, len(s.rows), 1))
 	}
-	for index, row := range s.rows {
-		tensor.Axpy(float32(random.NormFloat64()), row, s.basis[index%len(s.basis)])
-	}
-	s.projectRows()
-	orthonormalize(s.projections)
-	for _, vector := range s.basis {
-		clear(vector)
-	}
-	s.visitPairs(func(row, vector []float32, projection *float32) { tensor.Axpy(*projection, row, vector) })
-	s.projectRows()
+	s.refineBasis()
+	s.refineBasis()
 
 	gram := mat.NewSymDense(len(s.basis), nil)
 	for left, projection := range s.projections {
@@ -70,7 +66,13 @@ func (s *spectrum) visitPairs(visit func(row, vector []float32, projection *floa
 	}
 }
 
-func (s *spectrum) projectRows() {
+// refineBasis is one step of subspace iteration.
+func (s *spectrum) refineBasis() {
+	orthonormalize(s.projections)
+	for _, vector := range s.basis {
+		clear(vector)
+	}
+	s.visitPairs(func(row, vector []float32, projection *float32) { tensor.Axpy(*projection, row, vector) })
 	orthonormalize(s.basis)
 	s.visitPairs(func(row, vector []float32, projection *float32) { *projection = tensor.Dot(row, vector) })
 }
@@ -98,10 +100,10 @@ func (s *spectrum) getLargestValue() float64 { return s.values[len(s.values)-1] 
 
 // clipValues lowers the matrix's singular values to at most limit.
 func (s *spectrum) clipValues(limit float64) {
-	// The values that were not computed can be as large as the smallest one that was, so the whole matrix is then scaled.
+	// The values that were not computed can be as large as the smallest accurate one, so the whole matrix is then scaled.
 	level := limit
 	if len(s.basis) < min(len(s.rows), len(s.rows[0])) {
-		level = max(limit, s.values[0])
+		level = max(limit, s.values[oversampling])
 	}
 	var weighted, removal mat.Dense
 	weighted.Apply(func(_, column int, value float64) float64 { return value * (1 - level/max(s.values[column], level)) }, &s.vectors)

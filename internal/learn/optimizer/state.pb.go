@@ -30,8 +30,8 @@ type State struct {
 	// The multiple of the preconditioned mean delta that this group's own releases indicate, and the sum of their gains.
 	StepSize         float64 `protobuf:"fixed64,6,opt,name=step_size,json=stepSize,proto3" json:"step_size,omitempty"`
 	StepSizeEvidence float64 `protobuf:"fixed64,7,opt,name=step_size_evidence,json=stepSizeEvidence,proto3" json:"step_size_evidence,omitempty"`
-	// The number of times that failed trials have halved the steps.
-	Backoff float64 `protobuf:"fixed64,15,opt,name=backoff,proto3" json:"backoff,omitempty"`
+	// The number of times that diverged candidates have halved the steps.
+	Backoff uint32 `protobuf:"varint,15,opt,name=backoff,proto3" json:"backoff,omitempty"`
 	// The root mean square of the deltas of the last release.
 	DeltaScale float64 `protobuf:"fixed64,8,opt,name=delta_scale,json=deltaScale,proto3" json:"delta_scale,omitempty"`
 	// The mass that the served model counts for against fresh updates.
@@ -104,7 +104,7 @@ func (x *State) GetStepSizeEvidence() float64 {
 	return 0
 }
 
-func (x *State) GetBackoff() float64 {
+func (x *State) GetBackoff() uint32 {
 	if x != nil {
 		return x.Backoff
 	}
@@ -218,7 +218,7 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
 	"\tstep_size\x18\x06 \x01(\x01R\bstepSize\x12,\n" +
 	"\x12step_size_evidence\x18\a \x01(\x01R\x10stepSizeEvidence\x12\x18\n" +
-	"\abackoff\x18\x0f \x01(\x01R\abackoff\x12\x1f\n" +
+	"\abackoff\x18\x0f \x01(\rR\abackoff\x12\x1f\n" +
 	"\vdelta_scale\x18\b \x01(\x01R\n" +
 	"deltaScale\x12\x18\n" +
 	"\adamping\x18\t \x01(\x01R\adamping\x12\x1d\n" +
