@@ -80,6 +80,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 	}
+	e.warmStartGroup(seed, group)
 	population := e.describePopulation(seed)
 	e.finishComparison(seed, group, population)
 	if trial := state.Trial; trial != nil {
