@@ -24,7 +24,9 @@ const (
 	// maxLoss replaces a loss that is NaN or larger, so that the squares of differences stay finite.
 	maxLoss = 1e15
 	// Each report moves State.MedianLatency toward its own latency by latencyStepShare, or by a second.
-	latencyStepShare, maxLatencySeconds = 0.1, 300
+	latencyStepShare = 0.1
+	// maxLatencySeconds bounds the median latency for which a vote waits.
+	maxLatencySeconds = 300
 )
 
 // Request is what a check-in asks of one client. It travels in a signed ticket.
@@ -64,9 +66,9 @@ type Report struct {
 func (s *State) AddReport(report Report, now float64) {
 	step := math.Copysign(max(s.MedianLatency*latencyStepShare, 1), now-report.TaskTime-s.MedianLatency)
 	if now-report.TaskTime != s.MedianLatency {
-		s.MedianLatency = min(max(s.MedianLatency+step, 0), maxLatencySeconds)
+		s.MedianLatency = max(s.MedianLatency+step, 0)
 	}
-	if s.ReportedAt = &now; len(report.Losses) != report.CountModels() {
+	if s.recordReporter(report.Client, now); len(report.Losses) != report.CountModels() {
 		return
 	}
 	open := s.BuildRequest(report.Group, report.Client, now)
@@ -116,6 +118,7 @@ func clampLoss(loss float32) float32 {
 
 // EraseClient removes the reports of client.
 func (s *State) EraseClient(client uint64) {
+	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
@@ -159,5 +162,6 @@ func (s *State) Restart(version uint64) *State {
 	return &State{
 		CandidateVersion: version, Paused: s.Paused,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
+		UnreportedSince: s.UnreportedSince,
 	}
 }

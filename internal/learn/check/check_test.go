@@ -152,8 +152,8 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 		"all clients have voted":      {Population{3, []uint64{0, 1, 2}}, 1, 0, true},
 		"the latest of many clients":  {Population{300, []uint64{0, 1, 2}}, 1, 0, false},
 		"the voters repeat at once":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 0, false},
-		"the group is idle for a day": {Population{4, []uint64{0, 1, 2, 3}}, 1, 2 * exhaustionSeconds, false},
-		"the other client has left":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 2 * exhaustionSeconds, true},
+		"the group is idle for a day": {Population{4, []uint64{0, 1, 2, 3}}, 1, 2 * reporterMemorySeconds, false},
+		"the other client has left":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 2 * reporterMemorySeconds, true},
 	} {
 		state := newTrialState()
 		for range test.roundCount {
@@ -174,6 +174,23 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 	}
 	if result := runTrial(state, func(index int) Report { return newReport(index%6+index/100*index, 0, 0, 0) }); result.ClientCount != 6 {
 		t.Errorf("the result is %v, expected the repeats of 6 clients to end the trial", result)
+	}
+}
+
+func TestRepeatedReportsOfOneClientEndNoTrial(t *testing.T) {
+	const clientCount = 20
+	state := &State{HeldCount: 3}
+	for client := range clientCount {
+		state.AddReport(Report{Client: uint64(client)}, 0)
+	}
+	result := runTrial(state, func(index int) Report {
+		if index%30 != 0 {
+			return newReport(0, 0, 0, 0)
+		}
+		return newReport(index/30%clientCount, 0, 0, -1)
+	})
+	if result.Verdict != Result_VERDICT_PASSED {
+		t.Errorf("the result is %v, expected a pass", result)
 	}
 }
 
@@ -217,6 +234,9 @@ func TestEraseClientRemovesItsVotes(t *testing.T) {
 	}
 	state.EraseClient(0)
 	state = require.Value(UnmarshalState(MarshalState(state), 0))
+	if len(state.Reporters) != 1 || state.Reporters[0].Client != 1 {
+		t.Errorf("the reporters are %v, expected only client 1", state.Reporters)
+	}
 	for _, votes := range [][]*Vote{state.Trial.Votes, state.Comparison.Votes} {
 		if len(votes) != 1 || votes[0].Client != 1 {
 			t.Errorf("the votes are %v, expected only that of client 1", votes)

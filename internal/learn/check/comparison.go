@@ -59,7 +59,7 @@ func (s *State) DecideComparison(population Population, now float64) *Comparison
 	result := &ComparisonResult{Comparison: comparison, Estimates: poll.estimates}
 	if index := poll.findWinner(); index >= 0 && poll.estimates[index].Mean < comparison.ServedChange {
 		result.Winner = new(Alternative(index))
-	} else if len(poll.votes) < requiredCount && int(comparison.RepeatCount) < maxClientCount && !poll.isComplete {
+	} else if len(poll.votes) < requiredCount && !poll.isExhausted {
 		return nil
 	}
 	comparison.Votes, comparison.Finished = nil, true

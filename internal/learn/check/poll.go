@@ -16,8 +16,6 @@ const (
 	divergedLossShare = 0.05
 	// vetoShare is a minority that false reports rarely exceed.
 	vetoShare = 0.3
-	// A group consists of its voters if for exhaustionSeconds only they have checked in, twice each on average.
-	exhaustionSeconds = 24 * 3600
 )
 
 // Population describes the clients of a group.
@@ -31,27 +29,32 @@ type Population struct {
 type poll struct {
 	votes     []*Vote
 	estimates []Estimate
-	// isComplete is set if the group has no further client to ask.
-	isComplete       bool
-	probabilityLimit float64
+	// isExhausted is set if no further vote is expected, and isComplete if the voters are also known to represent the group.
+	isExhausted, isComplete bool
+	probabilityLimit        float64
 }
 
 // newPoll returns nil if too few of votes count for any decision. repeatCount is the number of reports since the last vote.
 func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population, now float64) *poll {
 	// Otherwise the fastest clients, and those that evaluate nothing, would make each decision of a busy group.
-	votes = slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return now < vote.RequestedAt+2*s.MedianLatency })
+	votes = slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return now < vote.RequestedAt+2*min(s.MedianLatency, maxLatencySeconds) })
 	if len(votes) == 0 {
 		return nil
 	}
 	lacksClient := len(population.RecentClients) == 0 || slices.ContainsFunc(population.RecentClients, func(client uint64) bool { return !hasVote(votes, client) })
+	hasAllClients, isExhausted := !lacksClient && population.EstimatedCount <= 2*float64(len(votes)), s.isExhausted(votes, int(repeatCount))
 	p := &poll{
-		votes: votes,
-		isComplete: !lacksClient && population.EstimatedCount <= 2*float64(len(votes)) ||
-			int(repeatCount) >= 2*len(votes) && now-votes[len(votes)-1].RequestedAt > exhaustionSeconds,
+		votes: votes, isExhausted: hasAllClients || isExhausted,
+		isComplete: hasAllClients || isExhausted && now-s.ReportersSince > reporterMemorySeconds,
 		// Each further report and each held candidate is another chance for false reports. The limit falls, so that the chances have a bounded sum.
 		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(len(votes))/float64(minClientCount), 3),
 	}
-	if len(votes) < min(max(int(population.EstimatedCount/clientsPerReport), minClientCount), maxClientCount) && !p.isComplete {
+	// The estimated count includes departed clients.
+	requiredCount := minClientCount
+	if !p.isExhausted {
+		requiredCount = min(max(int(population.EstimatedCount/clientsPerReport), minClientCount), maxClientCount)
+	}
+	if len(votes) < requiredCount && !p.isComplete {
 		return nil
 	}
 	for index := range votes[0].Differences {

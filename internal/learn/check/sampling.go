@@ -31,8 +31,11 @@ func (s *State) ComputeSampledShare(task Traffic) float64 {
 	return min(taskShare/2*(1+task.UpdatesPerSecond/float64(task.GroupCount)/s.UpdatesPerSecond), 1)
 }
 
-// RecordEpoch counts the updates of an epoch of durationSeconds, which ends at task time now, in the group's rate.
+// RecordEpoch counts the updates of an epoch of durationSeconds, which ends at task time now, in the group's rate. It precedes the epoch's reports.
 func (s *State) RecordEpoch(updateCount int, durationSeconds, now float64) {
+	if updateCount > 0 && s.UnreportedSince == nil {
+		s.UnreportedSince = &now
+	}
 	memorySeconds := min(rateMemorySeconds, now-durationSeconds)
 	s.UpdatesPerSecond = (s.UpdatesPerSecond*memorySeconds + float64(updateCount)) / max(memorySeconds+durationSeconds, 1)
 }

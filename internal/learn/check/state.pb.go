@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -98,6 +98,11 @@ type State struct {
 	ReportedAt *float64 `protobuf:"fixed64,11,opt,name=reported_at,json=reportedAt,proto3,oneof" json:"reported_at,omitempty"`
 	// The running median of the time from a check-in to its report.
 	MedianLatency float64 `protobuf:"fixed64,13,opt,name=median_latency,json=medianLatency,proto3" json:"median_latency,omitempty"`
+	// The time of the first update since the last report.
+	UnreportedSince *float64 `protobuf:"fixed64,20,opt,name=unreported_since,json=unreportedSince,proto3,oneof" json:"unreported_since,omitempty"`
+	// The latest clients that have reported within a day, oldest first, and the time at which that list was last empty.
+	Reporters      []*Reporter `protobuf:"bytes,21,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	ReportersSince float64     `protobuf:"fixed64,22,opt,name=reporters_since,json=reportersSince,proto3" json:"reporters_since,omitempty"`
 	// The open comparison, or else the last one.
 	Comparison    *Comparison `protobuf:"bytes,12,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -232,11 +237,84 @@ func (x *State) GetMedianLatency() float64 {
 	return 0
 }
 
+func (x *State) GetUnreportedSince() float64 {
+	if x != nil && x.UnreportedSince != nil {
+		return *x.UnreportedSince
+	}
+	return 0
+}
+
+func (x *State) GetReporters() []*Reporter {
+	if x != nil {
+		return x.Reporters
+	}
+	return nil
+}
+
+func (x *State) GetReportersSince() float64 {
+	if x != nil {
+		return x.ReportersSince
+	}
+	return 0
+}
+
 func (x *State) GetComparison() *Comparison {
 	if x != nil {
 		return x.Comparison
 	}
 	return nil
+}
+
+type Reporter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	ReportedAt    float64                `protobuf:"fixed64,2,opt,name=reported_at,json=reportedAt,proto3" json:"reported_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reporter) Reset() {
+	*x = Reporter{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reporter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reporter) ProtoMessage() {}
+
+func (x *Reporter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
+func (*Reporter) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reporter) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Reporter) GetReportedAt() float64 {
+	if x != nil {
+		return x.ReportedAt
+	}
+	return 0
 }
 
 // Lag describes a served model that differs from the candidate.
@@ -252,7 +330,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +342,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +355,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -311,7 +389,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +401,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +414,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -395,7 +473,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +485,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +498,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -493,7 +571,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +583,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +596,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -569,7 +647,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +659,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +672,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -651,7 +729,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x90\x05\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xb2\x06\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -671,11 +749,19 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x12updates_per_second\x18\x0e \x01(\x01R\x10updatesPerSecond\x12$\n" +
 	"\vreported_at\x18\v \x01(\x01H\x00R\n" +
 	"reportedAt\x88\x01\x01\x12%\n" +
-	"\x0emedian_latency\x18\r \x01(\x01R\rmedianLatency\x126\n" +
+	"\x0emedian_latency\x18\r \x01(\x01R\rmedianLatency\x12.\n" +
+	"\x10unreported_since\x18\x14 \x01(\x01H\x01R\x0funreportedSince\x88\x01\x01\x122\n" +
+	"\treporters\x18\x15 \x03(\v2\x14.acfl.check.ReporterR\treporters\x12'\n" +
+	"\x0freporters_since\x18\x16 \x01(\x01R\x0ereportersSince\x126\n" +
 	"\n" +
 	"comparison\x18\f \x01(\v2\x16.acfl.check.ComparisonR\n" +
 	"comparisonB\x0e\n" +
-	"\f_reported_at\"K\n" +
+	"\f_reported_atB\x13\n" +
+	"\x11_unreported_since\"C\n" +
+	"\bReporter\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
+	"\vreported_at\x18\x02 \x01(\x01R\n" +
+	"reportedAt\"K\n" +
 	"\x03Lag\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x1f\n" +
 	"\vserved_mass\x18\x02 \x01(\x01R\n" +
@@ -731,31 +817,33 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Lag)(nil),                // 2: acfl.check.Lag
-	(*Trial)(nil),              // 3: acfl.check.Trial
-	(*Comparison)(nil),         // 4: acfl.check.Comparison
-	(*Vote)(nil),               // 5: acfl.check.Vote
-	(*Result)(nil),             // 6: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 7: acfl.optimizer.Snapshot
+	(*Reporter)(nil),           // 2: acfl.check.Reporter
+	(*Lag)(nil),                // 3: acfl.check.Lag
+	(*Trial)(nil),              // 4: acfl.check.Trial
+	(*Comparison)(nil),         // 5: acfl.check.Comparison
+	(*Vote)(nil),               // 6: acfl.check.Vote
+	(*Result)(nil),             // 7: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 8: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	2, // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	7, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	3, // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	6, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	4, // 4: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	5, // 5: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	5, // 6: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0, // 7: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	8, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	4, // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	7, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	2, // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	5, // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	6, // 6: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	6, // 7: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0, // 8: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -770,7 +858,7 @@ func file_internal_learn_check_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) b
 		return true
 	}
 	isOutdated := len(trial.Votes) == 0 || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass)
-	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*maxLatencySeconds
+	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*max(s.MedianLatency, maxLatencySeconds)
 }
 
 // DecideTrial ends the open trial if its reports suffice, and returns the result or nil.
@@ -20,8 +20,7 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 		return nil
 	}
 	result := poll.judgePoints()
-	// Many repeats show that a small group has no further clients to ask.
-	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes)+int(s.Trial.RepeatCount) < maxClientCount && !poll.isComplete {
+	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes) < maxClientCount && !poll.isExhausted {
 		return nil
 	}
 	result.Version, s.Trial, s.LastResult = version, nil, result

@@ -8,9 +8,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// reportTimeoutSeconds is the time without any report after which a task counts as one whose clients cannot evaluate.
-const reportTimeoutSeconds = 7 * secondsPerDay
-
 // Point is the Vector at Fraction of the way from From to To. It is computed on demand, identically on every processor.
 type Point struct {
 	From, To Vector
@@ -48,20 +45,16 @@ func (g *Group) getTrialPoint(fraction float64) Vector {
 // hasReports reports whether a client of any group has recently reported losses.
 func (s *State) hasReports() bool {
 	for _, group := range s.Groups {
-		if s.hasGroupReports(group) {
+		if group.Check.HasReports(s.TaskTime) {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *State) hasGroupReports(group *Group) bool {
-	return group.Check.ReportedAt != nil && s.TaskTime-*group.Check.ReportedAt <= reportTimeoutSeconds
-}
-
 // isChecked reports whether the group's candidates need a trial. Clients that offer to evaluate may still lack held-out data.
 func (s *State) isChecked(group *Group) bool {
-	return group.Check.HasEvaluators() && (s.hasGroupReports(group) || s.hasReports())
+	return group.Check.HasEvaluators() && !group.Check.HasReportTimedOut(s.TaskTime) && (group.Check.HasReports(s.TaskTime) || s.hasReports())
 }
 
 // stepCheck follows the step of the candidate. It counts the epoch's reports, releases what has passed, and opens the next trial.

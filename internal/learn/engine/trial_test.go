@@ -35,22 +35,26 @@ func newCheckedTraining(t *testing.T, centroids ...[]float32) *checkedTraining {
 func (c *checkedTraining) runRounds(count int, group uint64) []testUpdate {
 	updates := c.trainClients(count, group)
 	for index := range updates {
-		if c.random.Float64() >= c.evaluatorShare {
-			continue
-		}
-		update := &updates[index]
-		assignment := c.AssignApplicant(group, check.Applicant{Client: update.Client.GetContributorID(), Draw: c.random.Float64(), Balance: 1})
-		update.BaseMass, update.IsBaseLagging, update.IsEvaluator = assignment.Base.Mass, assignment.Base.IsLagging, assignment.Base.IsEvaluator
-		if assignment.TrainingModel != nil {
-			tensor.Axpy(c.clientRate, c.readVector(group, ServedModel), update.delta.(Values))
-			tensor.Axpy(-c.clientRate, assignment.TrainingModel.(Values), update.delta.(Values))
-			update.scaleDelta(1)
-		}
-		if assignment.Request != nil {
-			c.queueReport(update.Client.GetContributorID(), assignment)
+		if c.random.Float64() < c.evaluatorShare {
+			c.offerEvaluation(&updates[index])
 		}
 	}
 	return updates
+}
+
+// offerEvaluation turns update into that of a client that offered to evaluate, and queues its report.
+func (c *checkedTraining) offerEvaluation(update *testUpdate) {
+	group := update.Group
+	assignment := c.AssignApplicant(group, check.Applicant{Client: update.Client.GetContributorID(), Draw: c.random.Float64(), Balance: 1})
+	update.BaseMass, update.IsBaseLagging, update.IsEvaluator = assignment.Base.Mass, assignment.Base.IsLagging, assignment.Base.IsEvaluator
+	if assignment.TrainingModel != nil {
+		tensor.Axpy(c.clientRate, c.readVector(group, ServedModel), update.delta.(Values))
+		tensor.Axpy(-c.clientRate, assignment.TrainingModel.(Values), update.delta.(Values))
+		update.scaleDelta(1)
+	}
+	if assignment.Request != nil {
+		c.queueReport(update.Client.GetContributorID(), assignment)
+	}
 }
 
 func (c *checkedTraining) queueReport(client uint64, assignment Assignment) {

@@ -1,0 +1,45 @@
+package check
+
+import "slices"
+
+const (
+	// A client is one of State.Reporters for reporterMemorySeconds after its report.
+	reporterMemorySeconds = 24 * 3600
+	// A group with more reporters than maxSmallReporterCount gets maxClientCount votes, even if the false clients withhold theirs.
+	maxSmallReporterCount = int(maxClientCount / (1 - falseReportShare))
+	// reportTimeoutSeconds is the time without a report after which clients count as unable to evaluate.
+	reportTimeoutSeconds = 7 * 24 * 3600
+)
+
+func (s *State) recordReporter(client uint64, now float64) {
+	s.ReportedAt, s.UnreportedSince = &now, nil
+	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return now-reporter.ReportedAt > reporterMemorySeconds })
+	if len(s.Reporters) == 0 {
+		s.ReportersSince = now
+	}
+	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
+	s.Reporters = append(s.Reporters[max(len(s.Reporters)-maxSmallReporterCount, 0):], &Reporter{Client: client, ReportedAt: now})
+}
+
+// isExhausted reports whether a small group can expect no vote beyond votes: all its reporters but the share
+// that may be false have voted, and the last repeatCount reports came from voters again.
+func (s *State) isExhausted(votes []*Vote, repeatCount int) bool {
+	missingCount := 0
+	for _, reporter := range s.Reporters {
+		if !hasVote(votes, reporter.Client) {
+			missingCount++
+		}
+	}
+	return len(s.Reporters) <= maxSmallReporterCount && float64(missingCount) <= falseReportShare*float64(len(s.Reporters)) &&
+		repeatCount >= max(min(2*len(votes), maxClientCount-len(votes)), 1)
+}
+
+// HasReports reports whether a client of the group has reported within reportTimeoutSeconds before now.
+func (s *State) HasReports(now float64) bool {
+	return s.ReportedAt != nil && now-*s.ReportedAt <= reportTimeoutSeconds
+}
+
+// HasReportTimedOut reports whether no report has followed an update of the group for reportTimeoutSeconds.
+func (s *State) HasReportTimedOut(now float64) bool {
+	return s.UnreportedSince != nil && now-*s.UnreportedSince > reportTimeoutSeconds
+}
