@@ -27,10 +27,10 @@ const (
 //  3. The split happens once the gain's lower bound reaches the cost, and is dropped once the upper bound does not.
 //
 // If a fleet that fits in the sample has no further such client, an undecided split happens: a missed dialect is the worse error.
-// Any event of the parent drops its pending splits, which the next search finds again.
+// A pending split outlasts other splits of its parent, which could otherwise restart it for ever. Each test omits the clients that the parent has lost.
 type pendingSplit struct {
-	parent, revision uint64
-	members          []*member
+	parent  uint64
+	members []*member
 	// fit is the boundary that the child would have.
 	fit *grouping.Fit
 	// gain is the PredictedLossGain of the last test, and testedCount the number of members that it left.
@@ -95,7 +95,7 @@ func (r *round) isPending(found candidate) bool {
 func (r *round) addPendingSplit(parent *grouping.Seed, found candidate) {
 	inside := found.listInside()
 	p := &pendingSplit{
-		parent: parent.ID, revision: parent.GetState().Revision, extendedAt: r.lastSeenAt,
+		parent: parent.ID, extendedAt: r.lastSeenAt,
 		insideCount: float64(len(inside)), reportCount: float64(len(inside) + len(excludeMembers(r.getSample(parent.ID).members, inside))),
 	}
 	p.setCandidate(found)
@@ -109,12 +109,12 @@ func (r *round) reviewPendingSplits() {
 	memberCount := 0
 	for _, p := range r.pendingSplits {
 		parent := r.pool.GetSeed(p.parent)
-		if parent == nil || parent.Pinned || parent.GetState().Revision != p.revision || r.isChanged[p.parent] {
+		if parent == nil || parent.Pinned {
 			continue
 		}
 		expiredAt := r.lastSeenAt - memberExpiryMultiple*r.getAbsenceLimit(parent)
 		p.members = slices.DeleteFunc(p.members, func(m *member) bool { return m.seenAt < expiredAt })
-		if len(p.members) == 0 || r.work+r.searchExcessWork < workPerReview && r.testPendingSplit(parent, p) {
+		if len(p.members) == 0 || !r.isChanged[p.parent] && r.work+r.searchExcessWork < workPerReview && r.testPendingSplit(parent, p) {
 			continue
 		}
 		if memberCount += len(p.members); memberCount <= maxPendingCohorts*r.getCohortLimit() {

@@ -92,12 +92,11 @@ func TestUndecidedSplitHappensOnlyIfTheSampleIsComplete(t *testing.T) {
 	}
 }
 
-func TestPendingSplitEndsWithItsClientsOrAnEventOfItsParent(t *testing.T) {
+func TestPendingSplitEndsWithItsClientsOrAPinOfItsParent(t *testing.T) {
 	for name, change := range map[string]func(*round){
-		"erasure":  func(r *round) { r.Forget(r.pendingSplits[0].members[0].client) },
-		"revision": func(r *round) { r.pool.GetSeed(1).GetState().Revision++ },
-		"expiry":   func(r *round) { r.lastSeenAt = 2 * r.config.RetireAfterSeconds },
-		"pin":      func(r *round) { r.pool.GetSeed(1).Pinned = true },
+		"erasure": func(r *round) { r.Forget(r.pendingSplits[0].members[0].client) },
+		"expiry":  func(r *round) { r.lastSeenAt = 2 * r.config.RetireAfterSeconds },
+		"pin":     func(r *round) { r.pool.GetSeed(1).Pinned = true },
 	} {
 		g := newGenerator()
 		r := newPendingRound(t, g, g.drawCommunity(16, 0.3))
@@ -197,4 +196,18 @@ func TestIntermediateTestIsSmallAndNeedsOnlyMergeBenefit(t *testing.T) {
 	if requireIntents(t, r); len(r.pendingSplits) != 1 || r.pendingSplits[0].testedCount != len(dialect) || r.work > 5e8 {
 		t.Errorf("%d splits are pending after %v multiply-adds; expected a tested one, after at most 5e8", len(r.pendingSplits), r.work)
 	}
+}
+
+func TestPendingSplitOutlastsAnotherSplitOfItsParent(t *testing.T) {
+	g := newGenerator()
+	dialect := g.drawCommunity(32, 0.3)
+	r := newPendingRound(t, g, dialect[:16])
+	r.Observe(slices.Concat(dialect[16:], g.drawCommunity(60, 2)), 0)
+	r.evictionRate = 0
+	r.searchGroup(r.pool.GetSeed(1))
+	r.reviewPendingSplits()
+	requireIntents(t, r, api.EventSplit)
+	r = r.applyIntents(t)
+	r.reviewPendingSplits()
+	requireIntents(t, r, api.EventSplit)
 }
