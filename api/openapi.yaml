@@ -37,6 +37,11 @@ paths:
         The `__metadata__` key `acfl` holds a TaskOptions object as a JSON string.
         The same task again gives 200, and a different one `task_conflict`.
       security: [admin: []]
+      parameters:
+        - name: from
+          in: query
+          description: The name of the predecessor, another task whose groups, events and settings the new one inherits
+          schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "200": {$ref: "#/components/responses/Task"}
@@ -571,6 +576,7 @@ components:
             - sequence_superseded
             - operation_rejected
             - ticket_expired
+            - task_ended
             - body_too_large
             - missing_tensor
             - unknown_tensor
@@ -686,6 +692,7 @@ components:
         unreleased_update_count: {type: integer, description: Applied updates that the served model lacks}
         release: {$ref: "#/components/schemas/Release"}
         locales: {type: array, items: {$ref: "#/components/schemas/LocaleShare"}, description: "The hints of at least 20 distinct clients, largest first"}
+        transition: {$ref: "#/components/schemas/Transition"}
         map_position: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         checkpoints: {type: array, items: {$ref: "#/components/schemas/Checkpoint"}}
     Checkpoint:
@@ -746,7 +753,7 @@ components:
       type: object
       properties:
         sequence: {type: integer}
-        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, rename, pause, resume, approve]}
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, inherit, rename, pause, resume, approve]}
         time: {type: string, format: date-time, description: The leader's wall clock; absent in an event of release 0.1.x}
         version: {type: integer}
         task_time_s: {type: number}
@@ -776,6 +783,14 @@ components:
         reviewer_paused: {type: boolean}
         grouping: {type: object, description: "The keys of the configuration file's [grouping] section"}
         quota: {$ref: "#/components/schemas/Quota"}
+        ended: {type: boolean, description: Check-ins and new updates are refused with task_ended}
+    Transition:
+      type: object
+      description: Present while the reviewer may not merge or retire an inherited group
+      properties:
+        former_client_count: {type: integer, description: The group's active clients in the predecessor}
+        migrated_client_count: {type: integer, description: Its former clients with an update in this task}
+        required_client_count: {type: integer, description: The migrated_client_count that ends the transition}
     Quota:
       type: object
       properties:
@@ -795,6 +810,9 @@ components:
         client_count: {type: integer}
         group_count: {type: integer}
         stalled_epoch: {type: integer, description: As in Status}
+        predecessor: {type: string, description: As in Status}
+        transition_group_count: {type: integer, description: As in Status}
+        ended: {type: boolean, description: As in Status}
     FlushRequest:
       type: object
       properties:
@@ -812,6 +830,9 @@ components:
         state: {type: string, enum: [starting, recovering, serving, unavailable, draining, removed, failed]}
         unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is serving}
         stalled_epoch: {type: integer, description: The epoch whose seal or publication is long overdue; absent otherwise}
+        predecessor: {type: string, description: "The task whose groups this one inherited, if any"}
+        transition_group_count: {type: integer, description: The groups that have a transition; absent if none has}
+        ended: {type: boolean, description: The setting of that name; absent if false}
         reviewer_paused: {type: boolean}
         task_id: {type: string}
         version: {type: integer}

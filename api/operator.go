@@ -28,6 +28,8 @@ type Group struct {
 	Release Release `json:"release"`
 	// Locales has the locales that enough distinct clients have sent, largest first.
 	Locales []LocaleShare `json:"locales,omitempty"`
+	// Transition is nil unless the group is inherited, and too few of its clients have migrated.
+	Transition *Transition `json:"transition,omitempty"`
 	// MapPosition is the centroid projected on the two leading principal components of all groups.
 	MapPosition [2]float64   `json:"map_position"`
 	Checkpoints []Checkpoint `json:"checkpoints"`
@@ -175,6 +177,8 @@ type Settings struct {
 	// Grouping has the keys of the [grouping] section of the configuration file.
 	Grouping json.RawMessage `json:"grouping"`
 	Quota    Quota           `json:"quota"`
+	// Ended makes the task refuse check-ins and new updates with CodeTaskEnded.
+	Ended bool `json:"ended"`
 }
 
 // FlushRequest is the body of POST /v1/flush, which returns once every earlier update is published.
@@ -213,6 +217,7 @@ type Status struct {
 	Alarms               []string `json:"alarms"`
 	// StalledEpoch is the epoch whose seal or publication is long overdue, or 0.
 	StalledEpoch uint64 `json:"stalled_epoch,omitempty"`
+	Succession
 }
 
 // Member is a node of the cluster. POST /v1/members takes NodeID and PeerAddress.

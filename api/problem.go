@@ -30,6 +30,7 @@ const (
 	CodeSequenceSuperseded  Code = "sequence_superseded"
 	CodeOperationRejected   Code = "operation_rejected"
 	CodeTicketExpired       Code = "ticket_expired"
+	CodeTaskEnded           Code = "task_ended"
 	CodeBodyTooLarge        Code = "body_too_large"
 	CodeMissingTensor       Code = "missing_tensor"
 	CodeUnknownTensor       Code = "unknown_tensor"
@@ -71,6 +72,7 @@ var StatusByCode = map[Code]int{
 	CodeSequenceSuperseded:  http.StatusConflict,
 	CodeOperationRejected:   http.StatusConflict,
 	CodeTicketExpired:       http.StatusGone,
+	CodeTaskEnded:           http.StatusGone,
 	CodeBodyTooLarge:        http.StatusRequestEntityTooLarge,
 	CodeMissingTensor:       http.StatusUnprocessableEntity,
 	CodeUnknownTensor:       http.StatusUnprocessableEntity,

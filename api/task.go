@@ -56,6 +56,7 @@ type TaskSummary struct {
 	ClientCount         uint64 `json:"client_count"`
 	GroupCount          int    `json:"group_count"`
 	StalledEpoch        uint64 `json:"stalled_epoch,omitempty"`
+	Succession
 }
 
 // Quota limits what one task may use of the cluster.

@@ -41,6 +41,13 @@ func (a *Admin) CreateTask(ctx context.Context, body []byte) (api.Task, error) {
 	return sendJSON[api.Task](ctx, a.sender, r)
 }
 
+// CreateSuccessor is CreateTask for a new base model: the task inherits the groups of the task called predecessor.
+func (a *Admin) CreateSuccessor(ctx context.Context, body []byte, predecessor string) (api.Task, error) {
+	r := a.newRequest(http.MethodPut, taskPath+"?"+url.Values{api.PredecessorParameter: {predecessor}}.Encode(), binaryContentType)
+	r.body = body
+	return sendJSON[api.Task](ctx, a.sender, r)
+}
+
 // GetTask returns the task.
 func (a *Admin) GetTask(ctx context.Context) (api.Task, error) {
 	return getJSON[api.Task](ctx, a, taskPath)

@@ -2,6 +2,9 @@ package conformance
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -56,4 +59,61 @@ func checkNamedTask(t *testing.T, d *device) {
 		d.requireError(upload, string(api.CodeTaskNotFound))
 		d.killDriver()
 	}
+}
+
+// checkNewBaseModel ends a task, and then moves a device with a pending update to a successor with another shape.
+func checkNewBaseModel(t *testing.T, d *device) {
+	selectNewTask := func() *client.Admin {
+		d.killDriver()
+		d.taskName = strings.ToLower(rand.Text())
+		options := client.Options{Endpoints: d.cluster.GetEndpoints(), Task: d.taskName, RootCAs: d.cluster.Credentials.RootCAs}
+		admin := require.Value(client.NewAdmin(options, d.cluster.Credentials.AdminToken))
+		t.Cleanup(admin.Close)
+		return admin
+	}
+	// The cluster's receiptCount is that of the default task, so these replies bypass readReply.
+	uploadUpdate := func() {
+		d.sendCommand(upload)
+		if d.output.Scan(); !strings.HasPrefix(d.output.Text(), "receipt") {
+			t.Fatalf("the reply is %q, expected a receipt", d.output.Text())
+		}
+	}
+	predecessor := selectNewTask()
+	setEnded := func(isEnded bool) {
+		require.Value(predecessor.Operate(t.Context(), api.Operation{Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"ended":%t}`, isEnded)}))
+	}
+	require.Value(predecessor.CreateTask(t.Context(), d.cluster.definition))
+	d.checkIn()
+	uploadUpdate()
+	d.checkIn()
+	setEnded(true)
+	uploadCount, checkInCount := len(d.listAttempts(http.MethodPut)), len(d.listAttempts(http.MethodPost))
+	d.requireError(upload, string(api.CodeTaskEnded))
+	d.requireReply(resume, "empty")
+	d.requireError("check_in", string(api.CodeTaskEnded))
+	d.requireMaxAttemptCount(http.MethodPut, uploadCount+1)
+	d.requireMaxAttemptCount(http.MethodPost, checkInCount+1)
+
+	setEnded(false)
+	d.checkIn()
+	// A proxy's refusal leaves the update in the outbox.
+	d.injectFaults(http.MethodPut, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) })
+	d.requireError(upload, "403")
+	predecessorName := d.taskName
+	successor := selectNewTask()
+	definition := require.Value(client.EncodeTask(client.TaskSpec{
+		Parameters: client.Parameters{"w": {1, 1, 1, 1, 1, 1}}, Shapes: map[string][]int{"w": {2, 3}},
+		Frozen: map[string]client.Tensor{"vocabulary": {DType: "U8", Shape: []int{len(frozenData)}, Data: []byte(frozenData)}},
+	}))
+	require.Value(successor.CreateSuccessor(t.Context(), definition, predecessorName))
+	d.requireReply(resume, "empty")
+	if _, magnitudeSum := d.checkIn(); math.Abs(magnitudeSum-6) > 0.1 {
+		t.Fatalf("the served model has the magnitude sum %g, expected 6", magnitudeSum)
+	}
+	uploadUpdate()
+	require.Value(successor.Flush(t.Context(), api.FlushRequest{}))
+	if groups := require.Value(successor.ListGroups(t.Context())).Groups; len(groups) != 1 || groups[0].AppliedUpdateCount != 1 {
+		t.Errorf("the groups are %+v, expected the inherited one with 1 update", groups)
+	}
+	require.NoError(t, errors.Join(successor.DeleteTask(t.Context(), predecessorName), successor.DeleteTask(t.Context(), d.taskName)))
 }

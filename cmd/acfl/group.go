@@ -48,6 +48,11 @@ func printGroups(output io.Writer, list api.GroupList) {
 			formatSeconds(group.IdleSeconds), group.Pinned, formatLocales(group.Locales), cmp.Or(strings.Join(checkpoints, ","), "-"))
 	}
 	fmt.Fprintf(output, "Version %d: %d groups, %d spare seeds\n", list.Version, len(list.Groups), list.SpareSeedCount)
+	for _, group := range list.Groups {
+		if transition := group.Transition; transition != nil {
+			fmt.Fprintf(output, "Group %s is in transition: %d of %d required clients have migrated\n", group.GetLabel(), transition.MigratedClientCount, transition.RequiredClientCount)
+		}
+	}
 }
 
 func formatLocales(shares []api.LocaleShare) string {

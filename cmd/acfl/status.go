@@ -42,6 +42,12 @@ func printStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Version\t%d\n", status.Version)
 	fmt.Fprintf(output, "Updates\t%d accepted, %d applied, %d discarded\n", status.AcceptedUpdateCount, status.AppliedUpdateCount, status.DiscardedUpdateCount)
 	fmt.Fprintf(output, "Clients\t%d\nGroups\t%d\nEvents\t%d\n", status.ClientCount, status.GroupCount, status.EventCount)
+	if status.Predecessor != "" {
+		fmt.Fprintf(output, "Predecessor\t%s; %d of %d groups are in transition\n", status.Predecessor, status.TransitionGroupCount, status.GroupCount)
+	}
+	if status.Ended {
+		fmt.Fprintln(output, "Ended\tcheck-ins and new updates are refused")
+	}
 	if status.ReviewerPaused {
 		fmt.Fprintln(output, "Reviewer\tpaused")
 	}

@@ -22,6 +22,7 @@ func newTaskCommand() *cobra.Command {
 		Long: `Create a task from an initial model in safetensors format: the default task, or the one that --task names.
 If the task exists, the same model again succeeds, and a different one is refused.
 The flags override the options in the file's metadata.
+With --from, the model is a new base model for the groups of another task, which keeps serving its own clients.
 acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" write such a file.`,
 	}
 	var options api.TaskOptions
@@ -31,6 +32,7 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	statistics := flags.StringToString("statistic", nil, "running statistics beyond those of PyTorch, Keras and Flax, as `TENSOR=KIND`; KIND is mean, variance or none")
 	flags.IntVar(&options.SignatureSize, "signature-size", 0, fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
 	clientConfig := flags.String("client-config", "", "`JSON` that clients receive with the task, or @FILE")
+	predecessor := flags.String("from", "", "inherit the groups, events and settings of the task with this `name`")
 	defineOperatorCommand(create, func(call operatorCall) (created api.Task, err error) {
 		options.Statistics = map[string]api.Statistic{}
 		for name, kind := range *statistics {
@@ -48,13 +50,32 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 		if body, err = overrideTaskOptions(body, options); err != nil {
 			return created, fmt.Errorf("%s: %w", call.arguments[0], err)
 		}
+		if flags.Changed("from") {
+			return call.admin.CreateSuccessor(call.ctx, body, *predecessor)
+		}
 		return call.admin.CreateTask(call.ctx, body)
 	}, printTask)
 	show := defineOperatorCommand(&cobra.Command{Use: "show", Short: "Show the task and its tensors"},
 		func(call operatorCall) (api.Task, error) { return call.admin.GetTask(call.ctx) }, printTask)
 	list := defineOperatorCommand(&cobra.Command{Use: "list", Short: "List the cluster's tasks"},
 		func(call operatorCall) (api.TaskList, error) { return call.admin.ListTasks(call.ctx) }, printTaskList)
-	return newParentCommand("task", "Create, show, list or delete tasks", create, show, list, newTaskDeleteCommand())
+	return newParentCommand("task", "Create, show, list, end or delete tasks", create, show, list, newTaskEndCommand(), newTaskDeleteCommand())
+}
+
+func newTaskEndCommand() *cobra.Command {
+	command := defineOperation(&cobra.Command{
+		Use:   "end NAME",
+		Short: "Refuse a task's check-ins and new updates, and keep its data",
+		Long: `Refuse a task's check-ins and new updates with task_ended. Acknowledged updates are still applied, and its data stays.
+"acfl settings set ended=false --task NAME" reverses it.`,
+	}, func(operatorCall) (api.Operation, error) { return buildSettingsOperation([]string{"ended=true"}) })
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		if err := api.ValidateTaskName(arguments[0]); err != nil {
+			return err
+		}
+		return command.Flags().Set("task", arguments[0])
+	}
+	return command
 }
 
 func newTaskDeleteCommand() *cobra.Command {
@@ -92,6 +113,10 @@ func printTaskList(output io.Writer, list api.TaskList) {
 			state = "no model"
 		} else if t.StalledEpoch != 0 {
 			state = "stalled"
+		} else if t.Ended {
+			state = "ended"
+		} else if t.TransitionGroupCount > 0 {
+			state = "in transition"
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\n", t.Name, state, cmp.Or(t.TaskID, "-"), t.Version, t.AcceptedUpdateCount, t.ClientCount, t.GroupCount)
 	}

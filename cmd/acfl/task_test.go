@@ -32,3 +32,31 @@ func TestNamedTaskCommands(t *testing.T) {
 		t.Errorf("the tasks are %+v, expected default and emoji-b", tasks)
 	}
 }
+
+func TestNewBaseModelCommands(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	c.createTask()
+	modelFile := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1)))
+	c.requireFailure("has no clients", "task", "create", modelFile, "--task", "v2", "--from", "default")
+	c.requireFailure(`no task "v1"`, "task", "create", modelFile, "--task", "v2", "--from", "v1")
+	c.requireFailure("lowercase letters", "task", "create", modelFile, "--task", "v2", "--from", "")
+	c.requireFailure("needs a new task name", "task", "create", modelFile, "--from", "default")
+	c.requireFailure(`no task "v2"`, "status", "--task", "v2")
+	device, receipt := c.contributeUpdate(0, "alice")
+	c.requireOutput("Scots", "group", "rename", receipt.Group, "Scots")
+	for range 2 {
+		c.requireOutput("8 trainable parameters", "task", "create", modelFile, "--task", "v2", "--from", "default")
+	}
+	c.requireOutput("8 trainable parameters", "task", "create", modelFile, "--task", "unrelated")
+	c.requireFailure("does not have the groups", "task", "create", modelFile, "--task", "unrelated", "--from", "default")
+	c.requireOutput("Predecessor default; 1 of 1 groups are in transition", "status", "--task", "v2")
+	c.requireOutput("(Scots) is in transition: 0 of 1 required clients", "groups", "--task", "v2")
+	c.requireOutput(`a new base model and 1 group of task "default"`, "events", "--task", "v2")
+
+	c.requireOutput("An operator set ended", "task", "end", "default", "--task", "v2")
+	c.requireCode(device.sendUpdate(2, encodeValidUpdate()), api.CodeTaskEnded)
+	c.requireOutput("Ended check-ins", "status")
+	c.requireOutput("default ended", "task", "list")
+	c.requireOutput("v2 in transition", "task", "list")
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -51,7 +52,7 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 			continue
 		}
 		for _, record := range r.Samples.ListRecords() {
-			if !r.isCurrentSample(state, record) {
+			if r.findSampledClient(state, record) == nil {
 				r.Samples.RemoveClient(record.Client)
 			}
 		}
@@ -61,12 +62,15 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 	}
 }
 
-// isCurrentSample is false if the client was erased after the record's update, or has been absent for so long that its group may have retired.
-func (r *Runner) isCurrentSample(state *catalog.State, record *samplepb.Record) bool {
+// findSampledClient returns nil if the client was erased after the record's update, or has been absent for so long that its group may have retired.
+func (r *Runner) findSampledClient(state *catalog.State, record *samplepb.Record) *ledgerpb.Client {
 	client, err := state.View.ReadClient(r.Ledger.Replica, record.Client)
 	// An erasure before ledger.Format3 cleared Index, and set no ErasedEpoch.
 	isErased := client.Index == 0 || client.ErasedEpoch != 0 && record.Epoch <= client.ErasedEpoch
-	return err == nil && !isErased && state.GetTaskTime()-record.SeenAt <= state.Settings.Grouping.RetireAfterSeconds
+	if err != nil || isErased || state.GetTaskTime()-record.SeenAt > state.Settings.Grouping.RetireAfterSeconds {
+		return nil
+	}
+	return client
 }
 
 func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty) (*samplepb.RecordList, error) {
@@ -112,8 +116,9 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if d.isCurrentSample(state, record) {
-			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client), signature, record.ArrivedAt, record.SeenAt)
+		if client := d.findSampledClient(state, record); client != nil {
+			formerGroup := state.View.ResolveGroup(client.FormerGroup).GetId()
+			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client), formerGroup, signature, record.ArrivedAt, record.SeenAt)
 		}
 	}
 	return nil

@@ -113,6 +113,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	l.view.Counters.Accepted++
 	if previous.Index == 0 {
 		l.view.Counters.Clients++
+		update.FormerGroup = previous.FormerGroup
 	}
 	client := &ledgerpb.Client{
 		Sequence:   accept.Sequence,
@@ -123,6 +124,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Balance:    update.Balance,
 
 		ErasedEpoch: previous.ErasedEpoch,
+		FormerGroup: previous.FormerGroup,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)
 	l.clientWrites.recordWrite(update.Client, client.Index)

@@ -94,7 +94,8 @@ func (e *Editor) ApplyIntents(ctx context.Context, reviewed *grouping.Pool, inte
 	// An intent already accounts for the earlier ones of its review.
 	current := e.state.Pool
 	for _, intent := range intents {
-		if e.isPinned(intent.Group) || e.isPinned(intent.Successor) || isOutdated(intent, reviewed, current) {
+		endsAnchoring := intent.Type == grouping.IntentRefit && current.IsAnchored(current.GetSeed(intent.Group))
+		if e.isPinned(intent.Group) && !endsAnchoring || e.isPinned(intent.Successor) || isOutdated(intent, reviewed, current) {
 			continue
 		}
 		added, err := e.applyIntent(ctx, intent)

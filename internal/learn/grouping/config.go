@@ -25,6 +25,8 @@ type Config struct {
 	SupportHalfLifeSeconds float64 `toml:"support_half_life_s" json:"support_half_life_s"`
 	// RetireAfterSeconds is the shortest absence of all its clients that retires an established group.
 	RetireAfterSeconds float64 `toml:"retire_after_s" json:"retire_after_s"`
+	// TransitionShare is the share of an inherited group's former clients that must migrate before the reviewer may remove it.
+	TransitionShare float64 `toml:"transition_share" json:"transition_share"`
 
 	// GroupCost is the held-out loss, in nats an example, that a group must save its own clients.
 	GroupCost float64 `toml:"group_cost" json:"group_cost"`
@@ -55,6 +57,7 @@ func DefaultConfig() Config {
 		RivalPush:              0.05,
 		SupportHalfLifeSeconds: 24 * 3600,
 		RetireAfterSeconds:     7 * 24 * 3600,
+		TransitionShare:        0.75,
 		GroupCost:              0.05,
 		SplitBenefit:           20,
 		MergeBenefit:           6,
@@ -85,6 +88,7 @@ func (c Config) Validate() error {
 		{"rival_push", c.RivalPush, 0, 0.5},
 		{"support_half_life_s", c.SupportHalfLifeSeconds, 1, maxSeconds},
 		{"retire_after_s", c.RetireAfterSeconds, 1, maxSeconds},
+		{"transition_share", c.TransitionShare, 0, 1},
 		{"group_cost", c.GroupCost, 0, 1e3},
 		{"split_benefit", c.SplitBenefit, 1, 1e9},
 		{"merge_benefit", c.MergeBenefit, 1, c.SplitBenefit},

@@ -100,6 +100,9 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFits(next, intent.Fits)); err != nil {
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
 		}
+		if next.state.Transition != nil {
+			next.state.Transition.Anchored = false
+		}
 		return p.replaceSeeds(0, next).confirmNeighbors(intent.Fits), Change{}, nil
 	default:
 		return nil, Change{}, fmt.Errorf("intent type %q is unknown", intent.Type)
@@ -162,6 +165,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
 	to.Support += from.Support
 	to.Revision++
+	to.addTransition(from.Transition)
 	to.addDiscardedRanges(from.DiscardedRanges...)
 	for _, count := range from.Locales {
 		to.addLocale(count.Locale, count.Mass, count.ClientMask)

@@ -54,6 +54,7 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	for index := range updates {
 		update, step := &updates[index], &plan.Steps[index]
 		step.Group = update.Group
+		plan.recordMigration(update)
 		if group := plan.seeds[update.Group]; group != nil {
 			group.served = append(group.served, index)
 		}

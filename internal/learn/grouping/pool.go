@@ -40,6 +40,9 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
 	for index, seed := range sorted {
 		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
+		if p.IsAnchored(seed) {
+			p.squaredNorms[index] = math.Inf(1) // It ranks last.
+		}
 		for position, boundary := range seed.state.Boundaries {
 			if neighbor, found := p.findIndex(boundary.Neighbor); found && !sorted[neighbor].Spare {
 				sides := boundarySides{boundary, seed.getDiscriminant(position), index, neighbor}

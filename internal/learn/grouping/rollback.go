@@ -47,7 +47,7 @@ func (p *Pool) markDiscardedBases(updates []Update) {
 // AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.
 func (p *Pool) AddGroup(seed *Seed) *Pool {
 	// The successor of the seed's fold holds these.
-	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
+	seed.state.DiscardedRanges, seed.state.Transition, seed.state.Aggregator = nil, nil, aggregator.NewState()
 	seed.state.Optimizer = seed.state.Optimizer.Restart()
 	return p.replaceSeeds(0, seed)
 }

@@ -69,6 +69,8 @@ type Update struct {
 	ServedLoss, LocalLoss *float32
 	// Locale is the client's normalized hint, or empty.
 	Locale string
+	// FormerGroup is the client's group in the predecessor task if this is its first update, and otherwise 0.
+	FormerGroup uint64
 }
 
 // GetWeight returns Balance as a number in (0, 1].

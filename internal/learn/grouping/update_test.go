@@ -66,7 +66,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.Make[Update]().Draw(t, "update")
 		decoded := Update{Client: expected.Client, Outcome: Outcome{Group: expected.Group}, Balance: expected.Balance, Alignment: expected.Alignment}
-		decoded.BaseVersion, decoded.IsBaseDiscarded = expected.BaseVersion, expected.IsBaseDiscarded
+		decoded.BaseVersion, decoded.IsBaseDiscarded, decoded.FormerGroup = expected.BaseVersion, expected.IsBaseDiscarded, expected.FormerGroup
 		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
 		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics(rapid.Bool().Draw(t, "isCompact"))); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)

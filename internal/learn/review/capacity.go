@@ -33,7 +33,7 @@ func (r *round) reserveGroup(parent *grouping.Seed, lossGain float64) bool {
 	}
 	isAvailable := func(id uint64) bool {
 		seed := r.pool.GetSeed(id)
-		return seed != nil && !seed.Pinned && !r.isChanged[id]
+		return seed != nil && !seed.Pinned && !r.pool.IsInTransition(seed) && !r.isChanged[id]
 	}
 	cost := mergeCostShare * lossGain
 	weakest := mergeOption{evidence: evidence{PredictedLossGain: cost}}

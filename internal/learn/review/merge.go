@@ -26,7 +26,8 @@ func (r *round) testGroup(group *grouping.Seed) {
 	}
 	sample.pair = r.newTestRecord(group, neighbors)
 	required := getSplitRequirement(r.config)
-	if len(group.GetState().Boundaries) > 0 {
+	// An inherited group has passed its test in the predecessor task.
+	if len(group.GetState().Boundaries) > 0 || group.GetState().Transition != nil {
 		required = r.getMergeRequirement()
 	}
 	r.decideGroup(group, r.compareWithGroups(sample.members, neighbors, required))
@@ -40,7 +41,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 			r.addRefutedSplit(group, failed)
 		}
 	}
-	if failed != nil {
+	if failed != nil && !r.pool.IsInTransition(group) && !r.pool.IsInTransition(failed.neighbor) {
 		if activeCount, threshold := r.countActiveClients(group); activeCount < threshold || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
 			r.mergeGroup(group, failed.neighbor, failed.evidence)
 			return
@@ -55,7 +56,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 		intent.Estimate = estimateMembers(comparisons[0].listInside())
 	}
 	// A group that has outgrown all its neighbors drops its boundaries, which theirs replace.
-	if len(intent.Fits)+len(group.GetState().Boundaries) > 0 {
+	if len(intent.Fits)+len(group.GetState().Boundaries) > 0 || r.pool.IsAnchored(group) {
 		r.intents = append(r.intents, intent)
 	}
 }

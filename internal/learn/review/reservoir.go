@@ -201,7 +201,8 @@ func (r *reservoir) reassignMembers(pool *grouping.Pool, members []*member) {
 
 func (r *reservoir) competeMember(pool *grouping.Pool, m *member) grouping.Outcome {
 	m.decodeSignature(r.buffer)
-	return pool.Compete(r.buffer)
+	// No member enters or leaves an anchored group.
+	return pool.AssignClient(r.buffer, m.group)
 }
 
 func (r *reservoir) findLargestSample() *groupSample {

@@ -47,11 +47,11 @@ func (r *round) retireAbsentGroups() {
 				sample.expiredCount++
 			}
 		}
-		if group.Pinned || r.lastSeenAt-group.GetState().ActiveAt <= limit {
+		if group.Pinned || r.pool.IsInTransition(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
-			return !other.Pinned && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
+			return !other.Pinned && !r.pool.IsAnchored(other) && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
 		})
 		if successor != nil {
 			// Left in the sample, its members would be split off from the successor again.

@@ -65,14 +65,14 @@ func (r *Reviewer) Observe(samples []Sample, now float64) {
 }
 
 // Restore adds a signature that an earlier reviewer observed at seenAt, unless the sample has a later one of the client.
-// arrivedAt is the time of the client's first report, or 0.
-func (r *Reviewer) Restore(pool *grouping.Pool, client grouping.ClientKey, signature []float32, arrivedAt, seenAt float64) {
+// arrivedAt is the time of the client's first report, or 0. formerGroup is as in Pool.AssignClient.
+func (r *Reviewer) Restore(pool *grouping.Pool, client grouping.ClientKey, formerGroup uint64, signature []float32, arrivedAt, seenAt float64) {
 	m := r.members[client]
 	if m != nil && arrivedAt > 0 && (m.arrivedAt == 0 || arrivedAt < m.arrivedAt) {
 		m.arrivedAt = arrivedAt
 	}
 	if (m == nil || m.seenAt < seenAt) && r.isValidSignature(signature) {
-		r.addSample(&Sample{grouping.Update{Client: client, Outcome: pool.Compete(signature)}, signature}, arrivedAt, seenAt)
+		r.addSample(&Sample{grouping.Update{Client: client, Outcome: pool.AssignClient(signature, formerGroup)}, signature}, arrivedAt, seenAt)
 	}
 }
 

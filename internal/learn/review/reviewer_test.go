@@ -61,7 +61,7 @@ func TestMemberKeepsEarliestArrivalAndLatestSignature(t *testing.T) {
 	if m.arrivedAt != 5 {
 		t.Errorf("the arrival time is %v after a second report; expected 5", m.arrivedAt)
 	}
-	if r.Restore(pool, m.client, g.drawVector(1), 2, 3); r.members[m.client] != m || m.arrivedAt != 2 || m.seenAt != 9 {
+	if r.Restore(pool, m.client, 0, g.drawVector(1), 2, 3); r.members[m.client] != m || m.arrivedAt != 2 || m.seenAt != 9 {
 		t.Errorf("after Restore of an older signature the times are %v and %v; expected the same member with 2 and 9", m.arrivedAt, m.seenAt)
 	}
 }

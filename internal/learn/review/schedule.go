@@ -1,6 +1,7 @@
 package review
 
 import (
+	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -68,7 +69,7 @@ func (r *round) isRepresentative(group *grouping.Seed) bool {
 // runDueTests runs test on the groups whose urgency is at least 1, most urgent first. excessWork carries
 // the work beyond workPerReview over to the next calls.
 func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
-	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool { return group.Pinned || !r.isRepresentative(group) })
+	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool { return r.pool.IsExempt(group) || !r.isRepresentative(group) })
 	urgencies := make([]float64, len(groups))
 	for index, group := range groups {
 		urgencies[index] = measureUrgency(group)
@@ -84,6 +85,9 @@ func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.S
 
 // measureSearchUrgency is exactly 1 if only a search of the latest members is due.
 func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
+	if r.pool.IsAnchored(group) {
+		return 0
+	}
 	sample := r.getSample(group.ID)
 	return max(r.measureFullSearchUrgency(group), min(float64(sample.arrivalCount-sample.screenedCount)/float64(2*r.config.MinGroupClients), 1))
 }
@@ -94,6 +98,9 @@ func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 }
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
+	if r.pool.IsAnchored(group) {
+		return math.Inf(1) // It stays due, since the intent of its refit can be lost.
+	}
 	sample := r.getSample(group.ID)
 	return r.measureUrgency(sample, sample.pair, r.newTestRecord(group, r.listLargerNeighbors(group)), 3*searchGrowth)
 }

@@ -81,7 +81,7 @@ func (r *round) promoteSpare(members []*member) bool {
 		return false
 	}
 	parent := r.pool.FindNearestGroup(estimateMembers(found.listInside()).Centroid, func(*grouping.Seed) bool { return true })
-	if parent.Pinned || r.isChanged[parent.ID] || !r.isRepresentative(parent) {
+	if parent.Pinned || r.pool.IsAnchored(parent) || r.isChanged[parent.ID] || !r.isRepresentative(parent) {
 		return false
 	}
 	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate

@@ -30,6 +30,9 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
+	if err := c.checkNotEnded(state); err != nil {
+		return api.CheckInReply{}, err
+	}
 	if request.TaskID != state.Task.ID {
 		return api.CheckInReply{}, api.NewProblem(api.CodeTaskMismatch, "%s is %q, but the cluster trains task %q", api.HeaderTask, request.TaskID, state.Task.ID)
 	}
@@ -45,7 +48,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	group, err := selectGroup(state, request.Body, locale)
+	group, err := selectGroup(state, client, request.Body, locale)
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
@@ -69,7 +72,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 }
 
 // selectGroup returns the group that serves the client whose check-in has that body and locale.
-func selectGroup(state *catalog.State, body []byte, locale string) (uint64, error) {
+func selectGroup(state *catalog.State, client *ledgerpb.Client, body []byte, locale string) (uint64, error) {
 	if len(body) == 0 {
 		return state.Pool.FindLocaleGroup(locale), nil
 	}
@@ -78,7 +81,7 @@ func selectGroup(state *catalog.State, body []byte, locale string) (uint64, erro
 		return 0, err
 	}
 	defer bufferpool.PutFloats(signature)
-	return state.Pool.Compete(signature).Group, nil
+	return assignClient(state, client, signature).Group, nil
 }
 
 // computeCost returns the value of api.HeaderCost. Every upload waits for the slowest holders, so a client

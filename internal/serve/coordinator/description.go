@@ -37,6 +37,7 @@ type eventEvidence struct {
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
 	GroupCount           int           `json:"group_count"`
 	IsForced             bool          `json:"force"`
+	Predecessor          string        `json:"predecessor"`
 
 	// The remaining fields decided the splits and merges of release 0.1.x.
 	Separation     float64  `json:"separation"`
@@ -100,6 +101,8 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		}
 	case api.EventDiscard:
 		action = "discarded " + formatCount(evidence.DiscardedUpdateCount, "unrecoverable update") + " to publish a stalled epoch"
+	case api.EventInherit:
+		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)
 	case api.EventRestore:
 		action = fmt.Sprintf("restored the backup of version %d", evidence.BackupVersion)
 	default:

@@ -121,7 +121,7 @@ func (c *Coordinator) SetClientBlocked(ctx context.Context, clientID string, blo
 	if blocked {
 		action = ledgerpb.ChangeClient_ACTION_BLOCK
 	}
-	return c.changeClient(ctx, clientID, action)
+	return c.changeClient(ctx, computeClientKey(clientID), action)
 }
 
 // EraseClient removes all that the task holds of a client, except what deduplication needs.
@@ -132,7 +132,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	if err := c.requireFormat(ledger.Format3, "an erasure"); err != nil {
 		return err
 	}
-	if err := c.changeClient(ctx, clientID, ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
+	if err := c.changeClient(ctx, computeClientKey(clientID), ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
 		return err
 	}
 	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
@@ -144,13 +144,13 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	return nil
 }
 
-func (c *Coordinator) changeClient(ctx context.Context, clientID string, action ledgerpb.ChangeClient_Action) error {
+func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if _, err := c.readView(ctx); err != nil {
 		return err
 	}
-	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: computeClientKey(clientID), Action: action}
+	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
 	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
 	return err
 }

@@ -134,7 +134,7 @@ func (c *Coordinator) GetSettings(ctx context.Context) (api.Settings, error) {
 		return api.Settings{}, err
 	}
 	groupingSettings, err := json.Marshal(state.Settings.Grouping)
-	return api.Settings{ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings, Quota: state.Settings.Quota}, err
+	return api.Settings{ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings, Quota: state.Settings.Quota, Ended: state.Settings.Ended}, err
 }
 
 // GetStatus returns this node's local state. It needs no quorum.
@@ -168,6 +168,7 @@ func (c *Coordinator) GetStatus() api.Status {
 	// The decoded catalog needs blobs, which a node without a quorum may lack. Without a task there are no settings.
 	var settings api.Settings
 	status.ReviewerPaused = json.Unmarshal(view.Catalog.Settings, &settings) == nil && settings.ReviewerPaused
+	status.Ended, status.Predecessor, status.TransitionGroupCount = settings.Ended, view.Control.Task.GetPredecessor(), c.countTransitionGroups()
 	for _, seed := range view.Catalog.Seeds {
 		if !seed.Spare {
 			status.GroupCount++

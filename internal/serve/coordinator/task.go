@@ -70,6 +70,13 @@ func (c *Coordinator) AddFrozenTensors(ctx context.Context, body []byte) ([][]by
 
 // CreateTask creates the task that body defines, unless the cluster already has that one.
 func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, isCreated bool, _ error) {
+	return c.ensureTask(ctx, body, c.proposeTask)
+}
+
+// taskProposer makes one attempt to create a task in the membership generation of view.
+type taskProposer func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error
+
+func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout+time.Duration(len(body)/minReplicatedBytesPerSecond)*time.Second)
 	defer cancel()
 	definition, body, err := task.ParseNew(body)
@@ -88,7 +95,7 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, 
 			description, err := c.GetTask(ctx)
 			return description, false, err
 		}
-		if err = c.proposeTask(ctx, view, definition, body); err == nil {
+		if err = proposeTask(ctx, view, definition, body); err == nil {
 			description, err := c.GetTask(ctx)
 			return description, true, markOutcomeUnknown(err)
 		}
@@ -102,17 +109,27 @@ func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, defini
 	if err := c.requireUpgradedVoters(ctx); err != nil {
 		return err
 	}
-	settings, err := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}.Encode()
-	if err != nil {
-		return api.NewProblem(api.CodeInvalidSettings, "%v", err)
-	}
-	var batch catalog.Batch
+	settings := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}
 	state := engine.NewState(c.Grouping, engine.GetLayout(definition), engine.Values(definition.InitialParameters), rand.Uint64())
-	initial := &ledgerpb.Catalog{Settings: settings, NextSeedId: state.NextSeedID}
+	create, batch, err := c.buildCreateTask(view, definition, body, settings, state)
+	if err != nil {
+		return err
+	}
+	return c.commitCreateTask(ctx, view, create, batch)
+}
+
+// buildCreateTask returns the command that installs state, and its blobs.
+func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
+	encodedSettings, err := settings.Encode()
+	if err != nil {
+		return nil, nil, api.NewProblem(api.CodeInvalidSettings, "%v", err)
+	}
+	batch := &catalog.Batch{}
+	initial := &ledgerpb.Catalog{Version: state.Version, Settings: encodedSettings, SettingsVersion: state.Version, NextSeedId: state.NextSeedID}
 	for _, seed := range state.Pool.ListSeeds() {
 		record, err := batch.AddSeed(seed, state.Groups[seed.ID], nil)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		initial.Seeds = append(initial.Seeds, record)
 	}
@@ -122,9 +139,13 @@ func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, defini
 		Catalog:    initial,
 	}
 	catalog.BindTask(create.Task, c.TaskName)
-	if err := c.Catalog.Replicate(ctx, &batch, initial.Version, view.Control.Voters); err != nil {
+	return create, batch, nil
+}
+
+func (c *Coordinator) commitCreateTask(ctx context.Context, view *ledger.View, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
+	if err := c.Catalog.Replicate(ctx, batch, create.Catalog.Version, view.Control.Voters); err != nil {
 		return err
 	}
-	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
+	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
 	return err
 }

@@ -40,7 +40,7 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if request.Sequence <= verdict.Client.Sequence {
 		return buildReply(verdict, request.Sequence)
 	}
-	needsEvaluation, refusal := c.evaluateUpload(ctx, state, request, update)
+	needsEvaluation, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
 	if refusal != nil || verdict.Decision == ledger.Blocked {
 		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted.
 		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
@@ -82,7 +82,7 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 }
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
-func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, update *ledgerpb.Update) (needsEvaluation bool, _ error) {
+func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (needsEvaluation bool, _ error) {
 	signedTicket, locale, _ := strings.Cut(request.Ticket, ticketLocaleSeparator)
 	base, err := c.TicketKeys.Verify(signedTicket, state.Task.ID, request.ClientID)
 	if err == nil {
@@ -108,6 +108,9 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
 		return false, err
 	}
+	if err := c.checkNotEnded(state); err != nil {
+		return false, err
+	}
 	sketch := state.Task.SketchUpdate(parsed)
 	defer bufferpool.PutFloats(sketch)
 	evaluated := state.EvaluateUpdate(engine.Upload{
@@ -119,7 +122,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		ExampleCount:     request.ExampleCount,
 		ServedLoss:       parsed.ServedLoss,
 		LocalLoss:        parsed.LocalLoss,
-	}, state.Pool.Compete(parsed.Signature))
+	}, assignClient(state, client, parsed.Signature))
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator

@@ -78,7 +78,7 @@ func TestPageOnRealNodes(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	for name, test := range map[string]func(*testing.T, string){
 		"node failures": testNodeFailures, "recreated cluster": testRecreatedCluster, "200 groups": testManyGroups, "tokens": testTokens,
-		"several tasks": testSeveralTasks,
+		"several tasks": testSeveralTasks, "new base model": testNewBaseModel,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -295,4 +295,26 @@ func testSeveralTasks(t *testing.T, executable string) {
 	p.waitForCount("#alarms li", 0)
 	emoji.createTask()
 	p.waitForCount("#groups tr", 4)
+}
+
+func testNewBaseModel(t *testing.T, executable string) {
+	c := startCluster(t, localcluster.Options{Executable: executable, NodeCount: 1}, 4)
+	c.createTask()
+	c.publishUpdate("alice")
+	options := c.options
+	options.Task = "v2"
+	admin := require.Value(client.NewAdmin(options, ""))
+	defer admin.Close()
+	definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0, 0}}}))
+	require.Value(admin.CreateSuccessor(t.Context(), definition, api.DefaultTaskName))
+	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"ended":true}`)})
+	p := c.openPage(1)
+	p.waitForMatch("#alarms", "This task has ended")
+	p.waitForTexts("#task", "default v2")
+	p.runActions(chromedp.SendKeys("#task", "v"))
+	p.waitForMatch("#alarms", `1 of 1 groups are in transition.*from task "default"`)
+	p.waitForMatch("#groups tr", "in transition")
+	p.expectReadableLayout()
+	p.runActions(chromedp.Click("#groups tr:first-child a"))
+	p.waitForMatch("body", "0 of 1 required clients have migrated")
 }

@@ -42,17 +42,23 @@ func (n *Node) readTaskRecord(ctx context.Context, name string) (*ledgerpb.Named
 	return nil, coordinator.NewTaskNotFoundProblem(name)
 }
 
+// findTask returns the task called name. It asks the leader only if this node has no such task.
+func (n *Node) findTask(ctx context.Context, name string) (*runningTask, error) {
+	if task := n.findLocalTask(name); task != nil {
+		return task, nil
+	}
+	record, err := n.readTaskRecord(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return n.ensureOpenTask(ctx, record)
+}
+
 // UseTask implements server.TaskSet.
 func (n *Node) UseTask(ctx context.Context, name string, use func(context.Context, server.Coordinator) error) error {
-	task := n.findLocalTask(name)
-	if task == nil {
-		record, err := n.readTaskRecord(ctx, name)
-		if err != nil {
-			return err
-		}
-		if task, err = n.ensureOpenTask(ctx, record); err != nil {
-			return err
-		}
+	task, err := n.findTask(ctx, name)
+	if err != nil {
+		return err
 	}
 	return n.serveRequest(ctx, task, func(task *runningTask, ctx context.Context) error { return use(ctx, task.coordinator) })
 }
@@ -96,7 +102,7 @@ func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 		status := task.coordinator.GetStatus()
 		list.Tasks = append(list.Tasks, api.TaskSummary{
 			Name: task.Name, TaskID: status.TaskID, Version: status.Version, AcceptedUpdateCount: status.AcceptedUpdateCount,
-			ClientCount: status.ClientCount, GroupCount: status.GroupCount, StalledEpoch: status.StalledEpoch,
+			ClientCount: status.ClientCount, GroupCount: status.GroupCount, StalledEpoch: status.StalledEpoch, Succession: status.Succession,
 		})
 	}
 	return list, err
@@ -106,6 +112,22 @@ func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 func (n *Node) CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, _ error) {
 	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
 		created, isNew, err = task.coordinator.CreateTask(ctx, body)
+		return err
+	})
+	return created, isNew, err
+}
+
+// CreateSuccessor is coordinator.Coordinator.CreateSuccessor for the task called name, which it adds if necessary.
+func (n *Node) CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte) (created api.Task, isNew bool, _ error) {
+	if name == predecessorName {
+		return api.Task{}, false, api.NewProblem(api.CodeInvalidRequest, "task %q cannot inherit its own groups; a new base model needs a new task name", name)
+	}
+	predecessor, err := n.findTask(ctx, predecessorName)
+	if err != nil {
+		return api.Task{}, false, err
+	}
+	err = n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
+		created, isNew, err = task.coordinator.CreateSuccessor(ctx, body, predecessor.coordinator)
 		return err
 	})
 	return created, isNew, err

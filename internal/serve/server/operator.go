@@ -34,8 +34,14 @@ func decodeJSON(body []byte, document any) error {
 }
 
 func (s *Server) createTask(e *exchange) error {
-	return e.handleBody(s.operatorBodies, task.MaxTaskBytes, func(body []byte) error {
-		created, isNew, err := s.tasks.CreateTask(e.ctx, e.taskName, body)
+	return e.handleBody(s.operatorBodies, task.MaxTaskBytes, func(body []byte) (err error) {
+		var created api.Task
+		var isNew bool
+		if query := e.request.URL.Query(); query.Has(api.PredecessorParameter) {
+			created, isNew, err = s.tasks.CreateSuccessor(e.ctx, e.taskName, query.Get(api.PredecessorParameter), body)
+		} else {
+			created, isNew, err = s.tasks.CreateTask(e.ctx, e.taskName, body)
+		}
 		if err == nil && isNew {
 			return e.writeDocument(http.StatusCreated, "application/json", created)
 		}

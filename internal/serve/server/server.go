@@ -46,6 +46,7 @@ type TaskSet interface {
 
 	ListTasks(ctx context.Context) (api.TaskList, error)
 	CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, err error)
+	CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte) (created api.Task, isNew bool, err error)
 	RestoreTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
 	DeleteTask(ctx context.Context, name string) error
 	// These two apply to every task.

@@ -37,8 +37,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 		return 0, err
 	}
 	control := replica.GetView().Control
-	// Namespace 0 belongs to a task that was created, not restored.
-	namespace := 1 + rand.Uint32N(math.MaxUint32)
+	namespace := generateNamespace()
 	defer func() {
 		if err != nil {
 			abortImport(ctx, replica, namespace)
@@ -46,9 +45,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	}()
 	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
 		if entries := record.GetEntries(); entries != nil {
-			entries.Namespace = namespace
-			_, err := replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Import{Import: entries}})
-			return err
+			return proposeImport(ctx, replica, namespace, entries)
 		}
 		// No node collects blobs before there is a task, and from then on these are in the catalog.
 		var batch catalog.Batch
@@ -72,6 +69,15 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
 	_, err = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}})
 	return restored.EventCount + 1, err
+}
+
+// generateNamespace never returns 0, which belongs to a task without imported records.
+func generateNamespace() uint32 { return 1 + rand.Uint32N(math.MaxUint32) }
+
+func proposeImport(ctx context.Context, replica *replicated.Ledger, namespace uint32, entries *ledgerpb.Import) error {
+	entries.Namespace = namespace
+	_, err := replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Import{Import: entries}})
+	return err
 }
 
 // abortImport also runs after ctx has ended. The ledger rejects it if the restore's last step took effect.

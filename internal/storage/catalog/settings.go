@@ -20,6 +20,7 @@ type Settings struct {
 	ReviewerPaused bool            `json:"reviewer_paused"`
 	Grouping       grouping.Config `json:"grouping"`
 	Quota          api.Quota       `json:"quota,omitzero"`
+	Ended          bool            `json:"ended,omitzero"`
 }
 
 // Encode returns the stored form of the settings.

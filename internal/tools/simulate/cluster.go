@@ -40,6 +40,8 @@ type ClusterOptions struct {
 	Credentials auth.Credentials
 	// Encoding is empty for the client library's default.
 	Encoding api.Encoding
+	// Predecessor, if set, names the task whose groups the new one inherits.
+	Predecessor string
 }
 
 // ConnectCluster creates w's task in a cluster, which must have no task or the same one.
@@ -50,7 +52,7 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 		return nil, err
 	}
 	// The first call has the default timeout, so that a wrong endpoint is reported sooner.
-	startVersion, err := createTask(ctx, admin, w)
+	startVersion, err := createTask(ctx, admin, w, options.Predecessor)
 	admin.Close()
 	if err != nil {
 		return nil, fmt.Errorf("create task: %w", err)
@@ -76,12 +78,17 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 }
 
 // createTask returns a version that includes every update from before the replay.
-func createTask(ctx context.Context, admin *client.Admin, w *workload.Workload) (version uint64, err error) {
+func createTask(ctx context.Context, admin *client.Admin, w *workload.Workload, predecessor string) (version uint64, err error) {
 	body, err := encodeTask(w)
 	if err != nil {
 		return 0, err
 	}
-	if _, err := admin.CreateTask(ctx, body); err != nil {
+	if predecessor == "" {
+		_, err = admin.CreateTask(ctx, body)
+	} else {
+		_, err = admin.CreateSuccessor(ctx, body, predecessor)
+	}
+	if err != nil {
 		return 0, err
 	}
 	reply, err := admin.Flush(ctx, api.FlushRequest{})

@@ -568,10 +568,13 @@ type Task struct {
 	// The digests of the remaining parts of the body, in order.
 	FurtherDefinitionParts [][]byte `protobuf:"bytes,4,rep,name=further_definition_parts,json=furtherDefinitionParts,proto3" json:"further_definition_parts,omitempty"`
 	// Both are empty for the default task, whose id is that of its definition. The id of a named task is random.
-	Name          string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
-	DefinitionId  string `protobuf:"bytes,91,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name         string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
+	DefinitionId string `protobuf:"bytes,91,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
+	// The name of the task whose groups this one inherited, if any, and its version at that time.
+	Predecessor        string `protobuf:"bytes,80,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	PredecessorVersion uint64 `protobuf:"varint,81,opt,name=predecessor_version,json=predecessorVersion,proto3" json:"predecessor_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -644,6 +647,20 @@ func (x *Task) GetDefinitionId() string {
 		return x.DefinitionId
 	}
 	return ""
+}
+
+func (x *Task) GetPredecessor() string {
+	if x != nil {
+		return x.Predecessor
+	}
+	return ""
+}
+
+func (x *Task) GetPredecessorVersion() uint64 {
+	if x != nil {
+		return x.PredecessorVersion
+	}
+	return 0
 }
 
 type AcceptBatch struct {
@@ -837,7 +854,9 @@ type Update struct {
 	BaseLagging bool `protobuf:"varint,13,opt,name=base_lagging,json=baseLagging,proto3" json:"base_lagging,omitempty"`
 	Evaluator   bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
 	// Opaque to the ledger: grouping.Update.Locale.
-	Locale        string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
+	Locale string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
+	// Set by the ledger in a client's first update: Client.former_group.
+	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +980,13 @@ func (x *Update) GetLocale() string {
 		return x.Locale
 	}
 	return ""
+}
+
+func (x *Update) GetFormerGroup() uint64 {
+	if x != nil {
+		return x.FormerGroup
+	}
+	return 0
 }
 
 // UpdateBatch stores the updates that one AcceptBatch added to an epoch.
@@ -1715,7 +1741,9 @@ type Client struct {
 	// Set by a Report, and cleared by the next accepted update.
 	HasReported bool `protobuf:"varint,15,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
 	// The open epoch at the client's last erasure, or 0. It outlasts later updates.
-	ErasedEpoch   uint64 `protobuf:"varint,30,opt,name=erased_epoch,json=erasedEpoch,proto3" json:"erased_epoch,omitempty"`
+	ErasedEpoch uint64 `protobuf:"varint,30,opt,name=erased_epoch,json=erasedEpoch,proto3" json:"erased_epoch,omitempty"`
+	// The client's last group in the predecessor task, or 0. It outlasts later updates.
+	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1809,6 +1837,13 @@ func (x *Client) GetHasReported() bool {
 func (x *Client) GetErasedEpoch() uint64 {
 	if x != nil {
 		return x.ErasedEpoch
+	}
+	return 0
+}
+
+func (x *Client) GetFormerGroup() uint64 {
+	if x != nil {
+		return x.FormerGroup
 	}
 	return 0
 }
@@ -2725,7 +2760,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xc7\x01\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\x9a\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -2734,7 +2769,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x03 \x01(\aR\tnamespace\x128\n" +
 	"\x18further_definition_parts\x18\x04 \x03(\fR\x16furtherDefinitionParts\x12\x12\n" +
 	"\x04name\x18Z \x01(\tR\x04name\x12#\n" +
-	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\"<\n" +
+	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\x12 \n" +
+	"\vpredecessor\x18P \x01(\tR\vpredecessor\x12/\n" +
+	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\"<\n" +
 	"\vAcceptBatch\x12-\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xad\x01\n" +
 	"\x06Accept\x12+\n" +
@@ -2746,7 +2783,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x88\x03\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xab\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2763,7 +2800,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12!\n" +
 	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
 	"\tevaluator\x18\x0e \x01(\bR\tevaluator\x12\x16\n" +
-	"\x06locale\x18\f \x01(\tR\x06localeB\f\n" +
+	"\x06locale\x18\f \x01(\tR\x06locale\x12!\n" +
+	"\fformer_group\x18P \x01(\x04R\vformerGroupB\f\n" +
 	"\n" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
@@ -2828,7 +2866,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\x81\x02\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa4\x02\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -2839,7 +2877,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
 	"\abalance\x18\a \x01(\rR\abalance\x12!\n" +
 	"\fhas_reported\x18\x0f \x01(\bR\vhasReported\x12!\n" +
-	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\"7\n" +
+	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\x12!\n" +
+	"\fformer_group\x18P \x01(\x04R\vformerGroup\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x02\n" +

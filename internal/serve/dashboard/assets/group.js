@@ -36,6 +36,7 @@ function describeState({ id, history, events }, group) {
   return [
     ...history.successor ? [ending, outcome, createGroupLink(history.restored_as ?? history.successor)] : [group?.pinned ? "Live, pinned" : "Live"],
     ...origin ? [" · split from group ", createGroupLink(origin.labels[0])] : [" · an initial seed"],
+    group?.transition ? ` · in transition: ${group.transition.migrated_client_count} of ${group.transition.required_client_count} required clients have migrated` : "",
     ...(group?.locales ?? []).map(({ locale, share }) => ` · ${locale} ${formatPercent(share)}`),
     history.group.short_id ? ` · full ID ${id}` : "",
   ];

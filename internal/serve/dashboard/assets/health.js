@@ -36,6 +36,12 @@ export function renderAlarms({ status, readings, groups }, { nodeError, queryErr
   if (status?.reviewer_paused) {
     addAlarm("warning", "The reviewer is paused.", 'Training continues, but no group is merged, split or retired until "acfl settings resume".');
   }
+  if (status?.ended) {
+    addAlarm("warning", "This task has ended.", 'It refuses check-ins and new updates until "acfl settings set ended=false".');
+  } else if (status?.transition_group_count) {
+    addAlarm("warning", `${status.transition_group_count} of ${status.group_count} groups are in transition.`,
+      `The reviewer keeps each until enough of its clients have migrated from task "${status.predecessor}".`);
+  }
   addReleaseAlarms(groups ?? [], addAlarm);
   setChildren("alarms", alarms);
 }

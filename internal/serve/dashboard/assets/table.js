@@ -43,7 +43,7 @@ export function renderTable(groups, endedMatches) {
 
 function createGroupCell(label) {
   const state = getReleaseState(label);
-  const note = ["held", "paused"].includes(state) ? state : label.pinned ? "pinned" : label.locales?.[0].locale ?? "";
+  const note = ["held", "paused"].includes(state) ? state : label.pinned ? "pinned" : label.transition ? "in transition" : label.locales?.[0].locale ?? "";
   return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", { class: state === "held" ? "bad" : "" }, note)));
 }
 

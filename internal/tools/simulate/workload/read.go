@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -49,16 +50,33 @@ type clientRecord struct {
 
 // directoryReader holds the values from earlier files that later files depend on.
 type directoryReader struct {
-	architecture  *model.NextToken
-	public        [][]uint16
-	clients       []Client
-	clientIndexes map[string]int
-	trace         []CheckIn
+	// vocabularySize is that of the files. permutation, unless it is nil, maps their tokens to those of architecture.
+	vocabularySize int
+	permutation    []int
+	architecture   *model.NextToken
+	public         [][]uint16
+	clients        []Client
+	clientIndexes  map[string]int
+	trace          []CheckIn
 }
 
 // Read loads a workload directory. The seed selects the initial model.
 func Read(directory string, seed uint64) (*Workload, error) {
-	r := &directoryReader{clientIndexes: map[string]int{}}
+	return (&directoryReader{}).readWorkload(directory, seed)
+}
+
+// ReadRetokenized is Read with another vocabulary, and so with a model of another shape.
+// Each token gets a random new ID. In a smaller vocabulary, some tokens share one.
+func ReadRetokenized(directory string, seed uint64, vocabularySize int) (*Workload, error) {
+	if err := checkRange("the vocabulary size", vocabularySize, minVocabularySize, model.MaxVocabularySize); err != nil {
+		return nil, err
+	}
+	permutation := rand.New(rand.NewPCG(seed, 0)).Perm(model.MaxVocabularySize)
+	return (&directoryReader{architecture: model.NewNextToken(vocabularySize), permutation: permutation}).readWorkload(directory, seed)
+}
+
+func (r *directoryReader) readWorkload(directory string, seed uint64) (*Workload, error) {
+	r.clientIndexes = map[string]int{}
 	for _, file := range []struct {
 		name  string
 		parse func(io.Reader) error
@@ -91,7 +109,9 @@ func (r *directoryReader) parseDataset(text io.Reader) error {
 	if err := checkRange("vocabulary_size", dataset.VocabularySize, minVocabularySize, model.MaxVocabularySize); err != nil {
 		return err
 	}
-	r.architecture = model.NewNextToken(dataset.VocabularySize)
+	if r.vocabularySize = dataset.VocabularySize; r.architecture == nil {
+		r.architecture = model.NewNextToken(dataset.VocabularySize)
+	}
 	return nil
 }
 
@@ -158,10 +178,12 @@ func (r *directoryReader) convertTokens(field string, values []integer) ([]uint1
 	}
 	tokens := make([]uint16, len(values))
 	for i, value := range values {
-		if value < 0 || int(value) >= r.architecture.VocabularySize {
-			return nil, fmt.Errorf("%s[%d] is %d, outside the vocabulary of %d tokens", field, i, value, r.architecture.VocabularySize)
+		if value < 0 || int(value) >= r.vocabularySize {
+			return nil, fmt.Errorf("%s[%d] is %d, outside the vocabulary of %d tokens", field, i, value, r.vocabularySize)
 		}
-		tokens[i] = uint16(value)
+		if tokens[i] = uint16(value); r.permutation != nil {
+			tokens[i] = uint16(r.permutation[value] % r.architecture.VocabularySize)
+		}
 	}
 	return tokens, nil
 }

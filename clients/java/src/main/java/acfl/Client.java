@@ -53,8 +53,8 @@ public final class Client implements Closeable {
     checkInHeaders = CheckIn.buildOptionHeaders(options);
     sender = new Sender(options);
     directory = new StateDirectory(stateDirectory);
-    taskCache = new TaskCache(directory, sender);
-    outbox = new Outbox(directory, sender, clientId, clientPath);
+    taskCache = new TaskCache(directory, sender, options.taskPath);
+    outbox = new Outbox(directory, sender, clientId, clientPath, options.taskPath);
   }
 
   /**

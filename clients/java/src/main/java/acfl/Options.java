@@ -35,7 +35,7 @@ public final class Options {
     this.endpoints = Arrays.asList(endpoints.clone());
   }
 
-  /** Selects a task by name. Each task needs its own state directory. */
+  /** Selects a task by name. The stored state of another task is discarded. */
   public Options setTask(String name) {
     Arguments.checkArgument(
         name.matches(TASK_NAME_PATTERN), "task name \"%s\" must match %s", name, TASK_NAME_PATTERN);

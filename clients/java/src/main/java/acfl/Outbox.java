@@ -16,7 +16,10 @@ import java.util.Optional;
  *
  * <pre>
  * sequence: u64 | example count: u32 | ticket length: u16 | ticket | body length: u32 | body
+ * | task path length: u16 | task path
  * </pre>
+ *
+ * <p>Release 0.2.0 stored no task path. An update of another task is dropped.
  */
 final class Outbox {
   // These refusals concern the credentials, the URL or the cluster, and not the update.
@@ -40,12 +43,19 @@ final class Outbox {
   private final Sender sender;
   private final String clientId;
   private final String clientPath;
+  private final String taskPath;
 
-  Outbox(StateDirectory directory, Sender sender, String clientId, String clientPath) {
+  Outbox(
+      StateDirectory directory,
+      Sender sender,
+      String clientId,
+      String clientPath,
+      String taskPath) {
     this.directory = directory;
     this.sender = sender;
     this.clientId = clientId;
     this.clientPath = clientPath;
+    this.taskPath = taskPath;
   }
 
   boolean hasUpdate() throws IOException {
@@ -119,7 +129,8 @@ final class Outbox {
     var entry =
         new Entry(input.readLong(), input.readInt(), input.readUTF(), new byte[input.readInt()]);
     input.readFully(entry.body);
-    return entry;
+    String storedTaskPath = input.available() > 0 ? input.readUTF() : "";
+    return storedTaskPath.equals(taskPath) ? entry : Entry.createEmpty(entry.sequence);
   }
 
   private void saveEntry(Entry entry) throws IOException {
@@ -130,6 +141,7 @@ final class Outbox {
     output.writeUTF(entry.ticket);
     output.writeInt(entry.body.length);
     output.write(entry.body);
+    output.writeUTF(taskPath);
     directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
   }
 }

@@ -14,13 +14,16 @@ final class TaskCache {
 
   private final StateDirectory directory;
   private final Sender sender;
+  // The key of TASK_FILE. An app with a new base model could not check in with the old reference.
+  private final String taskPath;
   // Both are null, or both are set.
   private Task task;
   private Reference reference;
 
-  TaskCache(StateDirectory directory, Sender sender) {
+  TaskCache(StateDirectory directory, Sender sender, String taskPath) {
     this.directory = directory;
     this.sender = sender;
+    this.taskPath = taskPath;
   }
 
   Task getTask() throws IOException {
@@ -31,7 +34,7 @@ final class TaskCache {
   Reference getReference() throws IOException {
     if (reference == null) {
       try {
-        loadReference(loadBody(TASK_FILE, "", null, Task::parseBody), false);
+        loadReference(loadBody(TASK_FILE, taskPath, null, Task::parseBody), false);
       } catch (InvalidDataException cacheMiss) {
         // The stored task may be outdated, and would then not match a reference downloaded now.
         loadReference(downloadTask(), true);
@@ -60,7 +63,7 @@ final class TaskCache {
   }
 
   private Task downloadTask() throws IOException {
-    return downloadBody(TASK_FILE, "", TASK_PATH, Task::parseBody);
+    return downloadBody(TASK_FILE, taskPath, TASK_PATH, Task::parseBody);
   }
 
   private void loadReference(Task source, boolean mayDownload) throws IOException {
