@@ -794,6 +794,7 @@ components:
     Quota:
       type: object
       properties:
+        max_check_ins_per_second: {type: number, minimum: 0, description: Divided equally among the reachable voters; 0 means no limit}
         max_updates_per_second: {type: number, minimum: 0, description: For all nodes together; 0 means no limit}
     TaskList:
       type: object

@@ -59,8 +59,8 @@ type TaskSummary struct {
 	Succession
 }
 
-// Quota limits what one task may use of the cluster.
+// Quota limits what one task may use of all nodes together. Zero means no limit.
 type Quota struct {
-	// MaxUpdatesPerSecond applies to all nodes together. Zero means no limit.
-	MaxUpdatesPerSecond float64 `json:"max_updates_per_second"`
+	MaxCheckInsPerSecond float64 `json:"max_check_ins_per_second"`
+	MaxUpdatesPerSecond  float64 `json:"max_updates_per_second"`
 }

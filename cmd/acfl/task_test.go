@@ -15,7 +15,7 @@ func TestNamedTaskCommands(t *testing.T) {
 	c.requireFailure("lowercase letters", "task", "create", modelFile, "--task", "")
 	c.requireOutput("8 trainable parameters", "task", "create", modelFile, "--task", "emoji")
 	c.requireFailure(`no task "default"`, "task", "show")
-	c.requireFailure("quota.max_updates_per_second is -1", "settings", "set", "quota.max_updates_per_second=-1", "--task", "emoji")
+	c.requireFailure("a quota is -1", "settings", "set", "quota.max_updates_per_second=-1", "--task", "emoji")
 	c.requireOutput("An operator set quota", "settings", "set", "quota.max_updates_per_second=25", "--task", "emoji")
 	c.requireOutput("Wrote", "backup", backupFile, "--task", "emoji")
 	c.requireFailure("unused task name", "restore", backupFile, "--task", "emoji")

@@ -75,8 +75,8 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: Task {{ or $labels.task "default" }} has been refusing uploads beyond its quota for an hour.
-          description: Raise its setting quota.max_updates_per_second, or let its clients train less often.
+          summary: Task {{ or $labels.task "default" }} has been refusing requests beyond its quota for an hour.
+          description: Raise it with "acfl settings set", or let its clients train less often.
 
       - alert: AcflStorageFailures
         expr: |

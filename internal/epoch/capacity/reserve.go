@@ -23,8 +23,9 @@ const (
 // The space that no task needs for its ledger and its blobs is the payload pool, of which each task has an equal share.
 // A task's payloads leave free what every task needs to publish, and the unused part of the other tasks' shares.
 type Disk struct {
-	mutex    sync.RWMutex
-	reserves []*Reserve
+	mutex     sync.RWMutex
+	reserves  []*Reserve
+	poolBytes atomic.Int64
 }
 
 // AddTask returns the reserve of a new task. The caller calls Release.
@@ -47,8 +48,8 @@ func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
 
 // Reserve is the free space that each store of one task leaves on the disk. A Monitor keeps it current.
 type Reserve struct {
-	disk                                                        *Disk
-	clientTableBytes, blobBytes, payloadBytes, unusedShareBytes atomic.Int64
+	disk                                      *Disk
+	clientTableBytes, blobBytes, payloadBytes atomic.Int64
 }
 
 // Release returns the task's space to the other tasks.
@@ -61,17 +62,30 @@ func (r *Reserve) Release() {
 // GetLedgerBytes returns what blobs leave free. A task that is being created or restored
 // has no acknowledged update to publish, so its blobs also leave free what the other tasks need.
 func (r *Reserve) GetLedgerBytes() int64 {
-	return r.sumReservedBytes(r.blobBytes.Load() == 0)
+	return r.sumReservedBytes(!r.hasModel())
 }
 
 // GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
 func (r *Reserve) GetPublicationBytes() int64 {
-	return r.sumReservedBytes(true) + r.disk.sumTasks(func(task *Reserve) int64 {
-		if task == r {
-			return 0
+	return r.sumReservedBytes(true) + r.sumUnusedShares()
+}
+
+func (r *Reserve) hasModel() bool { return r.blobBytes.Load() > 0 }
+
+// sumUnusedShares covers the other tasks that have a model. It counts a share for r even before its Monitor has seen one.
+func (r *Reserve) sumUnusedShares() (byteCount int64) {
+	r.disk.mutex.RLock()
+	defer r.disk.mutex.RUnlock()
+	var others []*Reserve
+	for _, task := range r.disk.reserves {
+		if task != r && task.hasModel() {
+			others = append(others, task)
 		}
-		return task.unusedShareBytes.Load()
-	})
+	}
+	for _, task := range others {
+		byteCount += max(0, r.disk.poolBytes.Load()/int64(1+len(others))-task.payloadBytes.Load())
+	}
+	return byteCount
 }
 
 func (r *Reserve) sumReservedBytes(includesBlobs bool) int64 {
@@ -97,18 +111,7 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
 	r.blobBytes.Store(epochBytes + max(0, epochBytes-payloadBytes))
 	r.payloadBytes.Store(payloads.FileBytes)
-	r.disk.dividePool(payloads.AvailableBytes - r.sumReservedBytes(true))
-}
-
-// dividePool sets the shares of the tasks that have a model, given the bytes of the pool that are free.
-func (d *Disk) dividePool(freeBytes int64) {
-	poolBytes := freeBytes + d.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	active := slices.DeleteFunc(slices.Clone(d.reserves), func(task *Reserve) bool { return task.blobBytes.Load() == 0 })
-	for _, task := range active {
-		task.unusedShareBytes.Store(max(0, poolBytes/int64(len(active))-task.payloadBytes.Load()))
-	}
+	r.disk.poolBytes.Store(payloads.AvailableBytes - r.sumReservedBytes(true) + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() }))
 }
 
 func countUnpublishedUpdates(view *ledger.View) uint64 {

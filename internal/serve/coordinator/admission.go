@@ -46,16 +46,20 @@ func (c *Coordinator) checkQuorum() error {
 	if health.IsLagging {
 		return api.NewProblem(api.CodeUnavailable, "node %d is behind the cluster: it is catching up, or its disk is slow", c.NodeID)
 	}
-	voters, reachableCount := c.Ledger.GetView().Control.Voters, 0
-	for _, voter := range voters {
-		if c.isReachable(voter) {
-			reachableCount++
-		}
-	}
-	if reachableCount <= len(voters)/2 {
+	voters := c.Ledger.GetView().Control.Voters
+	if reachableCount := c.countReachable(voters); reachableCount <= len(voters)/2 {
 		return api.NewProblem(api.CodeUnavailable, "node %d reaches %d of %d voters, which is no majority", c.NodeID, reachableCount, len(voters))
 	}
 	return nil
+}
+
+func (c *Coordinator) countReachable(nodes []uint64) (count int) {
+	for _, node := range nodes {
+		if c.isReachable(node) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Coordinator) isReachable(node uint64) bool {
@@ -82,7 +86,7 @@ func (c *Coordinator) ShedCheckIn() error {
 	if c.requestLoad.Load() > checkInHardLimit {
 		return c.newOverloadProblem(requestLoadCause)
 	}
-	return nil
+	return c.checkCheckInQuota(hasToken)
 }
 
 // AdmitCheckIn decides, before its body is read, whether a check-in may proceed.
@@ -123,17 +127,7 @@ func (c *Coordinator) checkUploadCapacity(clientID string) error {
 		return c.newOverloadProblem("publication is stalled")
 	}
 	limit := c.Capacity.GetLimit()
-	return cmp.Or(c.checkQuota(clientID), c.checkPressure(clientID, limit.Pressure, limit.Cause))
-}
-
-// checkQuota refuses with status 429, since every other node would refuse too.
-func (c *Coordinator) checkQuota(clientID string) error {
-	isShed, err := c.isClientShed(clientID, c.Capacity.GetQuotaPressure())
-	if isShed {
-		c.quotaRefusals.Inc()
-		return api.NewProblem(api.CodeRateLimited, "task %q exceeds its setting quota.max_updates_per_second", c.TaskName)
-	}
-	return err
+	return cmp.Or(c.checkUpdateQuota(clientID), c.checkPressure(clientID, limit.Pressure, limit.Cause))
 }
 
 func (c *Coordinator) checkPressure(clientID string, pressure float64, cause string) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -24,6 +26,9 @@ const (
 
 // CheckIn returns the model of the group that is nearest to the client's signature.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
+	if err := c.checkCheckInQuota((*rate.Limiter).Allow); err != nil {
+		return api.CheckInReply{}, err
+	}
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()
 	state, err := c.readState(ctx)

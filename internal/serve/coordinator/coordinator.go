@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -59,10 +60,11 @@ type Options struct {
 type Coordinator struct {
 	Options
 	// collectorSlot is held by the proposer that reads acceptQueue. Waiting for a mutex would stop the clock of synctest.
-	collectorSlot chan struct{}
-	attempts      attemptGenerator
-	acceptQueue   chan *pendingAccept
-	quotaRefusals prometheus.Counter
+	collectorSlot  chan struct{}
+	attempts       attemptGenerator
+	acceptQueue    chan *pendingAccept
+	quotaRefusals  prometheus.Counter
+	checkInLimiter atomic.Pointer[rate.Limiter]
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
 	requestsInFlight, requestLoad atomic.Int64
 	isDraining                    atomic.Bool
@@ -77,7 +79,7 @@ func New(options Options) *Coordinator {
 	coordinator := &Coordinator{Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
 	coordinator.quorum.Store(new(context.Background()))
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "acfl_quota_refusals_total", Help: "Uploads that this node refused because the task exceeded its quota.",
+		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused because the task exceeded its quota.",
 	})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator

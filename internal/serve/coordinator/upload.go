@@ -55,7 +55,7 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	}
 	// Any number of uploads can have been admitted while this one's body was arriving.
 	if c.Capacity.GetQuotaPressure() > 1 {
-		if err := c.checkQuota(request.ClientID); err != nil {
+		if err := c.checkUpdateQuota(request.ClientID); err != nil {
 			return api.Receipt{}, err
 		}
 	}

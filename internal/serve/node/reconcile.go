@@ -47,17 +47,28 @@ func (o *Options) listStoredTasks() (tasks []*ledgerpb.NamedTask, _ error) {
 // followTaskList reconciles the tasks after each change of the ledger's list, until ctx ends.
 func (n *Node) followTaskList(ctx context.Context) {
 	for ctx.Err() == nil {
-		_, changed := n.ledger.GetTaskList()
+		list, changed := n.ledger.GetTaskList()
 		var retry <-chan time.Time
 		if err := n.reconcileTasks(ctx); err != nil && ctx.Err() == nil {
 			n.options.Logger.Error(reconcileFailureMessage, "error", err)
 			retry = time.After(reconcileRetryDelay)
+			n.resignUnlessOpen(ctx, list)
 		}
 		select {
 		case <-changed:
 		case <-retry:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// resignUnlessOpen gives up the leadership if a task of list is not open, since only the leader can publish its epochs.
+func (n *Node) resignUnlessOpen(ctx context.Context, list *ledgerpb.TaskList) {
+	isClosed := func(record *ledgerpb.NamedTask) bool { return n.findOpenTask(record) == nil }
+	if n.ledger.Replica.GetHealth().LeaderID == n.options.NodeID && slices.ContainsFunc(list.Tasks, isClosed) {
+		ctx, cancel := context.WithTimeout(ctx, reconcileRetryDelay)
+		defer cancel()
+		_ = n.ledger.Replica.TransferLeadership(ctx) // The next retry repeats it.
 	}
 }
 

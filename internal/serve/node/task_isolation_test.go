@@ -109,3 +109,30 @@ func TestTaskThatFillsItsShareOfTheDisksLeavesTheOtherShare(t *testing.T) {
 		c.flushEpoch(1)
 	})
 }
+
+func TestReachableVotersDivideTheCheckInQuota(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"quota":{"max_check_ins_per_second":30}}`)})
+		expectBurst := func(expectedCount int) {
+			time.Sleep(startupDuration)
+			for range expectedCount {
+				require.NoError(c, c.nodes[1].ShedCheckIn(c.taskName))
+				c.prepareUpload(1, 0, 0)
+			}
+			c.expectCode(c.nodes[1].ShedCheckIn(c.taskName), api.CodeRateLimited)
+			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{})
+			c.expectCode(err, api.CodeRateLimited)
+		}
+		expectBurst(10)
+		c.stopNode(3)
+		expectBurst(15)
+	})
+}
+
+func TestNewTaskHasAShareOfTheDisksAtOnce(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		emoji := c.selectTask("emoji")
+		emoji.createTask("w")
+		emoji.contributeUpdate(1, 0, 0)
+	})
+}

@@ -284,15 +284,16 @@ func TestBlockAndErasureReachEveryTask(t *testing.T) {
 	})
 }
 
-func TestTaskIsCreatedWhileOneNodeCannotOpenIt(t *testing.T) {
+func TestTaskRunsAlthoughTheLeaderCannotOpenIt(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		options := c.options[3]
+		leader := c.getCoordinator(1).GetStatus().LeaderID
+		options := c.options[leader]
 		obstacle := require.Value(options.FS.Create(options.getPath(tasksDirectory), vfs.WriteCategoryUnspecified))
 		require.NoError(c, obstacle.Close())
 		emoji := c.addNamedTask("emoji")
 		request := emoji.prepareUpload(1, 0, 0)
-		c.expectCode(emoji.serveUpload(3, request), api.CodeUnavailable)
+		c.expectCode(emoji.serveUpload(leader, request), api.CodeUnavailable)
 		require.NoError(c, options.FS.Remove(options.getPath(tasksDirectory)))
-		require.NoError(c, emoji.serveUpload(3, request))
+		require.NoError(c, emoji.serveUpload(leader, request))
 	})
 }

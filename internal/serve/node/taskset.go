@@ -13,8 +13,11 @@ import (
 	"github.com/acfl/acfl/internal/serve/server"
 )
 
-// openTasksTimeout is the time in which a majority must open a new task.
-const openTasksTimeout = 30 * time.Second
+const (
+	// openTasksTimeout is the time in which a majority must open a new task.
+	openTasksTimeout     = 30 * time.Second
+	deletionCheckTimeout = 200 * time.Millisecond
+)
 
 var _ server.TaskSet = (*Node)(nil)
 
@@ -65,7 +68,17 @@ func (n *Node) UseTask(ctx context.Context, name string, use func(context.Contex
 
 // serveRequest replaces the error of a request whose task was deleted meanwhile, as that is its cause.
 func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*runningTask, context.Context) error) error {
-	if err := task.runUntilDeleted(ctx, serve); err == nil || !task.isDeleted() {
+	err := task.runUntilDeleted(ctx, serve)
+	if err == nil || task == n.defaultTask {
+		return err
+	}
+	if _, isRefusal := errors.AsType[*api.Problem](err); !isRefusal {
+		// A peer may have applied the deletion before this node. If this read fails, err stands.
+		readContext, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
+		defer cancel()
+		_, _ = n.Coordinator.ReadTaskList(readContext)
+	}
+	if !task.isDeleted() {
 		return err
 	}
 	if _, err := n.readTaskRecord(ctx, task.Name); err != nil {

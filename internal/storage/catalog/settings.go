@@ -54,8 +54,8 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 			return Settings{}, err
 		}
 	}
-	if s.Quota.MaxUpdatesPerSecond < 0 {
-		return Settings{}, fmt.Errorf("quota.max_updates_per_second is %v; expected a positive value, or 0 for no limit", s.Quota.MaxUpdatesPerSecond)
+	if lowest := min(s.Quota.MaxCheckInsPerSecond, s.Quota.MaxUpdatesPerSecond); lowest < 0 {
+		return Settings{}, fmt.Errorf("a quota is %v; expected a positive rate, or 0 for no limit", lowest)
 	}
 	return s, s.Grouping.Validate()
 }
