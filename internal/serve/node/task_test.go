@@ -286,6 +286,9 @@ func TestBlockAndErasureReachEveryTask(t *testing.T) {
 
 func TestTaskRunsAlthoughTheLeaderCannotOpenIt(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
+		// Node 1 receives the creation, so another node must lead.
+		require.NoError(c, c.nodes[1].ledger.Replica.TransferLeadership(c.ctx))
+		time.Sleep(time.Second)
 		leader := c.getCoordinator(1).GetStatus().LeaderID
 		options := c.options[leader]
 		obstacle := require.Value(options.FS.Create(options.getPath(tasksDirectory), vfs.WriteCategoryUnspecified))
