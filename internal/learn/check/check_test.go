@@ -248,7 +248,7 @@ func TestSampleFitsTheBudgetAndFavorsQuietGroups(t *testing.T) {
 	task, states := Traffic{ClientCount: 2_000_000, GroupCount: 50}, make([]State, 50)
 	for rank := range states {
 		for epoch := range 20 {
-			states[rank].RecordEpoch(1500/(rank+1), 10, float64(10*epoch+10))
+			states[rank].RecordEpoch(Traffic{}, 1500/(rank+1), 10, float64(10*epoch+10))
 		}
 		task.UpdatesPerSecond += states[rank].UpdatesPerSecond
 	}

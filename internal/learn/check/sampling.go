@@ -5,7 +5,7 @@ import "math"
 const (
 	// A task asks sampledShare of its clients to evaluate, and more if that is needed to reach either minimum.
 	sampledShare, minSampledPerSecond, minSampledClientCount = 0.025, 4, 500
-	rateMemorySeconds                                        = 30
+	rateMemorySeconds, peakMemorySeconds                     = 30, 12 * 3600
 
 	// minEvaluatorShare is the share of a group's updates that must come from clients that evaluate. With fewer,
 	// each trial would take so many updates that the other clients would hardly learn.
@@ -24,15 +24,17 @@ type Traffic struct {
 // ComputeSampledShare returns the share of the group's clients that are asked to evaluate. Half of the task's
 // sample is divided by traffic, and half equally, so that a group with few check-ins asks most of its clients.
 func (s *State) ComputeSampledShare(task Traffic) float64 {
+	taskShare := max(sampledShare, minSampledPerSecond/max(task.UpdatesPerSecond, s.PeakTaskUpdatesPerSecond), minSampledClientCount/max(float64(task.ClientCount), 1))
 	if task.UpdatesPerSecond == 0 {
-		return 1
+		return min(taskShare, 1)
 	}
-	taskShare := max(sampledShare, minSampledPerSecond/task.UpdatesPerSecond, minSampledClientCount/max(float64(task.ClientCount), 1))
 	return min(taskShare/2*(1+task.UpdatesPerSecond/float64(task.GroupCount)/s.UpdatesPerSecond), 1)
 }
 
-// RecordEpoch counts the updates of an epoch of durationSeconds, which ends at task time now, in the group's rate. It precedes the epoch's reports.
-func (s *State) RecordEpoch(updateCount int, durationSeconds, now float64) {
+// RecordEpoch counts the updates of an epoch of durationSeconds, which ends at task time now, in the group's rate.
+// task is the traffic before that epoch. It precedes the epoch's reports.
+func (s *State) RecordEpoch(task Traffic, updateCount int, durationSeconds, now float64) {
+	s.PeakTaskUpdatesPerSecond = max(s.PeakTaskUpdatesPerSecond*math.Exp(-durationSeconds/peakMemorySeconds), task.UpdatesPerSecond)
 	if updateCount > 0 && s.UnreportedSince == nil {
 		s.UnreportedSince = &now
 	}

@@ -94,6 +94,8 @@ type State struct {
 	EvaluatorWeight float64 `protobuf:"fixed64,10,opt,name=evaluator_weight,json=evaluatorWeight,proto3" json:"evaluator_weight,omitempty"`
 	// The running mean of the group's rate of updates.
 	UpdatesPerSecond float64 `protobuf:"fixed64,14,opt,name=updates_per_second,json=updatesPerSecond,proto3" json:"updates_per_second,omitempty"`
+	// The slowly decaying maximum of the task's rate. After an outage the traffic returns faster than any mean rises.
+	PeakTaskUpdatesPerSecond float64 `protobuf:"fixed64,25,opt,name=peak_task_updates_per_second,json=peakTaskUpdatesPerSecond,proto3" json:"peak_task_updates_per_second,omitempty"`
 	// The time of the last report.
 	ReportedAt *float64 `protobuf:"fixed64,11,opt,name=reported_at,json=reportedAt,proto3,oneof" json:"reported_at,omitempty"`
 	// The running median of the time from a check-in to its report.
@@ -219,6 +221,13 @@ func (x *State) GetEvaluatorWeight() float64 {
 func (x *State) GetUpdatesPerSecond() float64 {
 	if x != nil {
 		return x.UpdatesPerSecond
+	}
+	return 0
+}
+
+func (x *State) GetPeakTaskUpdatesPerSecond() float64 {
+	if x != nil {
+		return x.PeakTaskUpdatesPerSecond
 	}
 	return 0
 }
@@ -729,7 +738,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xb2\x06\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xf2\x06\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -746,7 +755,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0fevaluator_share\x18\t \x01(\x01R\x0eevaluatorShare\x12)\n" +
 	"\x10evaluator_weight\x18\n" +
 	" \x01(\x01R\x0fevaluatorWeight\x12,\n" +
-	"\x12updates_per_second\x18\x0e \x01(\x01R\x10updatesPerSecond\x12$\n" +
+	"\x12updates_per_second\x18\x0e \x01(\x01R\x10updatesPerSecond\x12>\n" +
+	"\x1cpeak_task_updates_per_second\x18\x19 \x01(\x01R\x18peakTaskUpdatesPerSecond\x12$\n" +
 	"\vreported_at\x18\v \x01(\x01H\x00R\n" +
 	"reportedAt\x88\x01\x01\x12%\n" +
 	"\x0emedian_latency\x18\r \x01(\x01R\rmedianLatency\x12.\n" +

@@ -21,7 +21,7 @@ type Assignment struct {
 // samples all its clients never waits for a trial. A group that samples few is so busy that its trials are short.
 func (s *State) AssignApplicant(id uint64, applicant check.Applicant) Assignment {
 	group, assignment := s.Groups[id], Assignment{Base: s.GetBase(id)}
-	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(s.computeSampledShare(id)) {
+	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(s.measureTraffic())) {
 		return assignment
 	}
 	if assignment.Base.IsLagging {
@@ -65,12 +65,12 @@ func (s *State) ListDownloadableModels() []Vector {
 	return models
 }
 
-func (s *State) computeSampledShare(id uint64) float64 {
+func (s *State) measureTraffic() check.Traffic {
 	traffic := check.Traffic{ClientCount: s.ClientCount, GroupCount: len(s.Groups)}
 	for _, seed := range s.Pool.ListSeeds() {
 		if !seed.Spare {
 			traffic.UpdatesPerSecond += s.Groups[seed.ID].Check.UpdatesPerSecond
 		}
 	}
-	return s.Groups[id].Check.ComputeSampledShare(traffic)
+	return traffic
 }

@@ -64,7 +64,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	for _, index := range indexes {
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
-	state.RecordEpoch(len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	state.RecordEpoch(e.previous.measureTraffic(), len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
 	for _, report := range e.reports {
 		if report.Group == seed.ID {
 			state.AddReport(report, e.previous.TaskTime)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -169,6 +170,13 @@ func TestLargeFleetLearnsFromASampleOfEvaluators(t *testing.T) {
 	c.ClientCount, c.clientRate, c.falsifyReport = 2_000_000, 0.1, falsifications["subtle rise"]
 	c.runCheckedEpochs(epochCount, clientCount)
 	c.expectErrorBelow(1, 0.3)
+	// The share must also hold for the first check-ins after an outage.
+	for range 6 {
+		epoch := c.PlanEpoch(nil, nil, c.TaskTime+secondsPerHour)
+		seed, group, err := epoch.StepSeed(t.Context(), 1, Sums{})
+		require.NoError(t, err)
+		c.State = epoch.BuildState([]*grouping.Seed{seed}, map[uint64]*Group{1: group})
+	}
 	clear(c.reports)
 	c.runRounds(10*clientCount, 1)
 	if share := float64(len(c.reports[c.Version])) / (10 * clientCount); share < 0.015 || share > 0.035 {
