@@ -33,6 +33,7 @@ var suites = map[string]struct {
 		"delta":                 checkDelta,
 		"named_task":            checkNamedTask,
 		"locale":                checkLocale,
+		"late_evaluation":       checkEvaluationAfterUpload,
 		"unknown_outcome":       checkUnknownOutcome,
 		"transient_refusals":    checkTransientRefusals,
 		"retry_after":           checkRetryAfter,

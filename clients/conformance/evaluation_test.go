@@ -137,7 +137,6 @@ func checkFailedEvaluation(t *testing.T, d *device) {
 			t.Errorf("%s: the client sent %d check-ins and %d reports, expected at least %d and exactly %d", name, checkInCount, reportCount, test.minCheckInCount, test.reportCount)
 		}
 	}
-	checkEvaluationAfterUpload(t, d)
 }
 
 // checkEvaluationAfterUpload requires one more check-in only if the receipt asks an evaluator for it. Its refusal must not hide the receipt.
