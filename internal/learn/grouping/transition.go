@@ -58,6 +58,12 @@ func (p *Pool) IsExempt(seed *Seed) bool {
 	return seed.Pinned
 }
 
+// IsNearAnchoredGroup reports whether an anchored group will win the clients around point once it competes.
+// Until then other groups serve those of them that are new, and a split would give their community a second group.
+func (p *Pool) IsNearAnchoredGroup(point []float32) bool {
+	return p.IsAnchored(p.FindNearestGroup(point, func(seed *Seed) bool { return seed.state.CentroidMass > 0 }))
+}
+
 // AssignClient is Compete for a client whose group in the predecessor task was formerGroup, or 0 if it had none.
 func (p *Pool) AssignClient(signature []float32, formerGroup uint64) Outcome {
 	if p.IsAnchored(p.GetSeed(formerGroup)) {

@@ -52,7 +52,7 @@ func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) floa
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
 	intent, lossGain := r.makeSplit(parent, found, childShare), found.boundLossGain(-confidenceErrors)
-	if r.isRefuted(intent, lossGain) {
+	if r.isRefuted(intent, lossGain) || r.pool.IsNearAnchoredGroup(intent.ChildEstimate.Centroid) {
 		return false
 	}
 	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
