@@ -16,6 +16,7 @@ const minPriorShare = 1e-3
 func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *Group, aggregate *aggregator.Aggregate) *optimizer.Prior {
 	fit := e.getHierarchy().FitPrior(seed, aggregate.Mass)
 	prior := &optimizer.Prior{Model: reader.readVector(group.Vectors[priorModel], group.Vectors[CandidateModel]), Precision: fit.Precision}
+	prior.IsChecked = e.previous.isChecked(group) && group.Check.HeldCount == 0 && seed.GetState().Optimizer.Backoff == 0
 	if 1-fit.OwnShare < minPriorShare {
 		prior.Prediction = prior.Model
 		return prior

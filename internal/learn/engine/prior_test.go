@@ -70,6 +70,36 @@ func TestFaultyGroupDoesNotRaiseTheLossOfAnother(t *testing.T) {
 	}
 }
 
+// The faulty group's clients report no losses, so its candidate is never reset.
+func TestCheckedGroupLearnsBesideAFaultyOne(t *testing.T) {
+	const faulty, relative = 1, 2
+	for name, alterUpdate := range groupFaults {
+		for _, firstFaultyEpoch := range []int{0, 40} {
+			t.Run(fmt.Sprint(name, firstFaultyEpoch), func(t *testing.T) {
+				c := newCheckedTraining(t, []float32{10, 0}, []float32{10, 1})
+				c.clientRate = 0.3
+				for _, seed := range c.Pool.ListSeeds() {
+					seed.GetState().SquaredRadius = &grouping.RunningMedian{Value: 10}
+				}
+				lowestLoss := math.Inf(1)
+				for epoch := range firstFaultyEpoch + 100 {
+					updates := c.trainClients(40, faulty)
+					for index := 0; epoch >= firstFaultyEpoch && index < len(updates); index++ {
+						alterUpdate(&updates[index])
+					}
+					c.runEpoch(append(updates, c.runRounds(6, relative)...), c.reports[c.Version]...)
+					c.TaskTime += 300
+					loss := math.Pow(c.measureError(relative), 2) / 2
+					if lowestLoss = min(lowestLoss, loss); !(loss < lowestLoss+0.02) {
+						t.Fatalf("the loss rose from %.4f to %.4f in epoch %d", lowestLoss, loss, epoch)
+					}
+				}
+				c.expectErrorBelow(relative, 0.2)
+			})
+		}
+	}
+}
+
 func TestGroupTooSmallToReleaseIsServedOnlyWhatOthersReleased(t *testing.T) {
 	const large, tiny, privateIndex = 1, 2, 0
 	c := newTraining(t, []float32{10, 0}, []float32{10, 1})

@@ -29,3 +29,11 @@ func TestStepSizeOfOneAppliesTheDeltaOfASingleRow(t *testing.T) {
 	g.runReleases(1)
 	expectWithin(t, "the share of the error that a gain of 0.5 leaves", measureRowError()/initialError, 0.49, 0.51)
 }
+
+func TestChildStartsFromItsParentsMoments(t *testing.T) {
+	g := newTestGroup(1, 0, 0.1, 0.01)
+	g.runReleases(20)
+	g.State, g.getClientRate = g.NewChild(), func(row, _ int) float64 { return 0.1 * min(float64(row), 1) }
+	g.runReleases(1)
+	expectWithin(t, "the moment of a row that only the parent used", float64(g.release.Moments[0]), 0.4, 0.6)
+}

@@ -30,6 +30,9 @@ type Prior struct {
 	Model []float32
 	// Precision is the weight of Model relative to that of the group's data, for a row of mean curvature.
 	Precision float64
+	// IsChecked lifts that limit for a plausible prediction. It is set while the group's candidates pass their trials,
+	// since held-out losses then protect the served model, and also show a gain that the deltas of overfitted clients deny.
+	IsChecked bool
 }
 
 // advancePrior moves the prior's model toward the prediction. It returns that model's weight in this release, and the movement that the group copies.
@@ -39,8 +42,12 @@ func (r *Release) advancePrior(stepSize float64) (precision float64, movement []
 	tensor.Axpy(-1, prior.Model, movement)
 	acceptedShare, _ := r.projectTarget(stepSize, prior.Model, movement)
 	acceptedShare = min(maxProjectionMultiple*acceptedShare, 1)
-	plausibility := r.measurePlausibility(stepSize)
+	plausibility := r.measurePlausibility(stepSize, prior.Model)
 	copiedShare := min(maxProjectionMultiple*r.projectStep(stepSize, movement), plausibility*followedShare*prior.Share*acceptedShare)
+	if prior.IsChecked {
+		trustedShare := r.measurePlausibility(stepSize, prior.Prediction)
+		acceptedShare, copiedShare = max(acceptedShare, trustedShare), max(copiedShare, plausibility*followedShare*prior.Share*trustedShare)
+	}
 	tensor.Axpy(float32(acceptedShare), movement, prior.Model)
 	tensor.Scale(float32(copiedShare), movement)
 	return plausibility * prior.Share * prior.Precision, movement
@@ -97,12 +104,12 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	return true
 }
 
-// measurePlausibility is 1, unless the prior's model is beyond plausibleDistance from Base.
-func (r *Release) measurePlausibility(stepSize float64) float64 {
+// measurePlausibility is 1, unless model is beyond plausibleDistance from Base.
+func (r *Release) measurePlausibility(stepSize float64, model []float32) float64 {
 	var variance, squaredDistance float64
 	for index, row := range r.Geometry.ListRows() {
 		variance += (float64(r.SquareSums[index]) - row.ComputeDot(r.DeltaSum, r.DeltaSum)/r.CoefficientSum) / r.CoefficientSum
-		squaredDistance += float64(r.Moments[index]) * float64(tensor.SquaredDistance(r.Prior.Model[row.Begin:row.End], r.Base[row.Begin:row.End]))
+		squaredDistance += float64(r.Moments[index]) * float64(min(tensor.SquaredDistance(model[row.Begin:row.End], r.Base[row.Begin:row.End]), math.MaxFloat32))
 	}
 	if variance = plausibleDistance * plausibleDistance * stepSize * stepSize * max(variance, 0); variance < squaredDistance {
 		return (variance / squaredDistance) * (variance / squaredDistance)

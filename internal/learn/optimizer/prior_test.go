@@ -1,6 +1,7 @@
 package optimizer
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -48,5 +49,22 @@ func TestNoSingleGroupSetsThePooledStepSize(t *testing.T) {
 		if actual := PoolStepSizes(states); math.Abs(actual-test.expected) > 1e-9 {
 			t.Errorf("the step sizes %v pool to %v, expected %v", test.stepSizes, actual, test.expected)
 		}
+	}
+}
+
+// The group has converged, so its deltas support no movement.
+func TestOnlyACheckedGroupCopiesAPlausibleMovementWithoutSupport(t *testing.T) {
+	for _, test := range []struct {
+		isChecked               bool
+		distance, expectedShare float64
+	}{{false, 0.01, 0}, {true, 0.01, followedShare}, {true, 100, 0}, {true, 1e30, 0}} {
+		g := newTestGroup(1, 0, 0.5, 0.1)
+		g.runReleases(1)
+		prediction := tensor.DrawNormal(g.random, testParameterCount, test.distance)
+		tensor.Axpy(1, g.optimum, prediction)
+		g.release.Prior = &Prior{Prediction: prediction, Model: g.optimum, Share: 1, IsChecked: test.isChecked}
+		_, movement := g.release.advancePrior(1)
+		actual, expected := g.release.Geometry.MeasureScale(movement), test.expectedShare*test.distance
+		expectWithin(t, fmt.Sprintf("the copied movement for %+v", test), actual, expected-5e-4, expected+5e-4)
 	}
 }

@@ -50,3 +50,20 @@ func TestBackoffIsBoundedAndEndsWithPassedTrials(t *testing.T) {
 		expectWithin(t, fmt.Sprintf("the step's factor for %+v", test), factor, 0.95*test.expected, 1.05*test.expected)
 	}
 }
+
+func TestStaleUpdatesHardlyRestartTheMomentum(t *testing.T) {
+	g := newTestGroup(1, 0.1, 0.1, 0)
+	copy(g.release.Trailing, g.optimum)
+	g.releaseFrom(g.release.Served, 100*testClientCount)
+	expectWithin(t, "the movement", measureDistance(g.release.Base, g.release.Trailing), 0.095, 0.105)
+}
+
+func TestCosineWeighsRowsByTheirCurvature(t *testing.T) {
+	release := newTestGroup(1, 0, 0, 0).release
+	step := make([]float32, testParameterCount)
+	release.Moments[0], step[0], step[testColumnCount] = 1.8, -1, 1
+	release.Base = slices.Clone(release.Trailing)
+	release.Base[0]++
+	release.Base[testColumnCount]++
+	expectWithin(t, "the cosine", release.measureCosine(step, 0), -0.901, -0.899)
+}

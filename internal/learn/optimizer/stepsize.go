@@ -11,7 +11,7 @@ const (
 	// staleCosineMargin is the further cosine that stale updates need to raise the step size, since they reveal an excessive one only late.
 	staleCosineMargin = 0.6
 	// A step size of 1 applies a typical delta at its own length. At the minimum, no row moves further than its mean delta.
-	minStepSize, maxStepSize = momentFloor, 1e4
+	minStepSize = momentFloor
 	// These are fitted to the best step sizes of three architectures.
 	extrapolationFactor, minConcentration = 8, 2
 	// trustRatio bounds the step size times the scale of the deltas, relative to the scale of the initial parameters.
@@ -34,7 +34,7 @@ func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64
 		s.StepSize, s.DeltaScale = taskStepSize, deltaScale
 	}
 	limit := min(max(trustedStepSize, maxAdaptation), settings.InitialStepSize*maxExtrapolation,
-		max(s.StepSize*maxScaleGrowth*s.DeltaScale/deltaScale, 1), maxStepSize)
+		max(s.StepSize*maxScaleGrowth*s.DeltaScale/deltaScale, 1))
 	s.StepSize, s.DeltaScale = min(s.StepSize, limit), deltaScale
 	return min(s.StepSize*math.Pow(taskStepSize/s.StepSize, 1/(1+s.StepSizeEvidence)), limit)
 }

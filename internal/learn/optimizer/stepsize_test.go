@@ -77,3 +77,13 @@ func TestDampingAveragesNoiseAndFallsAfterADrift(t *testing.T) {
 	finalError = g.runReleases(100)
 	expectWithin(t, "the error after a drift", finalError, 0, 0.02)
 }
+
+func TestEndlessReversalsLeaveAGroupAbleToLearn(t *testing.T) {
+	state := &State{StepSize: 10, Damping: initialDamping, RoundMass: 100}
+	for range 200 {
+		state.adaptToCosine(testSettings, &Release{Aggregate: &aggregator.Aggregate{Mass: 5}, Support: 10}, -1, 5)
+	}
+	if state.StepSize != 0.1 || state.Damping != 15 || state.RoundMass != 20 {
+		t.Errorf("the state is %v, expected the step size 0.1, the damping 15 and the round mass 20", state)
+	}
+}

@@ -54,8 +54,8 @@ func TestRowMovesAtMostATenthOfTheParameterScale(t *testing.T) {
 	expectWithin(t, "the row's change", 0.5*measureDistance(step[:testColumnCount], make([]float32, testColumnCount)), 0.095, 0.105)
 }
 
-// Each of 5 clients changes its own matrix, and only the last matrix is large enough to keep its step.
-func TestClippingLeavesNoClientDominant(t *testing.T) {
+// Each of 5 clients changes its own matrix, and the last matrix has both the smallest moment and the largest radius.
+func TestNeitherPreconditionerNorClippingMakesAClientDominant(t *testing.T) {
 	const clientCount, length = 5, 16
 	base, geometry := make([]float32, clientCount*length), &tensor.Geometry{Length: clientCount * length}
 	base[len(base)-1] = 1000
@@ -67,7 +67,10 @@ func TestClippingLeavesNoClientDominant(t *testing.T) {
 	state := &aggregator.State{Buffer: &aggregator.Buffer{Scale: 1, Mass: clientCount, CoefficientSum: 1}}
 	aggregate := aggregator.Robust{Geometry: geometry, MinReleaseClients: clientCount}.
 		Release(state, aggregator.Sums{aggregator.DeltaSum: slices.Clone(step), aggregator.SlotSums: slotSums})
-	(&Release{Aggregate: aggregate, Geometry: geometry, Base: base}).limitStep(step, 20, 1, 1)
-	lastStep := step[len(step)-length:]
-	expectWithin(t, "the last client's share", float64(tensor.Dot(lastStep, lastStep)/tensor.Dot(step, step)), 0.2, 0.401)
+	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
+	release.limitStep(step, 20, 1, 1)
+	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, 0)} {
+		lastStep := step[len(step)-length:]
+		expectWithin(t, "the last client's share of the "+name+" step", float64(tensor.Dot(lastStep, lastStep)/tensor.Dot(step, step)), 0.2, 0.401)
+	}
 }
