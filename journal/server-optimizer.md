@@ -93,3 +93,4 @@ The step size rose above 300, and the 1.4M LSTM diverged, at a loss of 13.7. The
 The step size is now bounded by that concentration and by the clients' disagreement. The price is that a model with equally active rows and a low learning rate gets no acceleration while its clients agree.
 The bias itself remains. Roughly tuned FedAdam reaches only 6.21 with these clients after two passes, against 5.31 with SGD.
 Reported losses would be the direct signal, but one client's loss varies by far more than a release gains.
+[adam-clients.md](adam-clients.md) removes the bias on the client, and [trust-region.md](trust-region.md) continues with paired losses and a transformer.
