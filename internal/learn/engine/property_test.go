@@ -189,7 +189,7 @@ func (h *history) checkDominance(group uint64, previous []float32) {
 		return
 	}
 	// The limit of 0.4 is relative to the step of the deltas. The change also holds momentum and the pulls of the base and the prior, which can oppose it.
-	const maxShare = 2.0 / 3
+	const maxShare = 0.41
 	share := slices.Max(slices.Collect(maps.Values(squaredNorms))) / float64(tensor.SquaredDistance(model, previous))
 	if len(squaredNorms) < h.Pool.GetConfig().MinReleaseClients || share > maxShare {
 		h.t.Errorf("group %d released %d clients at version %d, one with %.2f of the change's squared norm", group, len(squaredNorms), h.Version, share)

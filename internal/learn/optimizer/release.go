@@ -2,6 +2,7 @@ package optimizer
 
 import (
 	"math"
+	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -46,6 +47,7 @@ func (s *State) Release(settings Settings, r *Release) {
 		step := r.computeStep(stepSize, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass)
 		tensor.Scale(s.getBackoffFactor(), step)
+		r.restoreDominanceLimit(step, priorMovement, float32(gain))
 		cosine := r.measureCosine(step, gain)
 		r.moveModel(step, priorMovement, float32(gain))
 		r.restartMomentum(cosine, r.Mass/staleness)
@@ -54,12 +56,44 @@ func (s *State) Release(settings Settings, r *Release) {
 	s.ReleasedMass, s.LastReleaseMass = s.ReleasedMass+r.Mass, r.Mass
 }
 
-// moveModel moves Served by gain toward the target, which is Base plus step and the momentum.
+// restoreDominanceLimit lowers the rows of step in which one client would dominate the change of Served. The other rows
+// may have been clipped, and the momentum and the pulls of Base and the prior can cancel their step.
+func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain float32) {
+	stepFactors, factors := make([]float64, r.Geometry.CountRows()), make([]float64, r.Geometry.CountRows())
+	for rowIndex, row := range r.Geometry.ListRows() {
+		squaredSum, squaredChange := row.ComputeDot(r.DeltaSum, r.DeltaSum), 0.0
+		if squaredSum == 0 {
+			continue
+		}
+		for index := row.Begin; index < row.End; index++ {
+			change := float64(r.computeChange(index, step, priorMovement, gain)) / float64(gain)
+			squaredChange += change * change
+		}
+		stepFactors[rowIndex] = math.Sqrt(row.ComputeDot(step, step) / squaredSum)
+		factors[rowIndex] = min(stepFactors[rowIndex], math.Sqrt(squaredChange/squaredSum))
+	}
+	limitedFactors := slices.Clone(factors)
+	r.LimitDominance(limitedFactors)
+	for index, row := range r.Geometry.ListRows() {
+		if limitedFactors[index] < factors[index] {
+			tensor.Scale(float32(limitedFactors[index]/stepFactors[index]), step[row.Begin:row.End])
+		}
+	}
+}
+
+func (r *Release) computeVelocity(index int) float32 {
+	return (r.Base[index] - r.Trailing[index]) / trailLength
+}
+
+// computeChange returns the move of one parameter of Served: by gain toward the target, which is Base plus step and the momentum.
+func (r *Release) computeChange(index int, step, priorMovement []float32, gain float32) float32 {
+	return gain*(r.Base[index]-r.Served[index]+step[index]+momentum*r.computeVelocity(index)) + priorMovement[index]
+}
+
 func (r *Release) moveModel(step, priorMovement []float32, gain float32) {
-	for index, base := range r.Base {
-		velocity := (base - r.Trailing[index]) / trailLength
-		r.Served[index] += gain*(base-r.Served[index]+step[index]+momentum*velocity) + priorMovement[index]
-		r.Trailing[index] += gain*velocity + priorMovement[index]
+	for index := range r.Base {
+		r.Served[index] += r.computeChange(index, step, priorMovement, gain)
+		r.Trailing[index] += gain*r.computeVelocity(index) + priorMovement[index]
 	}
 }
 

@@ -22,7 +22,6 @@ const (
 func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount float64) {
 	r.limitRows(step, gain)
 	r.limitSingularValues(step, stepSize, releaseCount)
-	r.restoreDominanceLimit(step)
 }
 
 // limitRows bounds the rows that the preconditioner amplifies most. The loss of a rare token is far from
@@ -61,23 +60,6 @@ func (r *Release) limitSingularValues(step []float32, stepSize, releaseCount flo
 		}
 		if spectrum := computeSpectrum(values, columnCount); spectrum != nil {
 			spectrum.clipValues(max(radius, spectrum.getLargestValue()*stableStepSize/stepSize))
-		}
-	}
-}
-
-// restoreDominanceLimit lowers the rows of step in which one client dominates after the others were clipped.
-func (r *Release) restoreDominanceLimit(step []float32) {
-	factors, limitedFactors := make([]float64, r.Geometry.CountRows()), make([]float64, r.Geometry.CountRows())
-	for index, row := range r.Geometry.ListRows() {
-		if squaredNorm := row.ComputeDot(r.DeltaSum, r.DeltaSum); squaredNorm > 0 {
-			factors[index] = math.Sqrt(row.ComputeDot(step, step) / squaredNorm)
-		}
-	}
-	copy(limitedFactors, factors)
-	r.LimitDominance(limitedFactors)
-	for index, row := range r.Geometry.ListRows() {
-		if limitedFactors[index] < factors[index] {
-			tensor.Scale(float32(limitedFactors[index]/factors[index]), step[row.Begin:row.End])
 		}
 	}
 }
