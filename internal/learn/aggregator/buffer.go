@@ -25,13 +25,13 @@ func (r Robust) getMaxShare() float64 {
 // IsReleasable reports whether the buffer has enough contributors, none of which dominates it.
 func (r Robust) IsReleasable(state *State) bool {
 	buffer := state.Buffer
-	return buffer.countContributors() >= r.MinReleaseClients &&
+	return buffer.CountContributors() >= r.MinReleaseClients &&
 		slices.MaxFunc(buffer.Slots, compareSlots).getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()
 }
 
 // LacksClients implements Aggregator.
 func (r Robust) LacksClients(state *State) bool {
-	return state.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && len(state.Buffer.Slots) < r.MinReleaseClients
+	return state.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && state.Buffer.CountContributors() < r.MinReleaseClients
 }
 
 // isExcessive reports whether a further update of client, which adds addedNorm, gets DominantClientWeight.
@@ -107,7 +107,8 @@ func (b *Buffer) sumSquaredNorms() (total float64) {
 	return total
 }
 
-func (b *Buffer) countContributors() (count int) {
+// CountContributors returns the number of clients that count toward a release.
+func (b *Buffer) CountContributors() (count int) {
 	var maxNorm float64
 	for _, slot := range b.Slots {
 		maxNorm = max(maxNorm, slot.Norm)

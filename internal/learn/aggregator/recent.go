@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"gonum.org/v1/gonum/stat"
 )
 
 const (
@@ -46,13 +48,13 @@ func (r Robust) recordUpdates(state *State, updates []Update) summary {
 		}
 	}
 	if state.TypicalNorm > 0 || len(recent) >= min(normClientCount, r.MinReleaseClients) {
-		median, maxFactor := computeQuantile(recent, (*RecentUpdate).GetNorm, 2), math.Exp2(min(newCount/normClientCount, 1))
+		median, maxFactor := computeWeightedMedian(recent, (*RecentUpdate).GetNorm), math.Exp2(min(newCount/normClientCount, 1))
 		ceiling := cmp.Or(state.NormCeiling, median)
 		state.NormCeiling = min(max(median, ceiling/maxFactor), ceiling*maxFactor)
 		state.TypicalNorm = min(median, state.NormCeiling)
 	}
 	return summary{
-		medianExampleCount:     computeQuantile(recent, (*RecentUpdate).GetExampleCount, 2),
+		medianExampleCount:     computeWeightedMedian(recent, (*RecentUpdate).GetExampleCount),
 		lowerQuartileStaleness: computeQuantile(recent, (*RecentUpdate).GetStaleness, 4),
 		meanWeight:             computeMeanWeight(recent),
 	}
@@ -81,6 +83,20 @@ func computeMeanWeight(updates []*RecentUpdate) float64 {
 		return 1
 	}
 	return (sum - largest) / (count - 1)
+}
+
+// computeWeightedMedian returns the median by weight, since a minority of frequent senders can be most of the recent clients.
+// No weight counts for more than the third largest: one first update could outweigh all others.
+func computeWeightedMedian(updates []*RecentUpdate, getValue func(*RecentUpdate) float32) float64 {
+	updates = slices.SortedStableFunc(slices.Values(updates), func(left, right *RecentUpdate) int { return cmp.Compare(right.Weight, left.Weight) })
+	maxWeight := updates[min(2, len(updates)-1)].Weight
+	slices.SortStableFunc(updates, func(left, right *RecentUpdate) int { return cmp.Compare(getValue(left), getValue(right)) })
+	values, weights := make([]float64, len(updates)), make([]float64, len(updates))
+	for index, update := range updates {
+		// An update that release 0.2.0 stored has the weight 0.
+		values[index], weights[index] = float64(getValue(update)), max(float64(min(update.Weight, maxWeight)), math.SmallestNonzeroFloat32)
+	}
+	return stat.Quantile(0.5, stat.Empirical, values, weights)
 }
 
 // computeQuantile returns the quantile 1/divisor, rounded down.

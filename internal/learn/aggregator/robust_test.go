@@ -234,7 +234,7 @@ func TestFoldedBuffersAreReleasedLikeOne(t *testing.T) {
 		actual := Sums{DeltaSum: g.FoldBuffer(g.state, g.vectors, sides[1].state, sides[1].vectors, 0.5)}
 		actual.addValues(DeltaSum, 0, 1, g.vectors[DeltaSum])
 		g.addUpdates()
-		if count := g.state.Buffer.countContributors(); count != counts[0]+counts[1]-1 {
+		if count := g.state.Buffer.CountContributors(); count != counts[0]+counts[1]-1 {
 			t.Errorf("buffers of %v clients have %d contributors together", counts, count)
 		}
 		aggregate := g.Release(g.state, g.vectors)

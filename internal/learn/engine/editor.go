@@ -130,6 +130,9 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	if err != nil {
 		return nil, RejectionError{err}
 	}
+	if change.Successor != 0 && e.state.Groups[change.Group].Check.Paused && !e.state.Groups[change.Successor].Check.Paused {
+		return nil, newRejection("the releases of group %d are paused and those of group %d are not; pause or resume both", change.Group, change.Successor)
+	}
 	e.replacePool(pool)
 	switch {
 	case change.Type == "":

@@ -188,7 +188,7 @@ func (h *history) checkDominance(group uint64, previous []float32) {
 	if len(squaredNorms) == 0 {
 		return
 	}
-	// The limit of 0.4 is relative to the step of the deltas. The change also holds momentum and the pulls of the base and the prior, which can oppose it.
+	// The limit is 0.4. It divides a row that several clients use by upper bounds of their norms, so it is not exact there.
 	const maxShare = 0.41
 	share := slices.Max(slices.Collect(maps.Values(squaredNorms))) / float64(tensor.SquaredDistance(model, previous))
 	if len(squaredNorms) < h.Pool.GetConfig().MinReleaseClients || share > maxShare {

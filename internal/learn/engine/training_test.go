@@ -250,3 +250,48 @@ func TestModelRecoversFromAReleaseOfHugeUpdates(t *testing.T) {
 	}
 	c.expectErrorBelow(1, 0.15)
 }
+
+func TestFaultyFifthOfClientsWithMostOfTheTrafficNeitherStopsNorRuinsLearning(t *testing.T) {
+	const clientCount, faultyCount, faultyUpdateShare, firstFaultyEpoch = 100, 20, 0.7, 30
+	for name, alterUpdate := range map[string]func(*testUpdate){"huge": groupFaults["huge"], "tiny": groupFaults["tiny"]} {
+		t.Run(name, func(t *testing.T) {
+			c := newTraining(t, []float32{1})
+			c.clientRate = 0.3
+			var updateCount uint64
+			var lastUpdates [clientCount]uint64
+			for epoch := range 200 {
+				if epoch == firstFaultyEpoch {
+					c.optima[1] = tensor.DrawNormal(c.random, trainingParameterCount, 0.7)
+				}
+				updates := c.trainClients(20, 1)
+				for index := range updates {
+					client := faultyCount + c.random.IntN(clientCount-faultyCount)
+					if updateCount++; c.random.Float64() < faultyUpdateShare {
+						client = c.random.IntN(faultyCount)
+					}
+					updates[index].Client = grouping.ClientKey{byte(client)}
+					updates[index].Balance = grouping.ComputeBalance(updateCount-lastUpdates[client], clientCount, lastUpdates[client] == 0)
+					if lastUpdates[client] = updateCount; client < faultyCount && epoch >= firstFaultyEpoch {
+						alterUpdate(&updates[index])
+					}
+				}
+				c.runEpoch(updates)
+			}
+			c.expectErrorBelow(1, 0.1)
+		})
+	}
+}
+
+func TestGroupWhoseFifthClientContributesNothingLearnsFromOthers(t *testing.T) {
+	const large, tiny = 1, 2
+	c := newTraining(t, []float32{10, 0}, []float32{10, 1})
+	c.clientRate = 0.2
+	for epoch := range 100 {
+		updates := c.trainClients(1, tiny)
+		if updates[0].Client = (grouping.ClientKey{byte(epoch % 5)}); epoch%5 == 4 {
+			updates[0].scaleDelta(1e-6)
+		}
+		c.runEpoch(append(updates, c.trainClients(20, large)...))
+	}
+	c.expectErrorBelow(tiny, 0.15)
+}

@@ -67,8 +67,9 @@ func TestNeitherPreconditionerNorClippingMakesAClientDominant(t *testing.T) {
 	state := &aggregator.State{Buffer: &aggregator.Buffer{Scale: 1, Mass: clientCount, CoefficientSum: 1}}
 	aggregate := aggregator.Robust{Geometry: geometry, MinReleaseClients: clientCount}.
 		Release(state, aggregator.Sums{aggregator.DeltaSum: slices.Clone(step), aggregator.SlotSums: slotSums})
-	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
+	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Served: base, Trailing: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
 	release.limitStep(step, 20, 1, 1)
+	release.restoreDominanceLimit(step, make([]float32, len(step)), 1)
 	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, 0)} {
 		lastStep := step[len(step)-length:]
 		expectWithin(t, "the last client's share of the "+name+" step", float64(tensor.Dot(lastStep, lastStep)/tensor.Dot(step, step)), 0.2, 0.401)
