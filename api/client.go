@@ -102,6 +102,8 @@ type TaskOptions struct {
 	Statistics    map[string]Statistic `json:"statistics,omitempty"`
 	SignatureSize int                  `json:"signature_size,omitempty"`
 	ClientConfig  json.RawMessage      `json:"client_config,omitempty"`
+	// Privacy, if set, makes the task differentially private.
+	Privacy *PrivacyOptions `json:"privacy,omitempty"`
 }
 
 // Task is the reply to GET /v1/task.
@@ -113,6 +115,8 @@ type Task struct {
 	Limits          Limits          `json:"limits"`
 	ClientConfig    json.RawMessage `json:"client_config"`
 	SettingsVersion uint64          `json:"settings_version"`
+	// Privacy is nil unless the task is differentially private.
+	Privacy *PrivacyOptions `json:"privacy,omitempty"`
 }
 
 // TensorSchema describes one tensor of the model.
@@ -153,7 +157,7 @@ type Receipt struct {
 	Group    uint64 `json:"group"`
 	// Epoch is the epoch that applies the update. Models of version Epoch or later follow that step.
 	Epoch uint64 `json:"epoch"`
-	// Index is the update's position among all accepted updates, from 1.
+	// Index is the update's position among all accepted updates, from 1. It is 0 in a private task.
 	Index uint64 `json:"index"`
 	// Balance is the weight in (0, 1] that offsets frequent reporting.
 	Balance   float64 `json:"balance"`

@@ -36,6 +36,8 @@ type CheckInReply struct {
 	SettingsVersion uint64
 	Cost            uint64
 	Evaluation      EvaluationRequest
+	// NextUploadSeconds is the value of HeaderNextUpload, or 0.
+	NextUploadSeconds uint64
 }
 
 // UploadRequest is PUT /v1/clients/{client_id}/updates/{sequence}.
@@ -45,5 +47,7 @@ type UploadRequest struct {
 	Ticket   string
 	// ExampleCount is 0 if its header is absent or is not a positive 32-bit integer.
 	ExampleCount uint32
-	Body         []byte
+	// IsCohortMember is set if the client's token enrolls it in the grouping cohort of private tasks.
+	IsCohortMember bool
+	Body           []byte
 }

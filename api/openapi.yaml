@@ -142,6 +142,7 @@ paths:
             Acfl-Training-Url: {description: "The path of the model to train from, if that is not the served one", schema: {type: string}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
+            Acfl-Next-Upload: {description: "Present if a private task has the client's update of this window: the seconds until its next round", schema: {type: integer, minimum: 1}}
             Acfl-Cost: {description: The relative cost of a request to this node, schema: {type: integer, minimum: 1}}
           content:
             application/octet-stream: {}
@@ -553,6 +554,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: For people; it may change}
+        next_upload_s: {type: integer, description: "With window_exhausted, the seconds until the client's next round"}
         code:
           type: string
           enum:
@@ -575,6 +577,7 @@ components:
             - sequence_conflict
             - sequence_superseded
             - operation_rejected
+            - window_exhausted
             - ticket_expired
             - task_ended
             - body_too_large
@@ -601,6 +604,25 @@ components:
         aliases: {type: object, additionalProperties: {type: string}, description: Maps a tied weight to the tensor that stores it}
         signature_size: {type: integer}
         client_config: {description: "Any JSON value. In an object, learning_rate is a positive number and epoch_count a positive integer"}
+        privacy: {$ref: "#/components/schemas/PrivacyOptions"}
+    PrivacyOptions:
+      type: object
+      description: Present only in a differentially private task
+      properties:
+        epsilon: {type: number, description: "The bound for one client's updates in any 30 days; default 3.3"}
+        window_s: {type: integer, description: "The interval between releases; default 21600"}
+        clip_norm: {type: number, description: "The norm to which a larger delta is scaled down; required"}
+    PrivacyStatus:
+      type: object
+      description: Present only in a differentially private task
+      properties:
+        epsilon: {type: number}
+        window_s: {type: integer}
+        clip_norm: {type: number}
+        delta: {type: number}
+        window: {type: integer, description: "The number of the open window, from 1"}
+        window_remaining_s: {type: number}
+        spent_epsilon: {type: number, description: The bound for a client that took part in every window so far}
     Task:
       type: object
       properties:
@@ -611,6 +633,7 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         client_config: {description: Any JSON value; see TaskOptions}
         settings_version: {type: integer}
+        privacy: {$ref: "#/components/schemas/PrivacyOptions"}
     TensorSchema:
       type: object
       properties:
@@ -632,7 +655,7 @@ components:
         sequence: {type: integer}
         group: {type: integer}
         epoch: {type: integer, description: The epoch that applies the update}
-        index: {type: integer, description: "The position among all accepted updates, from 1"}
+        index: {type: integer, description: "The position among all accepted updates, from 1; 0 in a private task"}
         balance: {type: number, description: "The weight in (0, 1] that offsets frequent reporting"}
         duplicate: {type: boolean}
     EvaluationReport:
@@ -831,6 +854,7 @@ components:
         state: {type: string, enum: [starting, recovering, serving, unavailable, draining, removed, failed]}
         unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is serving}
         stalled_epoch: {type: integer, description: The epoch whose seal or publication is long overdue; absent otherwise}
+        privacy: {$ref: "#/components/schemas/PrivacyStatus"}
         predecessor: {type: string, description: "The task whose groups this one inherited, if any"}
         transition_group_count: {type: integer, description: The groups that have a transition; absent if none has}
         ended: {type: boolean, description: The setting of that name; absent if false}

@@ -29,6 +29,7 @@ const (
 	CodeSequenceConflict    Code = "sequence_conflict"
 	CodeSequenceSuperseded  Code = "sequence_superseded"
 	CodeOperationRejected   Code = "operation_rejected"
+	CodeWindowExhausted     Code = "window_exhausted"
 	CodeTicketExpired       Code = "ticket_expired"
 	CodeTaskEnded           Code = "task_ended"
 	CodeBodyTooLarge        Code = "body_too_large"
@@ -71,6 +72,7 @@ var StatusByCode = map[Code]int{
 	CodeSequenceConflict:    http.StatusConflict,
 	CodeSequenceSuperseded:  http.StatusConflict,
 	CodeOperationRejected:   http.StatusConflict,
+	CodeWindowExhausted:     http.StatusConflict,
 	CodeTicketExpired:       http.StatusGone,
 	CodeTaskEnded:           http.StatusGone,
 	CodeBodyTooLarge:        http.StatusRequestEntityTooLarge,
@@ -97,6 +99,8 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
+	// NextUploadSeconds is set with CodeWindowExhausted. See HeaderNextUpload.
+	NextUploadSeconds uint64 `json:"next_upload_s,omitempty"`
 }
 
 // NewProblem returns the problem for code, with a formatted detail message.

@@ -48,12 +48,22 @@ func printStatus(output io.Writer, status api.Status) {
 	if status.Ended {
 		fmt.Fprintln(output, "Ended\tcheck-ins and new updates are refused")
 	}
+	if privacy := status.Privacy; privacy != nil {
+		fmt.Fprintf(output, "Privacy\t%s\n", describePrivacy(privacy.PrivacyOptions))
+		fmt.Fprintf(output, "Spent\tepsilon %.3g up to window %d, which ends in %s\n", privacy.SpentEpsilon, privacy.Window, time.Duration(privacy.WindowRemainingSeconds)*time.Second)
+	} else if status.TaskID != "" {
+		fmt.Fprintln(output, "Privacy\toff")
+	}
 	if status.ReviewerPaused {
 		fmt.Fprintln(output, "Reviewer\tpaused")
 	}
 	for _, alarm := range listAlarms(status) {
 		fmt.Fprintf(output, "Alarm\t%s\n", alarm)
 	}
+}
+
+func describePrivacy(options api.PrivacyOptions) string {
+	return fmt.Sprintf("differential, epsilon %g in 30 days at delta %g; window %d s, clip norm %g", options.Epsilon, api.PrivacyDelta, options.WindowSeconds, options.ClipNorm)
 }
 
 // listAlarms returns the node's alarms, after the reason why it refuses clients, if it does.

@@ -32,11 +32,18 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	statistics := flags.StringToString("statistic", nil, "running statistics beyond those of PyTorch, Keras and Flax, as `TENSOR=KIND`; KIND is mean, variance or none")
 	flags.IntVar(&options.SignatureSize, "signature-size", 0, fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
 	clientConfig := flags.String("client-config", "", "`JSON` that clients receive with the task, or @FILE")
+	var privacy api.PrivacyOptions
+	flags.Float64Var(&privacy.ClipNorm, "privacy-clip-norm", 0, "make the task differentially private, and clip each delta to this `norm`")
+	flags.Float64Var(&privacy.Epsilon, "privacy-epsilon", 0, "a private task's `epsilon` for any 30 days (default 3.3)")
+	flags.Uint64Var(&privacy.WindowSeconds, "privacy-window-s", 0, "`seconds` between a private task's releases (default 21600)")
 	predecessor := flags.String("from", "", "inherit the groups, events and settings of the task with this `name`")
 	defineOperatorCommand(create, func(call operatorCall) (created api.Task, err error) {
 		options.Statistics = map[string]api.Statistic{}
 		for name, kind := range *statistics {
 			options.Statistics[name] = api.Statistic(kind)
+		}
+		if flags.Changed("privacy-clip-norm") || flags.Changed("privacy-epsilon") || flags.Changed("privacy-window-s") {
+			options.Privacy = &privacy
 		}
 		if *clientConfig != "" {
 			if options.ClientConfig, err = readJSONArgument(*clientConfig); err != nil {
@@ -128,6 +135,14 @@ func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	// A flag for one privacy option must not reset the file's epsilon to the default.
+	var stored api.TaskOptions
+	if privacy := overrides.Privacy; privacy != nil && json.Unmarshal([]byte(file.Metadata[api.MetadataTaskOptions]), &stored) == nil && stored.Privacy != nil {
+		overrides.Privacy = &api.PrivacyOptions{
+			Epsilon: cmp.Or(privacy.Epsilon, stored.Privacy.Epsilon), WindowSeconds: cmp.Or(privacy.WindowSeconds, stored.Privacy.WindowSeconds),
+			ClipNorm: cmp.Or(privacy.ClipNorm, stored.Privacy.ClipNorm),
+		}
+	}
 	encodedOverrides, err := json.Marshal(overrides)
 	if err != nil {
 		return nil, err
@@ -147,6 +162,9 @@ func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error)
 
 func printTask(output io.Writer, schema api.Task) {
 	fmt.Fprintf(output, "Task %s: %d trainable parameters, signature size %d\n", schema.TaskID, schema.ParameterCount, schema.SignatureSize)
+	if schema.Privacy != nil {
+		fmt.Fprintf(output, "Privacy: %s\n", describePrivacy(*schema.Privacy))
+	}
 	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES\tSTATISTIC")
 	for _, t := range schema.Tensors {
 		fmt.Fprintf(output, "%q\t%s\t%v\t%t\t%q\t%s\n", t.Name, t.DType, t.Shape, t.Trainable, t.Aliases, cmp.Or(t.Statistic, api.StatisticNone))

@@ -42,6 +42,7 @@ func newClientTokenCommand() *cobra.Command {
 	keyID := flags.String("key-id", "", "the `kid`, which selects the nodes' public key (default: derived from the key)")
 	audience := flags.String("audience", "", "the aud `claim`, if the nodes set auth.audience")
 	issuer := flags.String("issuer", "", "the iss `claim`, if the nodes set auth.issuer")
+	isCohortMember := flags.Bool("cohort", false, "set the claim acfl_grouping, for a client that consents to shape the groups of private tasks")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "time until the token expires")
 	return defineCommand(command, func(_ context.Context, arguments []string) (result tokenResult, err error) {
 		if *lifetime <= 0 {
@@ -55,7 +56,11 @@ func newClientTokenCommand() *cobra.Command {
 			return result, err
 		}
 		signer.KeyID, signer.Audience, signer.Issuer = cmp.Or(*keyID, signer.KeyID), *audience, *issuer
-		result.Token, err = signer.IssueToken(arguments[0], *lifetime)
+		issueToken := signer.IssueToken
+		if *isCohortMember {
+			issueToken = signer.IssueCohortToken
+		}
+		result.Token, err = issueToken(arguments[0], *lifetime)
 		return result, err
 	}, func(output io.Writer, result tokenResult) { fmt.Fprintln(output, result.Token) })
 }

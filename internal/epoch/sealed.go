@@ -101,6 +101,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		update.FormerGroup = view.ResolveGroup(record.FormerGroup).GetId()
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
+		update.IsProtected = view.IsPrivate() && !record.CohortMember
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	for _, erasure := range view.ListSealedErasures() {

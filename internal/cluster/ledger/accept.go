@@ -31,10 +31,12 @@ const (
 	Superseded
 	// Blocked means that an operator blocked the client.
 	Blocked
-	// Fenced means that the attempt's stamp or generation is outdated; a new attempt can succeed.
+	// Fenced means that the attempt's stamp, generation or window is outdated; a new attempt can succeed.
 	Fenced
 	// EpochFull means that the open epoch holds MaxEpochUpdates.
 	EpochFull
+	// WindowExhausted means that a private task accepts no further update of the client in the open window.
+	WindowExhausted
 )
 
 // Verdict is the decision on one Accept, with the client's record after it.
@@ -61,6 +63,9 @@ func ClassifyUpload(client *ledgerpb.Client, sequence uint64, bodyDigest []byte)
 
 // ComputeBalance returns the balance weight that the client's next update would get now.
 func (v *View) ComputeBalance(client *ledgerpb.Client) uint32 {
+	if v.IsPrivate() {
+		return grouping.ComputePrivateBalance(v.computeGap(client))
+	}
 	// A record read outside Apply can be newer than the view.
 	updatesSinceLast := v.Counters.Accepted - min(client.Index, v.Counters.Accepted)
 	return grouping.ComputeBalance(updatesSinceLast+1, v.Counters.Clients, client.Index == 0)
@@ -96,8 +101,12 @@ func (l *Ledger) decideAccept(client *ledgerpb.Client, accept *ledgerpb.Accept) 
 	}
 	if l.checkGeneration(accept.Generation) != nil ||
 		l.view.GetOpenEpoch() > update.Stamp+StampWindow ||
+		l.view.GetOpenWindow() != accept.Window ||
 		l.view.ResolveGroup(update.Group) == nil {
 		return Fenced
+	}
+	if l.view.IsWindowExhausted(client) {
+		return WindowExhausted
 	}
 	if len(l.openUpdates) >= MaxEpochUpdates {
 		return EpochFull
@@ -122,6 +131,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Epoch:      l.view.GetOpenEpoch(),
 		Index:      l.view.Counters.Accepted,
 		Balance:    update.Balance,
+		Window:     accept.Window,
 
 		ErasedEpoch: previous.ErasedEpoch,
 		FormerGroup: previous.FormerGroup,

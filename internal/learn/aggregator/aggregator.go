@@ -12,7 +12,7 @@ package aggregator
 
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/aggregator/state.proto
 
-// Aggregator is a rule for aggregation. Robust is its one implementation.
+// Aggregator is a rule for aggregation. A private task uses Private, and any other Robust.
 //
 // A buffer consists of State.Buffer and of the vectors that ListVectorNames names, which the caller stores.
 type Aggregator interface {

@@ -38,8 +38,15 @@ type State struct {
 	// The updates of the group and its predecessors that left the buffer by a release, and by a rollback.
 	ReleasedUpdateCount uint64 `protobuf:"varint,22,opt,name=released_update_count,json=releasedUpdateCount,proto3" json:"released_update_count,omitempty"`
 	RemovedUpdateCount  uint64 `protobuf:"varint,23,opt,name=removed_update_count,json=removedUpdateCount,proto3" json:"removed_update_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only a private task has the remaining fields. Its buffer has only update_count, which includes the closed window's.
+	ClosedWindow *ClosedWindow `protobuf:"bytes,30,opt,name=closed_window,json=closedWindow,proto3" json:"closed_window,omitempty"`
+	// The mean of the noisy masses of the recent releases, in deviations of the noise. It can be negative.
+	MeanMass     float64 `protobuf:"fixed64,31,opt,name=mean_mass,json=meanMass,proto3" json:"mean_mass,omitempty"`
+	ReleaseCount uint64  `protobuf:"varint,32,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// The version of the last release.
+	ReleaseVersion uint64 `protobuf:"varint,33,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -128,6 +135,88 @@ func (x *State) GetRemovedUpdateCount() uint64 {
 	return 0
 }
 
+func (x *State) GetClosedWindow() *ClosedWindow {
+	if x != nil {
+		return x.ClosedWindow
+	}
+	return nil
+}
+
+func (x *State) GetMeanMass() float64 {
+	if x != nil {
+		return x.MeanMass
+	}
+	return 0
+}
+
+func (x *State) GetReleaseCount() uint64 {
+	if x != nil {
+		return x.ReleaseCount
+	}
+	return 0
+}
+
+func (x *State) GetReleaseVersion() uint64 {
+	if x != nil {
+		return x.ReleaseVersion
+	}
+	return 0
+}
+
+// ClosedWindow describes a window that has ended, and whose sum is not released yet.
+type ClosedWindow struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UpdateCount uint64                 `protobuf:"varint,1,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
+	// The group whose change the release copies, or 0.
+	Parent        uint64 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedWindow) Reset() {
+	*x = ClosedWindow{}
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedWindow) ProtoMessage() {}
+
+func (x *ClosedWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedWindow.ProtoReflect.Descriptor instead.
+func (*ClosedWindow) Descriptor() ([]byte, []int) {
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClosedWindow) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
+}
+
+func (x *ClosedWindow) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
 // Buffer describes the sum of the deltas since the last release.
 type Buffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +240,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +252,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +265,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Buffer) GetMass() float64 {
@@ -248,7 +337,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +349,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +362,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Slot) GetClient() uint64 {
@@ -309,7 +398,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +410,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +423,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Base) GetVersion() uint64 {
@@ -374,7 +463,7 @@ type RecentUpdate struct {
 
 func (x *RecentUpdate) Reset() {
 	*x = RecentUpdate{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +475,7 @@ func (x *RecentUpdate) String() string {
 func (*RecentUpdate) ProtoMessage() {}
 
 func (x *RecentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +488,7 @@ func (x *RecentUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentUpdate.ProtoReflect.Descriptor instead.
 func (*RecentUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecentUpdate) GetClient() uint64 {
@@ -459,7 +548,7 @@ type LegacySeedState struct {
 
 func (x *LegacySeedState) Reset() {
 	*x = LegacySeedState{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +560,7 @@ func (x *LegacySeedState) String() string {
 func (*LegacySeedState) ProtoMessage() {}
 
 func (x *LegacySeedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +573,7 @@ func (x *LegacySeedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacySeedState.ProtoReflect.Descriptor instead.
 func (*LegacySeedState) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LegacySeedState) GetAbsorbedMass() float64 {
@@ -519,7 +608,7 @@ var File_internal_learn_aggregator_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\xf6\x02\n" +
+	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\xa5\x04\n" +
 	"\x05State\x12/\n" +
 	"\x06buffer\x18\x03 \x01(\v2\x17.acfl.aggregator.BufferR\x06buffer\x12D\n" +
 	"\x0erecent_updates\x18\x04 \x03(\v2\x1d.acfl.aggregator.RecentUpdateR\rrecentUpdates\x12#\n" +
@@ -528,7 +617,14 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\ftypical_norm\x18\x14 \x01(\x01R\vtypicalNorm\x12!\n" +
 	"\fnorm_ceiling\x18\x15 \x01(\x01R\vnormCeiling\x122\n" +
 	"\x15released_update_count\x18\x16 \x01(\x04R\x13releasedUpdateCount\x120\n" +
-	"\x14removed_update_count\x18\x17 \x01(\x04R\x12removedUpdateCount\"\xa5\x02\n" +
+	"\x14removed_update_count\x18\x17 \x01(\x04R\x12removedUpdateCount\x12B\n" +
+	"\rclosed_window\x18\x1e \x01(\v2\x1d.acfl.aggregator.ClosedWindowR\fclosedWindow\x12\x1b\n" +
+	"\tmean_mass\x18\x1f \x01(\x01R\bmeanMass\x12#\n" +
+	"\rrelease_count\x18  \x01(\x04R\freleaseCount\x12'\n" +
+	"\x0frelease_version\x18! \x01(\x04R\x0ereleaseVersion\"I\n" +
+	"\fClosedWindow\x12!\n" +
+	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\"\xa5\x02\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -572,26 +668,28 @@ func file_internal_learn_aggregator_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_aggregator_state_proto_rawDescData
 }
 
-var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_learn_aggregator_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: acfl.aggregator.State
-	(*Buffer)(nil),          // 1: acfl.aggregator.Buffer
-	(*Slot)(nil),            // 2: acfl.aggregator.Slot
-	(*Base)(nil),            // 3: acfl.aggregator.Base
-	(*RecentUpdate)(nil),    // 4: acfl.aggregator.RecentUpdate
-	(*LegacySeedState)(nil), // 5: acfl.aggregator.LegacySeedState
+	(*ClosedWindow)(nil),    // 1: acfl.aggregator.ClosedWindow
+	(*Buffer)(nil),          // 2: acfl.aggregator.Buffer
+	(*Slot)(nil),            // 3: acfl.aggregator.Slot
+	(*Base)(nil),            // 4: acfl.aggregator.Base
+	(*RecentUpdate)(nil),    // 5: acfl.aggregator.RecentUpdate
+	(*LegacySeedState)(nil), // 6: acfl.aggregator.LegacySeedState
 }
 var file_internal_learn_aggregator_state_proto_depIdxs = []int32{
-	1, // 0: acfl.aggregator.State.buffer:type_name -> acfl.aggregator.Buffer
-	4, // 1: acfl.aggregator.State.recent_updates:type_name -> acfl.aggregator.RecentUpdate
-	2, // 2: acfl.aggregator.Buffer.slots:type_name -> acfl.aggregator.Slot
-	3, // 3: acfl.aggregator.Buffer.bases:type_name -> acfl.aggregator.Base
-	0, // 4: acfl.aggregator.LegacySeedState.optimizer:type_name -> acfl.aggregator.State
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: acfl.aggregator.State.buffer:type_name -> acfl.aggregator.Buffer
+	5, // 1: acfl.aggregator.State.recent_updates:type_name -> acfl.aggregator.RecentUpdate
+	1, // 2: acfl.aggregator.State.closed_window:type_name -> acfl.aggregator.ClosedWindow
+	3, // 3: acfl.aggregator.Buffer.slots:type_name -> acfl.aggregator.Slot
+	4, // 4: acfl.aggregator.Buffer.bases:type_name -> acfl.aggregator.Base
+	0, // 5: acfl.aggregator.LegacySeedState.optimizer:type_name -> acfl.aggregator.State
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_aggregator_state_proto_init() }
@@ -605,7 +703,7 @@ func file_internal_learn_aggregator_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_aggregator_state_proto_rawDesc), len(file_internal_learn_aggregator_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,15 +13,21 @@ import (
 
 // newAggregator returns the task's rule for aggregation.
 func (s *State) newAggregator() aggregator.Aggregator {
+	if s.Privacy != nil {
+		return aggregator.Private{Mechanism: s.Privacy, ParameterCount: s.Layout.ParameterCount}
+	}
 	config := s.Pool.GetConfig()
 	return aggregator.Robust{Geometry: s.Layout.Geometry, ClipMultiple: config.ClipMultiple, MinReleaseClients: config.MinReleaseClients}
 }
 
 func (e *Epoch) planBatches() {
 	rule, settings := e.previous.newAggregator(), e.previous.Pool.GetConfig().GetOptimizerSettings()
-	e.batches = map[uint64]aggregator.Batch{}
+	e.batches, e.batchIndexes = map[uint64]aggregator.Batch{}, map[uint64][]int{}
+	for index, step := range e.plan.Steps {
+		e.batchIndexes[step.Group] = append(e.batchIndexes[step.Group], index)
+	}
 	for _, seed := range e.previous.Pool.ListGroups() {
-		indexes := e.plan.ListServedUpdates(seed.ID)
+		indexes := e.batchIndexes[seed.ID]
 		updates := make([]aggregator.Update, len(indexes))
 		for position, index := range indexes {
 			updates[position] = e.describeUpdate(seed, &e.updates[index])
@@ -47,7 +53,7 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 // findUpdate returns the batch of the update at updateIndex, and its index in that batch.
 func (e *Epoch) findUpdate(updateIndex int) (aggregator.Batch, int) {
 	group := e.updates[updateIndex].Group
-	position, _ := slices.BinarySearch(e.plan.ListServedUpdates(group), updateIndex)
+	position, _ := slices.BinarySearch(e.batchIndexes[group], updateIndex)
 	return e.batches[group], position
 }
 
@@ -65,7 +71,7 @@ func (e *Epoch) CountDeltaSumBytes() int {
 
 // stepModel adds the epoch's sums to the group's buffer, and releases it if that was planned.
 func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group, sums Sums) error {
-	if len(e.plan.ListServedUpdates(seed.ID)) == 0 && !e.isReleasePlanned[seed.ID] {
+	if len(e.batchIndexes[seed.ID]) == 0 && !e.isReleasePlanned[seed.ID] {
 		return nil
 	}
 	rule, state, reader := e.previous.newAggregator(), seed.GetState(), &vectorReader{ctx: ctx}

@@ -19,7 +19,8 @@ type Epoch struct {
 	statistics statisticsPlan
 	updates    []grouping.Update
 	reports    []check.Report
-	// batches and isReleasePlanned are keyed by group.
+	// These are keyed by group. batchIndexes holds the index in updates of each update of a batch.
+	batchIndexes     map[uint64][]int
 	batches          map[uint64]aggregator.Batch
 	isReleasePlanned map[uint64]bool
 
@@ -37,6 +38,10 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
 	}
 	epoch.planBatches()
+	if s.Privacy != nil {
+		epoch.planPrivateReleases()
+		return epoch
+	}
 	epoch.planReleases()
 	epoch.statistics = s.planStatistics(updates)
 	return epoch

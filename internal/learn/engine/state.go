@@ -19,6 +19,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -40,6 +41,8 @@ func GetLayout(definition *task.Task) Layout {
 // State is one published version of a task. It is immutable.
 type State struct {
 	Layout Layout
+	// Privacy is nil unless the task is differentially private.
+	Privacy *privacy.Mechanism
 	// InitialModel is the task's reference model. A driver does not store it.
 	InitialModel Vector
 	Version      uint64

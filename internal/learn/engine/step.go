@@ -17,7 +17,11 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err := group.finishMigration(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := e.stepModel(ctx, seed, group, sums); err != nil {
+	stepModel := e.stepModel
+	if e.previous.Privacy != nil {
+		stepModel = e.stepPrivateModel
+	}
+	if err := stepModel(ctx, seed, group, sums); err != nil {
 		return nil, nil, err
 	}
 	if err := e.stepStatistics(ctx, seed, group, sums); err != nil {

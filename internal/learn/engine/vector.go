@@ -63,6 +63,8 @@ var vectorPolicies = map[string]vectorPolicy{
 	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
 	secondMoments:         {isInherited: true, foldVectors: mixVectors},
+	velocityVector:        {foldVectors: mixVectors},
+	formerParentModel:     {foldVectors: keepSuccessorVector},
 	statisticsSum:         {foldVectors: keepSuccessorVector},
 }
 
@@ -86,6 +88,8 @@ func (g *Group) ReadWorkingModel(ctx context.Context) ([]float32, error) {
 	reader := vectorReader{ctx: ctx}
 	model := reader.readVector(g.Vectors[ReleasedSum])
 	reader.addVector(1, g.Vectors[BufferedSum], model)
+	aggregator.AddWindowSum(reader.readVector(g.Vectors[aggregator.ClosedSum]), model)
+	aggregator.AddWindowSum(reader.readVector(g.Vectors[aggregator.OpenSum]), model)
 	return model, reader.err
 }
 

@@ -53,7 +53,9 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	}
 	for index := range updates {
 		update, step := &updates[index], &plan.Steps[index]
-		step.Group = update.Group
+		if step.Group = update.Group; update.IsProtected {
+			continue
+		}
 		plan.recordMigration(update)
 		if group := plan.seeds[update.Group]; group != nil {
 			group.served = append(group.served, index)
@@ -93,7 +95,7 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) *Seed {
 	return next
 }
 
-// ListServedUpdates returns the indexes of the updates whose Group is id, in increasing order.
+// ListServedUpdates returns the indexes of the unprotected updates whose Group is id, in increasing order.
 func (p *Plan) ListServedUpdates(id uint64) []int { return p.seeds[id].served }
 
 // computePullWeight is the balance weight times the signature's precision relative to the seed's

@@ -44,6 +44,13 @@ func (p *Pool) markDiscardedBases(updates []Update) {
 	}
 }
 
+// IsModelDiscarded reports whether a rollback has discarded the model that group served at version.
+func (p *Pool) IsModelDiscarded(group, version uint64) bool {
+	updates := []Update{{BaseGroup: group, BaseVersion: version}}
+	p.markDiscardedBases(updates)
+	return updates[0].IsBaseDiscarded
+}
+
 // AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.
 func (p *Pool) AddGroup(seed *Seed) *Pool {
 	// The successor of the seed's fold holds these.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+
+	"github.com/acfl/acfl/internal/learn/privacy"
 )
 
 // ClientKey is the fixed-size hash of a client ID.
@@ -45,6 +47,9 @@ func ComputeBalance(updatesSinceLast, clientCount uint64, isFirst bool) uint32 {
 	return uint32(max(share*share/BalanceOne, 1))
 }
 
+// ComputePrivateBalance replaces ComputeBalance in a private task, where no weight may depend on other clients.
+func ComputePrivateBalance(gap uint64) uint32 { return uint32(gap * BalanceOne / privacy.MaxGap) }
+
 // Update is the input of the rules for an accepted update, apart from its vectors.
 type Update struct {
 	Client ClientKey
@@ -69,6 +74,8 @@ type Update struct {
 	ServedLoss, LocalLoss *float32
 	// Locale is the client's normalized hint, or empty.
 	Locale string
+	// IsProtected is set in a private task, unless the client is in the grouping cohort. Such an update affects no seed and no review.
+	IsProtected bool
 	// FormerGroup is the client's group in the predecessor task if this is its first update, and otherwise 0.
 	FormerGroup uint64
 }

@@ -14,9 +14,22 @@ import (
 const MaxSamplesPerEpoch = 1024
 
 // SelectSamples chooses the updates whose signatures the reviewer needs, identically on every node.
+// A protected update is never chosen, and does not affect the choice.
+func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
+	remaining := selectUnprotectedSamples(pool, slices.DeleteFunc(slices.Clone(updates), func(update grouping.Update) bool { return update.IsProtected }))
+	isSelected := make([]bool, len(updates))
+	for index := range updates {
+		if !updates[index].IsProtected {
+			isSelected[index], remaining = remaining[0], remaining[1:]
+		}
+	}
+	return isSelected
+}
+
+// selectUnprotectedSamples chooses up to MaxSamplesPerEpoch of updates.
 // A uniform sample of a busy epoch would miss small groups and rare dialects, so it takes in turn
 // from three orders: uniform, equal for each winner (spares included), and worst fit first.
-func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
+func selectUnprotectedSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
 	if len(updates) <= MaxSamplesPerEpoch {
 		return slices.Repeat([]bool{true}, len(updates))
 	}

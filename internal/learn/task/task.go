@@ -62,6 +62,8 @@ type Task struct {
 	MaxCheckInBytes   int64
 	// Statistics are in the order of the parameter vector.
 	Statistics []StatisticRange
+	// Privacy is nil unless the task is differentially private.
+	Privacy *api.PrivacyOptions
 
 	trainable []trainableTensor
 	frozen    []tensor.Tensor
@@ -124,9 +126,15 @@ func Parse(body []byte) (*Task, error) {
 	if err := t.setSignatureScales(scales); err != nil {
 		return nil, err
 	}
+	if err := t.setPrivacy(options.Privacy); err != nil {
+		return nil, err
+	}
 	t.setBodyLimits()
 	t.setID(options.Statistics)
 	if err := t.setStatistics(file, options.Statistics); err != nil {
+		return nil, err
+	}
+	if err := t.refusePrivateStatistics(); err != nil {
 		return nil, err
 	}
 	for _, target := range t.trainable {
@@ -290,6 +298,9 @@ func (t *Task) setID(statisticOverrides map[string]api.Statistic) {
 	}
 	if len(statisticOverrides) > 0 {
 		_ = encoder.Encode(statisticOverrides)
+	}
+	if t.Privacy != nil {
+		_ = encoder.Encode([]any{"privacy", t.Privacy.Epsilon, t.Privacy.WindowSeconds, t.Privacy.ClipNorm})
 	}
 	hash.Sum(t.digest[:0])
 	t.ID = hex.EncodeToString(t.digest[:idBytes])

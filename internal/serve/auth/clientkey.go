@@ -90,11 +90,20 @@ func (s *Signer) EncodePublicKey() []byte { return encodePEM(pemPublicKey, s.pub
 
 // IssueToken returns a JWT for clientID that expires after lifetime.
 func (s *Signer) IssueToken(clientID string, lifetime time.Duration) (string, error) {
+	return s.issueToken(clientID, lifetime, false)
+}
+
+// IssueCohortToken is IssueToken for a client in the grouping cohort.
+func (s *Signer) IssueCohortToken(clientID string, lifetime time.Duration) (string, error) {
+	return s.issueToken(clientID, lifetime, true)
+}
+
+func (s *Signer) issueToken(clientID string, lifetime time.Duration, isCohortMember bool) (string, error) {
 	claims := jwt.RegisteredClaims{Issuer: s.Issuer, Subject: clientID, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime))}
 	if s.Audience != "" {
 		claims.Audience = jwt.ClaimStrings{s.Audience}
 	}
-	token := jwt.NewWithClaims(s.method, claims)
+	token := jwt.NewWithClaims(s.method, clientClaims{claims, isCohortMember})
 	token.Header["kid"] = s.KeyID
 	return token.SignedString(s.key)
 }

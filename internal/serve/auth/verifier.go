@@ -57,20 +57,33 @@ func ValidateClientID(clientID string) error {
 type Identity struct {
 	Role     Role
 	ClientID string
+	// IsCohortMember is the claim acfl_grouping: the client has consented to shape the groups of private tasks.
+	IsCohortMember bool
 }
 
 type tokenDigest = [sha256.Size]byte
 
 type cachedToken struct {
-	clientID string
+	identity Identity
 	expiry   time.Time
 }
 
 // clientClaims matches claim names case-sensitively, as RFC 7519 requires. With encoding/json, a private claim "Sub" would replace sub.
-type clientClaims struct{ jwt.RegisteredClaims }
+type clientClaims struct {
+	jwt.RegisteredClaims
+	IsCohortMember bool `json:"acfl_grouping,omitzero"`
+}
 
 func (c *clientClaims) UnmarshalJSON(data []byte) error {
-	return json.Unmarshal(data, &c.RegisteredClaims, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	type plainClaims clientClaims
+	return json.Unmarshal(data, (*plainClaims)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+}
+
+// HasCohortClaim reads Identity.IsCohortMember from a token without verifying it, for a node without authentication.
+func HasCohortClaim(token string) bool {
+	var claims clientClaims
+	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
+	return err == nil && claims.IsCohortMember
 }
 
 // keySet is the result of one load. The cache belongs to it, so that removing a key revokes cached tokens too.
@@ -121,7 +134,7 @@ func (v *Verifier) Verify(token string) (Identity, error) {
 		return Identity{Role: role}, nil
 	}
 	if cached, ok := keys.cache.Get(digest); ok && time.Now().Before(cached.expiry) {
-		return Identity{Role: RoleClient, ClientID: cached.clientID}, nil
+		return cached.identity, nil
 	}
 	var claims clientClaims
 	if _, err := v.parser.ParseWithClaims(token, &claims, keys.findClientKey); err != nil {
@@ -133,8 +146,9 @@ func (v *Verifier) Verify(token string) (Identity, error) {
 	if err := v.validateClaims(claims); err != nil {
 		return Identity{}, err
 	}
-	keys.cache.Add(digest, cachedToken{clientID: claims.Subject, expiry: claims.ExpiresAt.Add(clockLeeway)})
-	return Identity{Role: RoleClient, ClientID: claims.Subject}, nil
+	identity := Identity{Role: RoleClient, ClientID: claims.Subject, IsCohortMember: claims.IsCohortMember}
+	keys.cache.Add(digest, cachedToken{identity: identity, expiry: claims.ExpiresAt.Add(clockLeeway)})
+	return identity, nil
 }
 
 // validateClaims also refuses an aud or iss claim that has no setting, because such a token may be intended for another service.

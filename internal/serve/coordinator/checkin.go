@@ -49,6 +49,9 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
+	if view := c.Ledger.GetView(); view.IsWindowExhausted(client) {
+		reply.NextUploadSeconds = computeNextUploadSeconds(view, request.ClientID)
+	}
 	locale, err := normalizeLocale(request.Locale)
 	if err != nil {
 		return api.CheckInReply{}, err
@@ -62,7 +65,8 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return reply, err
 	}
 	base := state.GetBase(group)
-	if request.IsEvaluator && state.View.IsFormatActive(ledger.Format3) {
+	// Reported losses have no noise, so a private task issues no evaluation ticket.
+	if request.IsEvaluator && state.Privacy == nil && state.View.IsFormatActive(ledger.Format3) {
 		assignment := state.AssignApplicant(group, c.newApplicant(state, request.ClientID, client))
 		if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request, reply.BaseName); err != nil {
 			return api.CheckInReply{}, err

@@ -29,6 +29,11 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("acfl_alarms", "Alarms in this node's status.", gauge, float64(len(status.Alarms)), nil)
 	emit("acfl_publication_delay_seconds", "Age of the sealed, unpublished epoch.", gauge, c.Ledger.GetPublicationDelay().Seconds(), nil)
 	emit("acfl_requests_in_flight", "Check-ins and uploads in progress on this node.", gauge, float64(c.requestsInFlight.Load()), nil)
+	if privacy := status.Privacy; privacy != nil {
+		emit("acfl_privacy_epsilon", "A private task's bound on the privacy loss of one client in 30 days.", gauge, privacy.Epsilon, nil)
+		emit("acfl_privacy_spent_epsilon", "A private task's bound on the privacy loss of one client since the task was created.", gauge, privacy.SpentEpsilon, nil)
+		emit("acfl_privacy_window", "The number of a private task's open window.", gauge, float64(privacy.Window), nil)
+	}
 
 	state := c.Catalog.GetLoaded()
 	if state == nil {

@@ -155,6 +155,7 @@ func (c *Coordinator) GetStatus() api.Status {
 		AppliedIndex:         replica.AppliedIndex,
 		StateHash:            replica.StateHash,
 		Members:              []api.Member{},
+		Privacy:              c.describePrivacy(view),
 		Alarms:               append([]string{}, replica.Alarms...),
 	}
 	if problem, isRefused := errors.AsType[*api.Problem](c.CheckReady()); isRefused {

@@ -11,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -36,6 +37,7 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 		},
 		ClientConfig:    state.Settings.ClientConfig,
 		SettingsVersion: state.View.Catalog.SettingsVersion,
+		Privacy:         state.Task.Privacy,
 	}, nil
 }
 
@@ -137,6 +139,9 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 		Generation: view.Control.Generation,
 		Task:       batch.AddTask(definition.ID, body),
 		Catalog:    initial,
+	}
+	if definition.Privacy != nil {
+		create.Task.Windows = &ledgerpb.Windows{DurationMilliseconds: privacy.NewMechanism(*definition.Privacy).DurationMilliseconds}
 	}
 	catalog.BindTask(create.Task, c.TaskName)
 	return create, batch, nil

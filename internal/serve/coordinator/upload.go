@@ -35,19 +35,19 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	verdict := classifyUpload(observation.Client, update, request.Sequence)
+	verdict := classifyUpload(c.Ledger.GetView(), observation.Client, update, request.Sequence)
 	// A client's sequence number never falls, so a verdict on it is final even if this node lags.
 	if request.Sequence <= verdict.Client.Sequence {
-		return buildReply(verdict, request.Sequence)
+		return c.buildReply(verdict, request)
 	}
 	needsEvaluation, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
-	if refusal != nil || verdict.Decision == ledger.Blocked {
-		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted.
+	if refusal != nil || verdict.Decision != ledger.Accepted {
+		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted, and a window may have ended.
 		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
 			return api.Receipt{}, err
 		}
 		if verdict.Decision != ledger.Accepted {
-			return buildReply(verdict, request.Sequence)
+			return c.buildReply(verdict, request)
 		}
 		if refusal != nil {
 			return api.Receipt{}, refusal
@@ -62,13 +62,17 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if verdict, err = c.commitUpload(ctx, request, update, observation); err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := buildReply(verdict, request.Sequence)
+	receipt, err := c.buildReply(verdict, request)
 	receipt.IsEvaluationRequested = needsEvaluation
 	return receipt, err
 }
 
-func classifyUpload(client *ledgerpb.Client, update *ledgerpb.Update, sequence uint64) ledger.Verdict {
-	return ledger.Verdict{Decision: ledger.ClassifyUpload(client, sequence, update.BodyDigest), Client: client}
+func classifyUpload(view *ledger.View, client *ledgerpb.Client, update *ledgerpb.Update, sequence uint64) ledger.Verdict {
+	decision := ledger.ClassifyUpload(client, sequence, update.BodyDigest)
+	if decision == ledger.Accepted && view.IsWindowExhausted(client) {
+		decision = ledger.WindowExhausted
+	}
+	return ledger.Verdict{Decision: decision, Client: client}
 }
 
 // reclassifyUpload is classifyUpload on linearizable state.
@@ -78,7 +82,7 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 		return ledger.Verdict{}, err
 	}
 	client, err := view.ReadClient(c.Ledger.Replica, update.Client)
-	return classifyUpload(client, update, sequence), err
+	return classifyUpload(view, client, update, sequence), err
 }
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
@@ -111,6 +115,10 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	if err := c.checkNotEnded(state); err != nil {
 		return false, err
 	}
+	if err := checkPrivateBase(state, base); err != nil {
+		return false, err
+	}
+	update.CohortMember = state.Privacy != nil && request.IsCohortMember
 	sketch := state.Task.SketchUpdate(parsed)
 	defer bufferpool.PutFloats(sketch)
 	evaluated := state.EvaluateUpdate(engine.Upload{
@@ -145,7 +153,9 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 			c.Capacity.ChargeFailedUpload()
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
-		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation})
+		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{
+			Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation, Window: view.GetOpenWindow(),
+		})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err
 		}
@@ -159,10 +169,10 @@ func generateID() []byte {
 	return id
 }
 
-func buildReply(verdict ledger.Verdict, sequence uint64) (api.Receipt, error) {
-	switch verdict.Decision {
+func (c *Coordinator) buildReply(verdict ledger.Verdict, request api.UploadRequest) (api.Receipt, error) {
+	switch view, sequence := c.Ledger.GetView(), request.Sequence; verdict.Decision {
 	case ledger.Accepted, ledger.Duplicate:
-		receipt := buildReceipt(verdict.Client)
+		receipt := buildReceipt(view, verdict.Client)
 		receipt.Duplicate = verdict.Decision == ledger.Duplicate
 		return receipt, nil
 	case ledger.Conflict:
@@ -171,6 +181,8 @@ func buildReply(verdict ledger.Verdict, sequence uint64) (api.Receipt, error) {
 		return api.Receipt{}, api.NewProblem(api.CodeSequenceSuperseded, "sequence %d is below the last accepted sequence, %d", sequence, verdict.Client.Sequence)
 	case ledger.Blocked:
 		return api.Receipt{}, newBlockedProblem()
+	case ledger.WindowExhausted:
+		return api.Receipt{}, newWindowProblem(view, request.ClientID)
 	case ledger.EpochFull:
 		// After a leader change the log can hold a second copy of the Accept, which the next epoch may admit.
 		return api.Receipt{}, api.NewProblem(api.CodeOutcomeUnknown, "the open epoch holds its limit of %d updates", ledger.MaxEpochUpdates)
@@ -183,14 +195,18 @@ func newBlockedProblem() error {
 	return api.NewProblem(api.CodeClientBlocked, "an operator blocked this client")
 }
 
-func buildReceipt(client *ledgerpb.Client) api.Receipt {
-	return api.Receipt{
+func buildReceipt(view *ledger.View, client *ledgerpb.Client) api.Receipt {
+	receipt := api.Receipt{
 		Sequence: client.Sequence,
 		Group:    client.Group,
 		Epoch:    client.Epoch,
 		Index:    client.Index,
 		Balance:  float64(client.Balance) / grouping.BalanceOne,
 	}
+	if view.IsPrivate() {
+		receipt.Index = 0 // It counts the updates of other clients.
+	}
+	return receipt
 }
 
 // GetLatestReceipt returns the receipt of the client's last accepted update.
@@ -203,5 +219,5 @@ func (c *Coordinator) GetLatestReceipt(ctx context.Context, clientID string) (ap
 	if err == nil && client.Sequence == 0 {
 		err = api.NewProblem(api.CodeReceiptNotFound, "this client has no accepted update")
 	}
-	return buildReceipt(client), err
+	return buildReceipt(view, client), err
 }

@@ -46,6 +46,9 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if reply.Ticket != "" {
 		e.Header().Set(api.HeaderTicket, reply.Ticket)
 	}
+	if reply.NextUploadSeconds > 0 {
+		e.setIntegerHeader(api.HeaderNextUpload, reply.NextUploadSeconds)
+	}
 	e.setEvaluationHeaders(reply.Evaluation)
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)
@@ -58,7 +61,7 @@ func (s *Server) uploadUpdate(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	request := api.UploadRequest{ClientID: e.clientID, Sequence: sequence, Ticket: e.request.Header.Get(api.HeaderTicket)}
+	request := api.UploadRequest{ClientID: e.clientID, Sequence: sequence, Ticket: e.request.Header.Get(api.HeaderTicket), IsCohortMember: e.isCohortMember}
 	// The coordinator refuses a count of 0, but only after it has looked for a duplicate.
 	if count, err := strconv.ParseUint(e.request.Header.Get(api.HeaderExampleCount), 10, 32); err == nil {
 		request.ExampleCount = uint32(count)

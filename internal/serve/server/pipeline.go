@@ -82,7 +82,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	e.isOperator = identity.Role.IsOperator()
+	e.isOperator, e.isCohortMember = identity.Role.IsOperator(), identity.IsCohortMember
 	if slices.Contains(clusterRouteNames, r.name) {
 		return r.handle(e)
 	}
@@ -132,16 +132,16 @@ func (s *Server) authorizeRequest(r route, e *exchange) (auth.Identity, error) {
 }
 
 func (s *Server) authenticateRequest(r route, e *exchange) (auth.Identity, error) {
+	scheme, token, _ := strings.Cut(e.request.Header.Get("Authorization"), " ")
 	if s.options.Verifier == nil {
 		if err := s.checkOrigin(e.request); err != nil {
 			return auth.Identity{}, api.NewProblem(api.CodeForbidden, "%v", err)
 		}
 		if r.roles[0] == auth.RoleClient {
-			return auth.Identity{Role: auth.RoleClient, ClientID: e.clientID}, nil
+			return auth.Identity{Role: auth.RoleClient, ClientID: e.clientID, IsCohortMember: auth.HasCohortClaim(token)}, nil
 		}
 		return auth.Identity{Role: auth.RoleAdmin}, nil
 	}
-	scheme, token, _ := strings.Cut(e.request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Identity{}, api.NewProblem(api.CodeUnauthenticated, `the request needs the header "Authorization: Bearer TOKEN"`)
 	}

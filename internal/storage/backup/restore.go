@@ -60,6 +60,13 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	}
 	restored := state.Catalog
 	evidence := fmt.Appendf(nil, `{"backup_version":%d}`, restored.Version)
+	if state.Task.Windows != nil {
+		removedCount, err := skipLostWindows(state, taskName, now)
+		if err != nil {
+			return 0, err
+		}
+		evidence = fmt.Appendf(nil, `{"backup_version":%d,"removed_update_count":%d}`, restored.Version, removedCount)
+	}
 	firstNumber := uint64(now.Unix()) * numbersPerSecond
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
@@ -39,6 +40,7 @@ func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store
 var errSuperseded = errors.New("the captured version is superseded")
 
 func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
+	startTime := time.Now()
 	atSeal, view, err := capturePublication(ctx, replica)
 	if err != nil {
 		return err
@@ -69,7 +71,7 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err := writeBlobs(ctx, writer, view, store); err != nil {
 		return err
 	}
-	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
+	state := &ledgerpb.CreateTask{Task: addBackupTime(view.Control.Task, startTime), Catalog: view.Catalog, Counters: counters.Encode()}
 	return writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_State{State: state}})
 }
 

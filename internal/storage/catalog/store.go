@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/payload"
@@ -133,6 +134,10 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	state.State = &engine.State{
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.Clients,
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups, InitialModel: engine.Values(state.Task.InitialParameters),
+	}
+	if view.IsPrivate() {
+		state.Privacy = privacy.NewMechanism(*state.Task.Privacy)
+		state.Privacy.Schedule = ledger.DecodeSchedule(view.Control.Task.Windows)
 	}
 	for _, record := range view.Catalog.Seeds {
 		if err := state.MigrateSeed(ctx, record.Id, record.State, record.AppliedUpdateCount); err != nil {

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -570,6 +570,8 @@ type Task struct {
 	// Both are empty for the default task, whose id is that of its definition. The id of a named task is random.
 	Name         string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
 	DefinitionId string `protobuf:"bytes,91,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
+	// Set if the task is differentially private.
+	Windows *Windows `protobuf:"bytes,50,opt,name=windows,proto3" json:"windows,omitempty"`
 	// The name of the task whose groups this one inherited, if any, and its version at that time.
 	Predecessor        string `protobuf:"bytes,80,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	PredecessorVersion uint64 `protobuf:"varint,81,opt,name=predecessor_version,json=predecessorVersion,proto3" json:"predecessor_version,omitempty"`
@@ -649,6 +651,13 @@ func (x *Task) GetDefinitionId() string {
 	return ""
 }
 
+func (x *Task) GetWindows() *Windows {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 func (x *Task) GetPredecessor() string {
 	if x != nil {
 		return x.Predecessor
@@ -663,6 +672,76 @@ func (x *Task) GetPredecessorVersion() uint64 {
 	return 0
 }
 
+// Windows is the stored form of privacy.Schedule.
+type Windows struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	DurationMilliseconds uint64                 `protobuf:"varint,1,opt,name=duration_milliseconds,json=durationMilliseconds,proto3" json:"duration_milliseconds,omitempty"`
+	OffsetMilliseconds   uint64                 `protobuf:"varint,2,opt,name=offset_milliseconds,json=offsetMilliseconds,proto3" json:"offset_milliseconds,omitempty"`
+	RestoredWindow       uint64                 `protobuf:"varint,3,opt,name=restored_window,json=restoredWindow,proto3" json:"restored_window,omitempty"`
+	// Set only in a backup: the wall clock of the node that wrote it.
+	BackupUnixMilliseconds int64 `protobuf:"varint,4,opt,name=backup_unix_milliseconds,json=backupUnixMilliseconds,proto3" json:"backup_unix_milliseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *Windows) Reset() {
+	*x = Windows{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Windows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Windows) ProtoMessage() {}
+
+func (x *Windows) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Windows.ProtoReflect.Descriptor instead.
+func (*Windows) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Windows) GetDurationMilliseconds() uint64 {
+	if x != nil {
+		return x.DurationMilliseconds
+	}
+	return 0
+}
+
+func (x *Windows) GetOffsetMilliseconds() uint64 {
+	if x != nil {
+		return x.OffsetMilliseconds
+	}
+	return 0
+}
+
+func (x *Windows) GetRestoredWindow() uint64 {
+	if x != nil {
+		return x.RestoredWindow
+	}
+	return 0
+}
+
+func (x *Windows) GetBackupUnixMilliseconds() int64 {
+	if x != nil {
+		return x.BackupUnixMilliseconds
+	}
+	return 0
+}
+
 type AcceptBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accepts       []*Accept              `protobuf:"bytes,1,rep,name=accepts,proto3" json:"accepts,omitempty"`
@@ -672,7 +751,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +763,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +776,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -715,14 +794,16 @@ type Accept struct {
 	// The membership generation in which the payload's holders were counted.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Optional. It saves the replicas a read, and never changes the result.
-	Observation   *Observation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`
+	Observation *Observation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`
+	// The open window that the ingress saw. No other one accepts the update, so a refusal also holds for a second copy in the log.
+	Window        uint64 `protobuf:"varint,50,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +815,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +828,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -778,6 +859,13 @@ func (x *Accept) GetObservation() *Observation {
 	return nil
 }
 
+func (x *Accept) GetWindow() uint64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 // Observation is a client's record as the ingress read it.
 type Observation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -790,7 +878,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +890,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +903,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -855,6 +943,8 @@ type Update struct {
 	Evaluator   bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
 	// Opaque to the ledger: grouping.Update.Locale.
 	Locale string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
+	// Opaque to the ledger: set in a private task if the client is in the grouping cohort.
+	CohortMember bool `protobuf:"varint,50,opt,name=cohort_member,json=cohortMember,proto3" json:"cohort_member,omitempty"`
 	// Set by the ledger in a client's first update: Client.former_group.
 	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -863,7 +953,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +965,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +978,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Update) GetClient() []byte {
@@ -982,6 +1072,13 @@ func (x *Update) GetLocale() string {
 	return ""
 }
 
+func (x *Update) GetCohortMember() bool {
+	if x != nil {
+		return x.CohortMember
+	}
+	return false
+}
+
 func (x *Update) GetFormerGroup() uint64 {
 	if x != nil {
 		return x.FormerGroup
@@ -1000,7 +1097,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1109,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1122,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -1059,7 +1156,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1168,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1181,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetClient() []byte {
@@ -1154,7 +1251,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1263,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1276,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -1217,7 +1314,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1326,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1339,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -1322,7 +1419,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1431,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1444,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1392,7 +1489,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1501,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1514,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1453,7 +1550,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1562,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1575,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1513,7 +1610,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1622,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1635,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1575,7 +1672,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1684,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1697,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1641,7 +1738,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1750,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1763,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -1686,7 +1783,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1795,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1808,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1742,6 +1839,8 @@ type Client struct {
 	HasReported bool `protobuf:"varint,15,opt,name=has_reported,json=hasReported,proto3" json:"has_reported,omitempty"`
 	// The open epoch at the client's last erasure, or 0. It outlasts later updates.
 	ErasedEpoch uint64 `protobuf:"varint,30,opt,name=erased_epoch,json=erasedEpoch,proto3" json:"erased_epoch,omitempty"`
+	// The window of the last accepted update, in a private task. It outlasts an erasure.
+	Window uint64 `protobuf:"varint,9,opt,name=window,proto3" json:"window,omitempty"`
 	// The client's last group in the predecessor task, or 0. It outlasts later updates.
 	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1750,7 +1849,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1861,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1874,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -1841,6 +1940,13 @@ func (x *Client) GetErasedEpoch() uint64 {
 	return 0
 }
 
+func (x *Client) GetWindow() uint64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 func (x *Client) GetFormerGroup() uint64 {
 	if x != nil {
 		return x.FormerGroup
@@ -1859,7 +1965,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1977,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1990,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -1919,7 +2025,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2037,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2050,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -2008,7 +2114,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2126,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2139,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -2082,7 +2188,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2200,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2213,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -2191,7 +2297,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2309,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2322,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -2342,7 +2448,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2460,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2473,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamedVector) GetName() string {
@@ -2399,7 +2505,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2517,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2530,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -2486,7 +2592,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2604,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2617,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2613,7 +2719,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2731,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2744,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -2760,7 +2866,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\x9a\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xca\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -2769,21 +2875,28 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x03 \x01(\aR\tnamespace\x128\n" +
 	"\x18further_definition_parts\x18\x04 \x03(\fR\x16furtherDefinitionParts\x12\x12\n" +
 	"\x04name\x18Z \x01(\tR\x04name\x12#\n" +
-	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\x12 \n" +
+	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\x12.\n" +
+	"\awindows\x182 \x01(\v2\x14.acfl.ledger.WindowsR\awindows\x12 \n" +
 	"\vpredecessor\x18P \x01(\tR\vpredecessor\x12/\n" +
-	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\"<\n" +
+	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\"\xd2\x01\n" +
+	"\aWindows\x123\n" +
+	"\x15duration_milliseconds\x18\x01 \x01(\x04R\x14durationMilliseconds\x12/\n" +
+	"\x13offset_milliseconds\x18\x02 \x01(\x04R\x12offsetMilliseconds\x12'\n" +
+	"\x0frestored_window\x18\x03 \x01(\x04R\x0erestoredWindow\x128\n" +
+	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\"<\n" +
 	"\vAcceptBatch\x12-\n" +
-	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xad\x01\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xc5\x01\n" +
 	"\x06Accept\x12+\n" +
 	"\x06update\x18\x01 \x01(\v2\x13.acfl.ledger.UpdateR\x06update\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12:\n" +
-	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\"n\n" +
+	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\x12\x16\n" +
+	"\x06window\x182 \x01(\x04R\x06window\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xab\x03\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xd0\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2800,7 +2913,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12!\n" +
 	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
 	"\tevaluator\x18\x0e \x01(\bR\tevaluator\x12\x16\n" +
-	"\x06locale\x18\f \x01(\tR\x06locale\x12!\n" +
+	"\x06locale\x18\f \x01(\tR\x06locale\x12#\n" +
+	"\rcohort_member\x182 \x01(\bR\fcohortMember\x12!\n" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroupB\f\n" +
 	"\n" +
 	"_alignment\"R\n" +
@@ -2866,7 +2980,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa4\x02\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xbc\x02\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -2877,7 +2991,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
 	"\abalance\x18\a \x01(\rR\abalance\x12!\n" +
 	"\fhas_reported\x18\x0f \x01(\bR\vhasReported\x12!\n" +
-	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\x12!\n" +
+	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\x12\x16\n" +
+	"\x06window\x18\t \x01(\x04R\x06window\x12!\n" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
@@ -2980,7 +3095,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -2989,78 +3104,80 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*DeleteTask)(nil),       // 4: acfl.ledger.DeleteTask
 	(*CreateTask)(nil),       // 5: acfl.ledger.CreateTask
 	(*Task)(nil),             // 6: acfl.ledger.Task
-	(*AcceptBatch)(nil),      // 7: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 8: acfl.ledger.Accept
-	(*Observation)(nil),      // 9: acfl.ledger.Observation
-	(*Update)(nil),           // 10: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 11: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 12: acfl.ledger.Report
-	(*Seal)(nil),             // 13: acfl.ledger.Seal
-	(*Publish)(nil),          // 14: acfl.ledger.Publish
-	(*Tally)(nil),            // 15: acfl.ledger.Tally
-	(*Operation)(nil),        // 16: acfl.ledger.Operation
-	(*Outcome)(nil),          // 17: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 18: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 19: acfl.ledger.Import
-	(*AbortImport)(nil),      // 20: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 21: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 22: acfl.ledger.Client
-	(*Erasure)(nil),          // 23: acfl.ledger.Erasure
-	(*Control)(nil),          // 24: acfl.ledger.Control
-	(*Counters)(nil),         // 25: acfl.ledger.Counters
-	(*Catalog)(nil),          // 26: acfl.ledger.Catalog
-	(*Seed)(nil),             // 27: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 28: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 29: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 30: acfl.ledger.Event
-	(*GroupSample)(nil),      // 31: acfl.ledger.GroupSample
+	(*Windows)(nil),          // 7: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 8: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 9: acfl.ledger.Accept
+	(*Observation)(nil),      // 10: acfl.ledger.Observation
+	(*Update)(nil),           // 11: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 12: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 13: acfl.ledger.Report
+	(*Seal)(nil),             // 14: acfl.ledger.Seal
+	(*Publish)(nil),          // 15: acfl.ledger.Publish
+	(*Tally)(nil),            // 16: acfl.ledger.Tally
+	(*Operation)(nil),        // 17: acfl.ledger.Operation
+	(*Outcome)(nil),          // 18: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 19: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 20: acfl.ledger.Import
+	(*AbortImport)(nil),      // 21: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 22: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 23: acfl.ledger.Client
+	(*Erasure)(nil),          // 24: acfl.ledger.Erasure
+	(*Control)(nil),          // 25: acfl.ledger.Control
+	(*Counters)(nil),         // 26: acfl.ledger.Counters
+	(*Catalog)(nil),          // 27: acfl.ledger.Catalog
+	(*Seed)(nil),             // 28: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 29: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 30: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 31: acfl.ledger.Event
+	(*GroupSample)(nil),      // 32: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	5,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	7,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	13, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	14, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	16, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	18, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	19, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	20, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	12, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	8,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	14, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	15, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	17, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	19, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	20, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	21, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	13, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	3,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	4,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	3,  // 11: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
 	6,  // 12: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	26, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	25, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	30, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	8,  // 16: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	10, // 17: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	9,  // 18: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	22, // 19: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	10, // 20: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	27, // 21: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	15, // 22: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	30, // 23: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	17, // 24: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	31, // 25: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 26: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	21, // 27: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	30, // 28: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	31, // 29: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	22, // 30: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	6,  // 31: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	13, // 32: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	16, // 33: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	23, // 34: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	27, // 35: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	29, // 36: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	28, // 37: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	27, // 38: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	27, // 39: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	26, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	31, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	7,  // 16: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	9,  // 17: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	11, // 18: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	10, // 19: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	23, // 20: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	11, // 21: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	28, // 22: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	16, // 23: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	31, // 24: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	18, // 25: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	32, // 26: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 27: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	22, // 28: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	31, // 29: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	32, // 30: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	23, // 31: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	6,  // 32: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	14, // 33: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	17, // 34: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	24, // 35: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	28, // 36: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	30, // 37: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	29, // 38: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	28, // 39: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	28, // 40: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3081,15 +3198,15 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

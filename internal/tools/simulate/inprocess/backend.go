@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/tools/simulate"
@@ -30,6 +31,9 @@ type Options struct {
 	// AssignGroup, if set, replaces the competition and turns the reviewer off. It returns an index
 	// below Config.InitialSeeds, and is called concurrently.
 	AssignGroup func(simulate.CheckIn) int
+	// Privacy, if set, makes the task differentially private, and requires IsCohortMember. Its noise does not follow from Seed.
+	Privacy        *privacy.Mechanism
+	IsCohortMember func(client int) bool
 }
 
 // Backend implements simulate.Backend, and relies on its rules for concurrency.
@@ -49,6 +53,7 @@ type Backend struct {
 	pending         []pendingUpload
 	reports         map[int]check.Report
 	reportedIndexes map[int]uint64
+	lastWindows     map[int]uint64
 }
 
 type pendingUpload struct {
@@ -61,11 +66,13 @@ func New(options Options) *Backend {
 	if options.AssignGroup != nil {
 		options.Config.SpareSeeds = 0
 	}
-	return &Backend{
+	b := &Backend{
 		options: options, state: engine.NewState(options.Config, options.Layout, engine.Values(options.InitialParameters), options.Seed),
 		reviewer: review.New(options.Seed), lastIndexes: map[int]uint64{}, appliedCounts: map[uint64]uint64{},
-		reports: map[int]check.Report{}, reportedIndexes: map[int]uint64{},
+		reports: map[int]check.Report{}, reportedIndexes: map[int]uint64{}, lastWindows: map[int]uint64{},
 	}
+	b.state.Privacy = options.Privacy
+	return b
 }
 
 // GetServedModel returns the model of the group that Options.AssignGroup calls groupIndex.
@@ -95,7 +102,7 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (assignment simulate.Assignment, err error) {
 	group := b.computeOutcome(checkIn).Group
 	assignment = simulate.Assignment{Group: group, Parameters: b.getServedValues(group), Ticket: b.state.GetBase(group)}
-	if checkIn.Evaluate != nil {
+	if checkIn.Evaluate != nil && b.state.Privacy == nil {
 		err = b.evaluateModels(ctx, checkIn, &assignment)
 	}
 	return assignment, err
@@ -121,6 +128,14 @@ func (b *Backend) Upload(ctx context.Context, upload simulate.Upload) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.state.Privacy != nil {
+		window := b.state.GetWindow(b.state.TaskTime)
+		gap := b.state.Privacy.ComputeGap(window, b.lastWindows[upload.Client])
+		if gap == 0 {
+			return api.NewProblem(api.CodeWindowExhausted, "the client already has an update in window %d", window)
+		}
+		b.lastWindows[upload.Client], update.Balance, update.IsProtected = window, grouping.ComputePrivateBalance(gap), !b.options.IsCohortMember(upload.Client)
+	}
 	b.pending = append(b.pending, pendingUpload{upload, update})
 	return nil
 }
@@ -176,8 +191,9 @@ func (b *Backend) acceptUpdates() []grouping.Update {
 		b.acceptedCount++
 		lastIndex, isKnown := b.lastIndexes[upload.Client]
 		b.lastIndexes[upload.Client] = b.acceptedCount
-		updates[index] = upload.update
-		updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, uint64(len(b.lastIndexes)), !isKnown)
+		if updates[index] = upload.update; b.state.Privacy == nil {
+			updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, uint64(len(b.lastIndexes)), !isKnown)
+		}
 	}
 	return updates
 }

@@ -1,0 +1,166 @@
+package aggregator
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/learn/privacy"
+)
+
+// OpenSum and ClosedSum name the sums of the open window, and of the window that awaits its release. They are stored,
+// so they must never change. Each has an integer for every parameter, and a last one for the mass.
+const OpenSum, ClosedSum = "open_window", "closed_window"
+
+const (
+	// An update's norm is divided between its delta and its mass. The squares add up to 1 - 4e-5, which leaves room for float64 rounding.
+	deltaShare, massShare = 0.98, 0.1989
+	// staleWeight multiplies a delta that was trained before the group's last release.
+	staleWeight = 0.25
+	// massMemory is the number of releases that State.MeanMass remembers.
+	massMemory = 8
+)
+
+// Private is the Aggregator of a task with differential privacy. It sums the updates of each window, and releases each sum once, with noise.
+//
+// No update affects the contribution of another, or the time of a release. The sums are integers, since the rounding of a
+// floating-point sum would let one update move it by more than its norm. Two windows never share a sum: a client can be
+// in both, and two updates under one noise cost twice as much privacy as under two.
+type Private struct {
+	Mechanism      *privacy.Mechanism
+	ParameterCount int
+}
+
+// ListVectorNames implements Aggregator.
+func (Private) ListVectorNames() []string { return []string{OpenSum, ClosedSum} }
+
+// CountSumValues implements Aggregator.
+func (p Private) CountSumValues() int { return 2 * (p.ParameterCount + 1) }
+
+// IsReleasable implements Aggregator. A closed window is releasable even if it is empty.
+func (Private) IsReleasable(state *State) bool { return state.ClosedWindow != nil }
+
+// LacksClients implements Aggregator.
+func (Private) LacksClients(*State) bool { return false }
+
+// CloseWindow makes the buffered updates releasable. No closed window may exist. The caller renames OpenSum to ClosedSum.
+func (s *State) CloseWindow(parent uint64) {
+	s.ClosedWindow = &ClosedWindow{UpdateCount: s.Buffer.UpdateCount, Parent: parent}
+}
+
+// RemoveWindows counts the updates of the open and the closed window as removed. The caller drops their sums.
+func (s *State) RemoveWindows() {
+	s.RemovedUpdateCount += s.Buffer.UpdateCount
+	s.Buffer, s.ClosedWindow = &Buffer{}, nil
+}
+
+// Release implements Aggregator. It releases only ClosedSum. The Aggregate has DeltaSum and Mass, both over the deviation of the noise.
+func (p Private) Release(state *State, vectors Sums) *Aggregate {
+	sums, closed := make([]int64, p.ParameterCount+1), limbs{vectors[ClosedSum], windowLowBitCount}
+	for index := range closed.countIntegers() {
+		sums[index] = closed.getInteger(index)
+	}
+	p.Mechanism.AddNoise(sums)
+	deviation := float64(p.Mechanism.NoiseDeviation)
+	aggregate := &Aggregate{DeltaSum: make([]float32, p.ParameterCount), Mass: float64(sums[p.ParameterCount]) / (massShare * deviation)}
+	for index := range aggregate.DeltaSum {
+		aggregate.DeltaSum[index] = float32(float64(sums[index]) * p.Mechanism.Options.ClipNorm / deviation)
+	}
+	state.ReleaseCount++
+	state.MeanMass += (aggregate.Mass - state.MeanMass) / float64(min(state.ReleaseCount, massMemory))
+	state.Buffer.UpdateCount -= state.ClosedWindow.UpdateCount
+	state.ReleasedUpdateCount += state.ClosedWindow.UpdateCount
+	state.ClosedWindow = nil
+	return aggregate
+}
+
+// FoldBuffer implements Aggregator. It ignores foldWeight: the two groups have distinct clients in a window, so their sums add.
+func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *State, foldedVectors Sums, _ float64) []float32 {
+	for _, name := range p.ListVectorNames() {
+		successorVectors.addToWindowSum(name, limbs{foldedVectors[name], windowLowBitCount})
+	}
+	successor.Buffer.UpdateCount += folded.Buffer.UpdateCount
+	successor.ReleasedUpdateCount += folded.ReleasedUpdateCount
+	successor.RemovedUpdateCount += folded.RemovedUpdateCount
+	successor.MeanMass += folded.MeanMass
+	if closed := successor.ClosedWindow; folded.ClosedWindow != nil {
+		successor.ClosedWindow = &ClosedWindow{UpdateCount: closed.GetUpdateCount() + folded.ClosedWindow.UpdateCount, Parent: closed.GetParent()}
+	}
+	return nil
+}
+
+// AddWindowSum adds the exact contributions in an OpenSum or a ClosedSum to a working model. Each has a norm below 1.
+func AddWindowSum(windowSum, workingModel []float32) {
+	sum := limbs{windowSum, windowLowBitCount}
+	for index := range sum.countIntegers() - 1 {
+		workingModel[index] += float32(sum.getInteger(index)) / privacy.MaxContributionNorm
+	}
+}
+
+type privateBatch struct {
+	rule    Private
+	state   *State
+	updates []Update
+}
+
+// PlanBatch implements Aggregator. An update's Balance is its gap over privacy.MaxGap.
+func (p Private) PlanBatch(state *State, _ float64, updates []Update) Batch {
+	return &privateBatch{rule: p, state: state, updates: updates}
+}
+
+func (b *privateBatch) IsContributor(index int) bool { return b.updates[index].isContributor() }
+
+func (b *privateBatch) IsReleasable() bool { return b.rule.IsReleasable(b.state) }
+
+func (*privateBatch) NeedsPrediction() bool { return false }
+
+func (*privateBatch) BuildEvidence(Sums) *Aggregate { return nil }
+
+func (b *privateBatch) AddDelta(sums Sums, index int, delta Delta) {
+	values := bufferpool.GetFloats(b.rule.ParameterCount)
+	defer bufferpool.PutFloats(values)
+	clear(values)
+	delta.VisitValues(func(offset int, run []float32) { copy(values[offset:], run) })
+	// Update.Norm was summed in float32, and can be too low.
+	var squaredNorm float64
+	for _, value := range values {
+		squaredNorm += float64(value) * float64(value)
+	}
+	maxNorm := privacy.MaxContributionNorm * math.Sqrt(b.updates[index].Balance)
+	factor := deltaShare * maxNorm * b.computeDiscount(b.updates[index]) / max(math.Sqrt(squaredNorm), b.rule.Mechanism.Options.ClipNorm)
+	sum := limbs{sums.AllocateVector(OpenSum, b.rule.CountSumValues()), epochLowBitCount}
+	// The conversions round toward zero, so they never increase the norm.
+	for position, value := range values {
+		sum.addInteger(position, int64(factor*float64(value)))
+	}
+	sum.addInteger(len(values), int64(massShare*maxNorm))
+	sums.AllocateVector(summedFlags, len(b.updates))[index]++
+}
+
+// computeDiscount returns a factor in (0, 1] for the delta of update.
+func (b *privateBatch) computeDiscount(update Update) float64 {
+	switch {
+	case update.IsExcluded:
+		return excludedWeight
+	case update.IsMisaligned:
+		return misalignedWeight
+	case update.BaseVersion < b.state.ReleaseVersion:
+		return staleWeight
+	default:
+		return 1
+	}
+}
+
+func (b *privateBatch) Commit(vectors, sums Sums) *State {
+	state := proto.CloneOf(b.state)
+	for index, update := range b.updates {
+		if sums.HasUpdate(index) {
+			state.Buffer.UpdateCount++
+			state.ClippedShare = updateShare(state.ClippedShare, update.Norm > b.rule.Mechanism.Options.ClipNorm)
+			state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
+		}
+	}
+	vectors.addToWindowSum(OpenSum, limbs{sums[OpenSum], epochLowBitCount})
+	return state
+}

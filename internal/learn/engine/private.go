@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// In a private task, this file replaces planReleases and stepModel, and with them the optimizer, the prior and the prediction.
+//
+// The last epoch of a window closes the sum of every group. The following epochs release those sums, as many as their
+// budget allows, and a parent before its children. A protected update may reach a model, a route or the time of a release
+// only through aggregator.Private.Release. So no condition here reads a count of updates, except to skip adding none.
+
+// These name the vectors of privacy.Step. They are stored, so they must never change.
+const velocityVector, formerParentModel = "velocity", "former_parent"
+
+// closesWindow reports whether the epoch is the last of its window. Its updates belong to the window of the previous version.
+func (e *Epoch) closesWindow() bool {
+	return e.previous.GetWindow(e.taskTime) > e.previous.GetWindow(e.previous.TaskTime)
+}
+
+// GetWindow returns the window of a private task at taskTime.
+func (s *State) GetWindow(taskTime float64) uint64 {
+	return s.Privacy.GetWindow(uint64(math.Round(1000 * taskTime)))
+}
+
+func (s *State) getClosedWindow(id uint64) *aggregator.ClosedWindow {
+	if s.Groups[id] == nil {
+		return nil
+	}
+	return s.Pool.GetSeed(id).GetState().Aggregator.ClosedWindow
+}
+
+// planPrivateReleases selects the largest groups that await a release, or all of them if the epoch closes another window.
+func (e *Epoch) planPrivateReleases() {
+	s, groups := e.previous, e.previous.Pool.ListGroups()
+	slices.SortStableFunc(groups, func(left, right *grouping.Seed) int {
+		return cmp.Compare(right.GetState().Aggregator.MeanMass, left.GetState().Aggregator.MeanMass)
+	})
+	maxCount := s.CountMaxReleases(e.taskTime - s.TaskTime)
+	e.isReleasePlanned = map[uint64]bool{}
+	for _, seed := range groups {
+		closed := s.getClosedWindow(seed.ID)
+		if closed != nil && (e.closesWindow() || len(e.isReleasePlanned) < maxCount && s.getClosedWindow(closed.Parent) == nil) {
+			e.isReleasePlanned[seed.ID] = true
+		}
+	}
+}
+
+// stepPrivateModel adds the epoch's sums to the open window, releases the closed one if that was planned, and closes the open one at its end.
+func (e *Epoch) stepPrivateModel(ctx context.Context, seed *grouping.Seed, group *Group, sums Sums) error {
+	reader := &vectorReader{ctx: ctx}
+	if len(e.batchIndexes[seed.ID]) > 0 {
+		buffer := Sums{aggregator.OpenSum: reader.readVector(group.Vectors[aggregator.OpenSum])}
+		seed.GetState().Aggregator = e.batches[seed.ID].Commit(buffer, sums)
+		group.writeBuffer(buffer)
+	}
+	if e.isReleasePlanned[seed.ID] {
+		e.releaseWindow(reader, seed, group)
+	}
+	if e.closesWindow() {
+		e.closeWindow(seed, group)
+	}
+	return reader.err
+}
+
+func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
+	parent := e.previous.findParent(seed.ID)
+	if seed.GetState().Aggregator.CloseWindow(parent); parent != 0 {
+		group.Vectors[formerParentModel] = e.previous.Groups[parent].Vectors[ServedModel]
+	}
+	if sum := group.Vectors[aggregator.OpenSum]; sum != nil {
+		group.Vectors[aggregator.ClosedSum] = sum
+		delete(group.Vectors, aggregator.OpenSum)
+	}
+}
+
+// findParent returns the nearest group that is several times as large as the group id, if it is nearer than the origin, and otherwise 0.
+func (s *State) findParent(id uint64) uint64 {
+	centroid, mass := s.Pool.GetSeed(id).GetCentroid(), s.Pool.GetSeed(id).GetState().Aggregator.MeanMass
+	parent := s.Pool.FindNearestGroup(centroid, func(seed *grouping.Seed) bool { return privacy.CanBeParent(seed.GetState().Aggregator.MeanMass, mass) })
+	if parent == nil || tensor.SquaredDistance(centroid, parent.GetCentroid()) >= tensor.Dot(centroid, centroid) {
+		return 0
+	}
+	return parent.ID
+}
+
+// releaseWindow makes the next candidate from the noisy sum of the closed window. It steps from the served model, which
+// all clients train from, so the candidate of a paused group does not accumulate steps that no client could correct.
+func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *Group) {
+	state := seed.GetState().Aggregator
+	step := privacy.Step{
+		Model:    reader.readVector(group.Vectors[ServedModel]),
+		Velocity: reader.readVector(group.Vectors[velocityVector], make(Values, e.previous.Layout.ParameterCount)),
+	}
+	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
+		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Vectors[ServedModel]), reader.readVector(group.Vectors[formerParentModel])
+	}
+	closedSum, releasedSum := reader.readVector(group.Vectors[aggregator.ClosedSum]), reader.readVector(group.Vectors[ReleasedSum])
+	if reader.err != nil {
+		return
+	}
+	aggregate := e.previous.newAggregator().Release(state, Sums{aggregator.ClosedSum: closedSum})
+	step.DeltaSum, step.Mass, step.MeanMass = aggregate.DeltaSum, aggregate.Mass, state.MeanMass
+	step.UpdateModel()
+	aggregator.AddWindowSum(closedSum, releasedSum)
+	delete(group.Vectors, aggregator.ClosedSum)
+	delete(group.Vectors, formerParentModel)
+	group.Vectors[CandidateModel], group.Vectors[velocityVector], group.Vectors[ReleasedSum] = Values(step.Model), Values(step.Velocity), Values(releasedSum)
+	group.Check.CandidateVersion, state.ReleaseVersion = e.version, e.version
+}

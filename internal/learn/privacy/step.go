@@ -1,0 +1,53 @@
+package privacy
+
+import (
+	"math"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// A mass is a sum of update weights, in deviations of the noise. journal/privacy.md has the measurements behind these constants.
+const (
+	stepSize, momentum = 1.6, 0.8
+	// noiseMass is twice the deviation of an empty group's mass. Steps shrink quadratically below it.
+	noiseMass = 10
+	// dampingPerNoiseNorm times the norm of the noise is added to the mass that divides a sum.
+	dampingPerNoiseNorm = 3
+	// maxParentPull is the share of its distance from the parent's model that an empty group loses in a window.
+	maxParentPull = 0.01
+	// minParentRatio is the least mass of a parent, relative to its child's.
+	minParentRatio = 4
+)
+
+// CanBeParent reports whether a group of parentMass is large enough for one of childMass to follow it. The relation has no cycle.
+func CanBeParent(parentMass, childMass float64) bool {
+	return parentMass >= minParentRatio*max(childMass, noiseMass)
+}
+
+// Step is the change of one group's model at a release. Every field is a function of noisy sums, so it costs no privacy.
+type Step struct {
+	// DeltaSum and Mass are the window's noisy sums, and MeanMass is the mean of Mass over the recent windows.
+	DeltaSum       []float32
+	Mass, MeanMass float64
+	// Model and Velocity are changed in place.
+	Model, Velocity []float32
+	// ParentModel and FormerParentModel are the parent's model after and before its own step, or nil.
+	ParentModel, FormerParentModel []float32
+}
+
+// UpdateModel takes a step with momentum. A group with a parent also copies that group's change, so its own noisy sums
+// have to supply only the difference between the two.
+func (s Step) UpdateModel() {
+	meanMass, damping := max(s.MeanMass, 0), dampingPerNoiseNorm*math.Sqrt(float64(len(s.Model)))
+	confidence := meanMass * meanMass / (meanMass*meanMass + noiseMass*noiseMass)
+	tensor.Scale(momentum, s.Velocity)
+	tensor.Axpy(float32(confidence/(max(s.Mass, meanMass)+damping)), s.DeltaSum, s.Velocity)
+	tensor.Axpy(stepSize, s.Velocity, s.Model)
+	if s.ParentModel == nil {
+		return
+	}
+	pull := float32(maxParentPull * math.Pow(damping/(meanMass+damping), 2))
+	for index, parent := range s.ParentModel {
+		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
+	}
+}
