@@ -22,8 +22,9 @@ func (l limbs) getInteger(index int) int64 {
 }
 
 func (l limbs) addInteger(index int, term int64) {
-	sum := l.getInteger(index) + term
-	l.values[2*index], l.values[2*index+1] = float32(sum>>l.lowBitCount), float32(sum&(1<<l.lowBitCount-1))
+	pair, shift := (*[2]float32)(l.values[2*index:]), l.lowBitCount%64
+	low := int64(pair[1]) + term
+	pair[0], pair[1] = pair[0]+float32(low>>shift), float32(low&(1<<shift-1))
 }
 
 // addToWindowSum adds terms to the window's sum with that name.

@@ -34,6 +34,7 @@ type eventEvidence struct {
 	SeparatedGroup       uint64        `json:"separated_group"`
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
+	RemovedUpdateCount   uint64        `json:"removed_update_count"`
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
 	GroupCount           int           `json:"group_count"`
 	IsForced             bool          `json:"force"`
@@ -105,6 +106,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)
 	case api.EventRestore:
 		action = fmt.Sprintf("restored the backup of version %d", evidence.BackupVersion)
+		if evidence.RemovedUpdateCount > 0 {
+			action += fmt.Sprintf(", without the private task's unreleased updates (%d)", evidence.RemovedUpdateCount)
+		}
 	default:
 		action = fmt.Sprintf("caused an event of type %s", event.Type)
 	}

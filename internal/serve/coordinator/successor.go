@@ -36,6 +36,10 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 	if err != nil {
 		return err
 	}
+	// The inherited groups follow from exact client counts, which have no noise.
+	if former.Privacy != nil || definition.Privacy != nil {
+		return api.NewProblem(api.CodeOperationRejected, "a private task can neither inherit groups nor pass them on; create task %q without a predecessor", c.TaskName)
+	}
 	settings := former.Settings
 	// The clients' hyperparameters belong to a model.
 	settings.ClientConfig, settings.Ended = definition.ClientConfig, false

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -203,8 +204,8 @@ func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, t
 	for _, seed := range b.state.Pool.ListSeeds() {
 		sums[seed.ID] = engine.Sums{}
 	}
+	b.addDeltas(epoch, updates, sums)
 	for index, update := range updates {
-		epoch.AddDelta(sums[update.Group], index, engine.Values(b.pending[index].Delta))
 		epoch.AddSignature(func(seed uint64) engine.Sums { return sums[seed] }, index, b.pending[index].Signature)
 		b.appliedCounts[update.Group]++
 	}
@@ -222,6 +223,34 @@ func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, t
 	b.state = epoch.BuildState(seeds, groups)
 	b.state.ClientCount = uint64(len(b.lastIndexes))
 	return nil
+}
+
+// addDeltas divides the updates of a private task among goroutines, as among nodes. Only its sums do not depend on their order.
+func (b *Backend) addDeltas(epoch *engine.Epoch, updates []grouping.Update, sums map[uint64]engine.Sums) {
+	workerCount := 1
+	if b.state.Privacy != nil {
+		workerCount = runtime.GOMAXPROCS(0)
+	}
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			partialSums := map[uint64]engine.Sums{}
+			for group := range b.state.Groups {
+				partialSums[group] = engine.Sums{}
+			}
+			for index := worker; index < len(updates); index += workerCount {
+				epoch.AddDelta(partialSums[updates[index].Group], index, engine.Values(b.pending[index].Delta))
+			}
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			for group, vectors := range partialSums {
+				for name, values := range vectors {
+					tensor.Axpy(1, values, sums[group].AllocateVector(name, len(values)))
+				}
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func (b *Backend) finishEdits(ctx context.Context, editor *engine.Editor, intents []grouping.Intent) error {
