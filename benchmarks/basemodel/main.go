@@ -23,7 +23,7 @@ import (
 const (
 	secondsPerHour = 3600
 	// maxSmallClientCount is the size up to which a community counts as small.
-	maxSmallClientCount = 50
+	maxSmallClientCount = 100
 )
 
 var (
