@@ -43,7 +43,10 @@ While one disk is full, uploads fail after the other holders have stored them. N
 
 - **A time limit of the last throughput, scaled by target over duration.** In a model with 4 s of fixed cost and 2 ms an update it swung between 0 and 744 a second, with epochs of 39 s.
   The open epoch lasts as long as the sealed one takes, and that one's size is known. Dividing by it holds 340 to 460.
-- **Limiting every epoch by time.** An almost empty epoch of a large model takes 6 s, so each rise in load would be refused. Epochs under 10 s set no limit.
+- **Limiting every epoch by time.** An almost empty epoch of a large model takes 6 s, so each rise in load would be refused. Two epochs under 10 s lift the limit.
+  If one did, a heavy overload would cycle through a stall, a short epoch and no limit.
+- **The better of the last two epochs.** A lost zone prolongs two, to 17 and 22 s on one set of VMs, which were then limited to 447 a second for 15 s. A limit now starts with the third long epoch, or after a stall.
+  Taking the best of three throughout settled more slowly in the model.
 - **A payload lifetime of two periods.** That holds only when epochs follow without a pause. With a 2 s interval it refused half of a load that fitted.
 - **Averaging the capacity.** 7 of 16 runs then had a window with 15 acknowledgments or fewer, just after the nodes failed. The estimate must fall at once, and the mean fragment size must follow `k` within a few records.
 - **Repairing blobs only after two minutes.** It spared the links, but an undetected rollback would have counted as a lost disk for that long. Repairs are rate-limited instead.

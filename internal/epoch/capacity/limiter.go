@@ -51,9 +51,9 @@ type limiter struct {
 	sealTime, progressTime time.Time
 	// period is the time between the last two seals.
 	period time.Duration
-	// These describe the last two publications, the newest first.
+	// These describe the last publications, the newest first.
 	durations   [2]time.Duration
-	throughputs [2]float64
+	throughputs [3]float64
 
 	bucket
 }
@@ -78,7 +78,7 @@ func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPer
 
 func newLimiter(now time.Time) limiter {
 	unlimited := math.Inf(1)
-	return limiter{updateCapacity: unlimited, sealTime: now, progressTime: now, throughputs: [2]float64{unlimited, unlimited}}
+	return limiter{updateCapacity: unlimited, sealTime: now, progressTime: now, throughputs: [3]float64{unlimited}}
 }
 
 func (l *limiter) observeCapacity(updateCount float64) {
@@ -92,8 +92,8 @@ func (l *limiter) observeCapacity(updateCount float64) {
 // observeEpochs takes the ledger's state. One call may report a publication and the next seal.
 func (l *limiter) observeEpochs(now time.Time, version, openEpoch uint64, sealedUpdateCount int) {
 	if version != l.version {
-		l.throughputs = [2]float64{computeThroughput(l.sealedUpdateCount, now.Sub(l.sealTime)), l.throughputs[0]}
 		l.durations = [2]time.Duration{now.Sub(l.sealTime), l.durations[0]}
+		l.throughputs = [3]float64{l.computeThroughput(), l.throughputs[0], l.throughputs[1]}
 		l.version, l.progressTime = version, now
 	}
 	if openEpoch != l.openEpoch {
@@ -103,18 +103,22 @@ func (l *limiter) observeEpochs(now time.Time, version, openEpoch uint64, sealed
 	}
 }
 
-// computeThroughput returns the updates published in a second. It is infinite for a short
-// epoch, whose duration is mostly a fixed cost and so says little about the rate that is possible.
-func computeThroughput(updateCount int, duration time.Duration) float64 {
-	if duration < targetEpochDuration/2 {
+// computeThroughput returns the updates that the last epoch published in a second. It is infinite after two short epochs,
+// whose duration is mostly a fixed cost and so says little about the rate that is possible. One alone may be due to the limit.
+func (l *limiter) computeThroughput() float64 {
+	if max(l.durations[0], l.durations[1]) < targetEpochDuration/2 {
 		return math.Inf(1)
 	}
-	return max(float64(updateCount)/duration.Seconds(), minLimitedUpdateCount/targetEpochDuration.Seconds())
+	return max(float64(l.sealedUpdateCount)/max(l.durations[0], time.Millisecond).Seconds(), minLimitedUpdateCount/targetEpochDuration.Seconds())
 }
 
 func (l *limiter) computeTimeRate() float64 {
+	// The loss of nodes prolongs two epochs: the sealed one is attempted again, and the open one's payloads are rebuilt.
+	if math.IsInf(l.throughputs[2], 1) && l.durations[0] < StallTimeout {
+		return math.Inf(1)
+	}
 	throughput := max(l.throughputs[0], l.throughputs[1])
-	sealedSeconds := float64(l.sealedUpdateCount) / throughput
+	sealedSeconds := min(float64(l.sealedUpdateCount)/throughput, StallTimeout.Seconds())
 	return throughput * targetEpochDuration.Seconds() / sealedSeconds
 }
 

@@ -24,7 +24,7 @@ type loadResult struct {
 }
 
 func (m loadModel) simulateLoad() (result loadResult) {
-	const secondCount, settlingSeconds = 900, 300
+	const secondCount, settlingSeconds = 1500, 900
 	now := time.Unix(0, 0)
 	l, publishTime := newLimiter(now), now
 	l.updateCapacity = m.updateCapacity
@@ -42,7 +42,7 @@ func (m loadModel) simulateLoad() (result loadResult) {
 				publishTime, result.maxEpochSeconds = now.Add(time.Duration(seconds*float64(time.Second))), max(result.maxEpochSeconds, seconds)
 				l.observeEpochs(now, version, version+2, sealedCount)
 			}
-			if l.computeLimit(now, acceptedCount).Pressure <= 1 {
+			if l.computeLimit(now, acceptedCount).Pressure <= 1 && now.Sub(l.sealTime) <= StallTimeout {
 				acceptedCount, openCount, rates[second] = acceptedCount+1, openCount+1, rates[second]+1
 			}
 			result.maxUnpublishedCount = max(result.maxUnpublishedCount, sealedCount+openCount)
@@ -62,15 +62,17 @@ func TestSmallDisksGetASteadyRateThatFits(t *testing.T) {
 
 func TestSlowPublicationGetsASteadyRateAndNoStall(t *testing.T) {
 	// The target duration allows 8,000 updates.
-	result := loadModel{1000, math.Inf(1), func(_ uint64, updateCount int) float64 { return 4 + 0.002*float64(updateCount) }}.simulateLoad()
-	if result.minRate < 340 || result.maxRate > 460 || result.maxEpochSeconds > StallTimeout.Seconds() {
-		t.Errorf("got %+v, expected about 400 updates in every second", result)
+	for _, offeredPerSecond := range []int{600, 1000, 3000} {
+		result := loadModel{offeredPerSecond, math.Inf(1), func(_ uint64, updateCount int) float64 { return 4 + 0.002*float64(updateCount) }}.simulateLoad()
+		if result.minRate < 340 || result.maxRate > 460 || result.maxEpochSeconds > StallTimeout.Seconds() {
+			t.Errorf("got %+v for %d offered, expected about 400 updates in every second", result, offeredPerSecond)
+		}
 	}
 }
 
-func TestOneSlowEpochRefusesNothing(t *testing.T) {
+func TestTwoSlowEpochsRefuseNothing(t *testing.T) {
 	result := loadModel{1000, 80_000, func(epoch uint64, _ int) float64 {
-		if epoch%20 == 0 {
+		if epoch%20 < 2 {
 			return 28
 		}
 		return 8
