@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -49,6 +50,8 @@ type Assignment struct {
 	Ticket string
 	// LastSequence is the sequence number of the client's last accepted update, or 0.
 	LastSequence uint64
+	// NextUploadDelay is positive if a private task would refuse an upload now. It is the time until the client's next round.
+	NextUploadDelay time.Duration
 	// ClientConfig is the operator's current client_config.
 	ClientConfig json.RawMessage
 
@@ -148,6 +151,7 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	if err := c.cluster.refreshTask(ctx, settingsVersion, c.options.Token); err != nil {
 		return nil, nil, fmt.Errorf("refresh client_config: %w", err)
 	}
+	assignment.NextUploadDelay = parseRetryAfter(header.Get(api.HeaderNextUpload))
 	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), c.cluster.task.Load().ClientConfig
 	return assignment, header, nil
 }

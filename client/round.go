@@ -37,7 +37,8 @@ const (
 // Round is the result of RunRound.
 type Round struct {
 	Assignment *Assignment
-	Receipt    api.Receipt
+	// Receipt is zero if the round skipped its upload because of Assignment.NextUploadDelay.
+	Receipt api.Receipt
 	// Best is the model to use on the device: the served one, unless Evaluate shows that its
 	// fine-tuned copy or Trainer.LocalModel is better. It must not be modified.
 	Best       Parameters
@@ -72,7 +73,9 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 			return nil, err
 		}
 	}
-	round.Receipt, err = c.Upload(ctx, assignment, update)
+	if assignment.NextUploadDelay == 0 {
+		round.Receipt, err = c.Upload(ctx, assignment, update)
+	}
 	return round, err
 }
 

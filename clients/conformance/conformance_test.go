@@ -32,6 +32,7 @@ var suites = map[string]struct {
 	"small_model": {nodeCount: 1, rowCount: 16, scenarios: map[string]scenario{
 		"delta":                 checkDelta,
 		"named_task":            checkNamedTask,
+		"private_task":          checkPrivateTask,
 		"locale":                checkLocale,
 		"late_evaluation":       checkEvaluationAfterUpload,
 		"unknown_outcome":       checkUnknownOutcome,

@@ -12,7 +12,10 @@
 //	evaluate NAN_INDEX  "training VALUE"; it checks in with an evaluate function that returns the first value of
 //	                    "w", or NaN in the call with that index. VALUE is that of the training model
 //	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each value of the training model, in place
+//	round               "round SEQUENCE SECONDS"; the library's round uploads a zero delta. SEQUENCE is 0 without
+//	                    a receipt, and SECONDS is the delay until the next upload
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
-// A failed command answers "error MESSAGE". The client is created by the first command, with the locale de-CH.
+// A failed command answers "error MESSAGE", or "deferred SECONDS" if its refusal has such a delay.
+// The client is created by the first command, with the locale de-CH.
 package conformance

@@ -60,3 +60,16 @@ func TestNewBaseModelCommands(t *testing.T) {
 	c.requireOutput("default ended", "task", "list")
 	c.requireOutput("v2 in transition", "task", "list")
 }
+
+func TestPrivateTaskCommands(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	create := []any{"task", "create", writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1)))}
+	c.requireFailure("privacy.clip_norm is 0", append(create, "--privacy-epsilon", "1")...)
+	c.requireFailure("privacy.epsilon is -1", append(create, "--privacy-clip-norm", "1", "--privacy-epsilon", "-1")...)
+	c.requireFailure("cannot average the running statistic", append(create, "--privacy-clip-norm", "1", "--statistic", newWeight(1).name+"=mean")...)
+	c.requireOutput("differential, epsilon 3.3 in 30 days", append(create, "--privacy-clip-norm", "0.5")...)
+	c.requireFailure("another task name", create...)
+	c.requireFailure("another task name", append(create, "--privacy-clip-norm", "0.5", "--privacy-epsilon", "4")...)
+	c.requireOutput("Spent epsilon 0.268 up to window 1", "status")
+}

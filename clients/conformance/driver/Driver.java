@@ -1,8 +1,13 @@
 import acfl.Assignment;
 import acfl.Client;
 import acfl.Encoding;
+import acfl.Learner;
 import acfl.Options;
+import acfl.Receipt;
 import acfl.Reference;
+import acfl.RefusedException;
+import acfl.RoundResult;
+import acfl.Tensor;
 import acfl.Update;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +27,30 @@ final class Driver {
   private static Client client;
   private static Assignment assignment;
 
+  private static final class ConstantLearner implements Learner {
+    private Map<String, float[]> parameters;
+
+    @Override
+    public void loadParameters(Map<String, float[]> parameters, Map<String, Tensor> frozen) {
+      this.parameters = parameters;
+    }
+
+    @Override
+    public Map<String, float[]> exportParameters() {
+      return parameters;
+    }
+
+    @Override
+    public Map<String, float[]> computeGradient() {
+      return parameters;
+    }
+
+    @Override
+    public int trainModel(Object clientConfig) {
+      return 1;
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
       String[] words = lines.nextLine().split(" ");
@@ -31,7 +60,11 @@ final class Driver {
         }
         System.out.println(runCommand(words));
       } catch (IOException | IllegalArgumentException | IllegalStateException error) {
-        System.out.println("error " + error.toString().replace('\n', ' '));
+        if (error instanceof RefusedException refusal && !refusal.getNextUploadDelay().isZero()) {
+          System.out.println("deferred " + refusal.getNextUploadDelay().toSeconds());
+        } else {
+          System.out.println("error " + error.toString().replace('\n', ' '));
+        }
       }
     }
   }
@@ -78,6 +111,11 @@ final class Driver {
               reference.computeSignature(reference.copyParameters()),
               model -> callsBeforeNan.getAndDecrement() == 0 ? Double.NaN : model.get("w")[0]);
       return "training " + assignment.copyTrainingParameters().get("w")[0];
+    }
+    if (words[0].equals("round")) {
+      RoundResult result = client.runRound(new ConstantLearner());
+      long sequence = result.receipt().map(Receipt::sequence).orElse(0L);
+      return "round " + sequence + " " + result.assignment().getNextUploadDelay().toSeconds();
     }
     if (words[0].equals("resume")) {
       return client.resumeUpload().map(receipt -> "receipt " + receipt.sequence()).orElse("empty");

@@ -11,6 +11,14 @@ import numpy as np
 import acfl
 
 
+class ConstantLearner(acfl.Learner):
+    def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature:
+        return reference.compute_signature(reference.parameters)
+
+    def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
+        return parameters, 1
+
+
 class Driver:
     assignment: acfl.Assignment
 
@@ -52,6 +60,10 @@ class Driver:
             self.assignment = self.client.check_in(signature)
             magnitude_sum = np.abs(self.assignment.parameters["w"]).sum(dtype=np.float64)
             return f"model {self.assignment.version} {magnitude_sum}"
+        if name == "round":
+            result = acfl.run_round(self.client, ConstantLearner())
+            sequence = result.receipt.sequence if result.receipt else 0
+            return f"round {sequence} {result.next_upload_seconds}"
         if name == "resume":
             receipt = self.client.resume_upload()
         else:
@@ -68,4 +80,5 @@ if __name__ == "__main__":
         try:
             print(driver.run_command(*line.split()), flush=True)
         except (acfl.AcflError, ValueError) as error:
-            print(f"error {error!r}", flush=True)
+            seconds = error.next_upload_seconds if isinstance(error, acfl.RefusedError) else 0
+            print(f"deferred {seconds}" if seconds else f"error {error!r}", flush=True)

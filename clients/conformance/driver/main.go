@@ -5,6 +5,8 @@ import (
 	"bufio"
 	"context"
 	"crypto/x509"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -28,7 +30,9 @@ func main() {
 	var d driver
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		reply, err := d.runCommand(context.Background(), lines.Text())
-		if err != nil {
+		if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.NextUploadSeconds > 0 {
+			reply = fmt.Sprint("deferred ", problem.NextUploadSeconds)
+		} else if err != nil {
 			reply = fmt.Sprintf("error %q", err)
 		}
 		fmt.Println(reply)
@@ -85,6 +89,15 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			sum += math.Abs(float64(value))
 		}
 		return fmt.Sprint("model ", d.assignment.Version, sum), nil
+	case "round":
+		round, err := d.device.RunRound(ctx, client.Trainer{
+			ComputeGradient: func(reference client.Parameters) (client.Parameters, error) { return reference, nil },
+			Train:           func(client.Parameters, json.RawMessage) (int, error) { return 1, nil },
+		})
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprint("round ", round.Receipt.Sequence, round.Assignment.NextUploadDelay.Seconds()), nil
 	case "resume":
 		receipt, err := d.device.Resume(ctx)
 		if receipt == nil {

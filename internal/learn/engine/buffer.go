@@ -105,7 +105,7 @@ func (s *State) describeMissingClients(id uint64) string {
 		return ""
 	}
 	return fmt.Sprintf("%d updates stay unreleased, because their client count is %d and min_release_clients is %d. ",
-		state.Buffer.UpdateCount, len(state.Buffer.Slots), s.Pool.GetConfig().MinReleaseClients)
+		state.Buffer.UpdateCount, state.Buffer.CountContributors(), s.Pool.GetConfig().MinReleaseClients)
 }
 
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.

@@ -50,6 +50,7 @@ var (
 type fakeNode struct {
 	isOverloaded atomic.Bool
 	groups       api.GroupList
+	privacy      *api.PrivacyStatus
 	uploadTiming prometheus.Observer
 }
 
@@ -72,7 +73,9 @@ func (n *fakeNode) startServer(t *testing.T) string {
 			metrics.ServeHTTP(w, r)
 			return
 		case r.URL.Path == "/v1/status":
-			reply = testStatus
+			status := testStatus
+			status.Privacy = n.privacy
+			reply = status
 		case n.isOverloaded.Load():
 			refusals.Add(100)
 			reply = api.NewProblem(api.CodeOverloaded, "node 1 is overloaded")
@@ -139,6 +142,12 @@ func TestPageShowsReleaseStatesAndLocales(t *testing.T) {
 	p.waitForMatch("#group-state", "de-CH 80% · it 15%$")
 	p.waitForTexts("#release p", "Held: "+markup, "Last trial, at version 40: worse. The candidate changed the held-out loss of 12 clients by 1.25 ± 0.03.")
 	p.expectReadableLayout()
+}
+
+func TestPageShowsTheSpentEpsilon(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{groups: testGroups, privacy: &api.PrivacyStatus{PrivacyOptions: api.PrivacyOptions{Epsilon: 3.3}, Window: 7, SpentEpsilon: 0.731}}
+	openPage(t, node.startServer(t)).waitForMatch("#tiles > :last-child", `Differential privacy\s*ε 0\.74 spent\s*at most 3\.3 in 30 days; window 7`)
 }
 
 func TestHandlerServesOnlyItsAssets(t *testing.T) {

@@ -80,7 +80,8 @@ func TestCanaryAuditMatchesTheSpentEpsilon(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			audit.noiseDivisor, audit.updatesPerWindow = factors[0], factors[1]
 			runWithPrivateCluster(t, 1, audit.parameterCount, options, func(c *testCluster) {
-				correlation, status := audit.measureCorrelation(c), c.getCoordinator(1).GetStatus().Privacy
+				// Node 2 has served the last release, so its decoded state is not one with planted noise.
+				correlation, status := audit.measureCorrelation(c), c.getCoordinator(2).GetStatus().Privacy
 				// The status includes the open window, which has no update yet.
 				limit := math.Sqrt(2 * privacy.ComputeRho(status.SpentEpsilon) * float64(status.Window-1) / float64(status.Window))
 				tolerance := 5 / math.Sqrt(float64(audit.canaryCount))

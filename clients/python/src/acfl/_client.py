@@ -54,12 +54,15 @@ class Assignment(Model):
 
     Attributes:
         ticket: None if the check-in had no signature.
+        next_upload_seconds: Positive if a private task would refuse an upload now. It is the time
+            until the client's next round.
         served_loss: The served model's held-out loss, or None if the check-in did not measure it.
     """
 
     ticket: str | None = field(repr=False)
     signature: Signature | None = field(repr=False)
     last_sequence: int
+    next_upload_seconds: int
     task: Task = field(repr=False)
     _base_parameters: Parameters = field(repr=False)
     _training_path: str | None = field(repr=False)
@@ -190,6 +193,7 @@ class Client:
                 ticket=reply.headers.get("Acfl-Ticket") or None,
                 signature=signature,
                 last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
+                next_upload_seconds=int(reply.headers.get("Acfl-Next-Upload", 0)),
                 task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
                 _base_parameters=base,
                 _training_path=training_path,

@@ -243,7 +243,9 @@ def _check_status(reply: httpx.Response, request_body: bytes | None) -> None:
             raise RefusedError(status, code, detail)
         raise _RetryableReplyError(reply, f"HTTP {status} {excerpt!r}", is_outcome_unknown=True)
     problem = reply.json()
-    refusal = RefusedError(status, problem["code"], problem["detail"])
+    refusal = RefusedError(
+        status, problem["code"], problem["detail"], problem.get("next_upload_s", 0)
+    )
     is_truncated_in_transit = refusal.code == "truncated_body" and not is_truncated(
         request_body or b""
     )

@@ -6,10 +6,15 @@ class AcflError(Exception):
 
 
 class RefusedError(AcflError):
-    """The cluster or a proxy refused a request, and would refuse an unchanged retry."""
+    """The cluster or a proxy refused a request, and would refuse an unchanged retry.
 
-    def __init__(self, status: int, code: str, detail: str) -> None:
+    Attributes:
+        next_upload_seconds: With the code window_exhausted, the time until the next round.
+    """
+
+    def __init__(self, status: int, code: str, detail: str, next_upload_seconds: int = 0) -> None:
         super().__init__(status, code, detail)
+        self.next_upload_seconds = next_upload_seconds
         self.status = status
         self.code = code
         self.detail = detail

@@ -28,11 +28,13 @@ class RoundResult:
     Attributes:
         group: The group that served the client.
         version: The version of the served model.
-        receipt: The acknowledgment, or None if the client has no data.
+        receipt: The acknowledgment, or None if the client has no data or skipped its upload.
         losses: The held-out loss of the "served" model, of that model "fine_tuned" on the device,
             and of the initial model trained on "local" data alone. Empty without held-out data.
         best_source: The model with the lowest held-out loss, or "served" without held-out data.
         parameters: The tensors of that model.
+        next_upload_seconds: Positive if a private task takes no further update in this window, so
+            the round skipped its upload. It is the time until the next round.
     """
 
     group: int
@@ -41,6 +43,7 @@ class RoundResult:
     losses: dict[ModelSource, float]
     best_source: ModelSource
     parameters: Parameters = field(repr=False)
+    next_upload_seconds: int = 0
 
 
 @disable_autocast_cache()
@@ -83,13 +86,14 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             for source in ("fine_tuned", "local"):
                 if (loss := evaluate_copy(learner, models[source], config)) is not None:
                     losses[source] = loss
-        receipt = receipt or client.upload(
-            assignment,
-            models["fine_tuned"],
-            example_count,
-            served_loss=served_loss,
-            local_loss=losses.get("local"),
-        )
+        if receipt is None and not assignment.next_upload_seconds:
+            receipt = client.upload(
+                assignment,
+                models["fine_tuned"],
+                example_count,
+                served_loss=served_loss,
+                local_loss=losses.get("local"),
+            )
         if local_names:
             client.save_local_tensors({name: models["fine_tuned"][name] for name in local_names})
 
@@ -97,7 +101,13 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
     best_source: ModelSource = min(finite_sources, key=losses.__getitem__, default="served")
     learner.load_model(copy_parameters(models[best_source]))
     return RoundResult(
-        assignment.group, assignment.version, receipt, losses, best_source, models[best_source]
+        assignment.group,
+        assignment.version,
+        receipt,
+        losses,
+        best_source,
+        models[best_source],
+        assignment.next_upload_seconds,
     )
 
 

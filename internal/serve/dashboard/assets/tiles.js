@@ -11,7 +11,7 @@ export function renderTiles(readings) {
   const series = readings.map((_, index) => computeFigures(readings.slice(Math.max(0, index - WINDOW_LENGTH), index + 1)));
   const { status, metrics } = readings.at(-1);
   const formatRate = (rate) => `${formatNumber(rate, { maximumFractionDigits: rate < 10 ? 1 : 0 })} /s`;
-  setChildren("tiles", [
+  const tiles = [
     ["Groups", "groupCount", formatNumber, `${formatNumber(status.event_count)} events`],
     ["Clients", "clientCount", formatNumber, "have uploaded an update"],
     ["Throughput", "throughput", formatRate, `${formatNumber(status.applied_update_count)} updates applied`],
@@ -19,7 +19,13 @@ export function renderTiles(readings) {
     ["Backlog", "backlog", formatNumber, `publication delay ${formatDuration(metrics.publicationDelay)}`],
     ["Refused clients", "refusalRate", formatRate, "429 and 503, this node"],
   ].map(([label, key, format, note]) =>
-    createTile(label, format(series.at(-1)[key]), note, createSparkline(series.map((figures) => figures[key]).filter(Number.isFinite)))));
+    createTile(label, format(series.at(-1)[key]), note, createSparkline(series.map((figures) => figures[key]).filter(Number.isFinite))));
+  setChildren("tiles", status.privacy ? [...tiles, createPrivacyTile(status.privacy)] : tiles);
+}
+
+function createPrivacyTile({ spent_epsilon, epsilon, window }) {
+  const spent = formatNumber(spent_epsilon, { maximumFractionDigits: 2, roundingMode: "ceil" });
+  return createTile("Differential privacy", `ε ${spent} spent`, `at most ${epsilon} in 30 days; window ${formatNumber(window)}`);
 }
 
 function computeRate(readings, getCount) {

@@ -1,5 +1,6 @@
 package acfl;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -7,14 +8,23 @@ import java.util.function.ToDoubleFunction;
 /** The immutable result of a check-in: a group's model, and the permission to upload an update. */
 public final class Assignment {
   /** The reply's headers. ticket is empty if the check-in had no signature. */
-  record Headers(long group, long version, String ticket, long lastSequence, long settingsVersion) {
+  record Headers(
+      long group,
+      long version,
+      String ticket,
+      long lastSequence,
+      long settingsVersion,
+      long nextUploadSeconds) {
     static Headers parseReply(Exchange reply) throws InvalidDataException {
       return new Headers(
           reply.parseIntegerHeader("Acfl-Group"),
           reply.parseIntegerHeader("Acfl-Version"),
           reply.getHeader("Acfl-Ticket"),
           reply.parseIntegerHeader("Acfl-Last-Sequence"),
-          reply.parseIntegerHeader("Acfl-Settings-Version"));
+          reply.parseIntegerHeader("Acfl-Settings-Version"),
+          reply.getHeader("Acfl-Next-Upload").isEmpty()
+              ? 0
+              : reply.parseIntegerHeader("Acfl-Next-Upload"));
     }
   }
 
@@ -56,6 +66,11 @@ public final class Assignment {
   /** Returns the model's version, which never falls from one check-in to the next. */
   public long getVersion() {
     return headers.version;
+  }
+
+  /** Returns zero, or the time until the next round if a private task would refuse an upload. */
+  public Duration getNextUploadDelay() {
+    return Duration.ofSeconds(headers.nextUploadSeconds);
   }
 
   /** Returns the task, with the clientConfig that was current at the check-in. */

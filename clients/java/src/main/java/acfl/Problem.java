@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A reply other than 2xx, and the rules for it. code is empty for a proxy's transient error. */
-record Problem(int status, String code, String detail) {
+record Problem(int status, String code, String detail, long nextUploadSeconds) {
   static final String TASK_MISMATCH = "task_mismatch";
   static final String PROXY_REFUSED = "proxy_refused";
 
@@ -16,13 +16,20 @@ record Problem(int status, String code, String detail) {
   private static final List<Integer> PROXY_REFUSAL_STATUSES =
       Arrays.asList(403, 405, 407, 411, 414, 415, 431, 501, 505);
 
+  Problem(int status, String code, String detail) {
+    this(status, code, detail, 0);
+  }
+
   static Problem readReply(Exchange reply) {
     int status = reply.getStatus();
     try {
       JsonObject json = Json.parseObject(reply.readBody());
       if (json.getField("status", Long.class) == status) {
         return new Problem(
-            status, json.getField("code", String.class), json.getField("detail", String.class));
+            status,
+            json.getField("code", String.class),
+            json.getField("detail", String.class),
+            json.hasField("next_upload_s") ? json.getField("next_upload_s", Long.class) : 0);
       }
     } catch (IOException error) {
       Client.LOGGER.fine("the reply with status " + status + " is not a node's: " + error);

@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.IOException;
+import java.time.Duration;
 
 /** The cluster or a proxy refused a request, and would refuse an unchanged retry. */
 public final class RefusedException extends IOException {
@@ -8,11 +9,13 @@ public final class RefusedException extends IOException {
 
   private final int status;
   private final String code;
+  private final Duration nextUploadDelay;
 
   RefusedException(Problem problem) {
     super(problem.toString());
     status = problem.status();
     code = problem.code();
+    nextUploadDelay = Duration.ofSeconds(problem.nextUploadSeconds());
   }
 
   /** Returns the HTTP status. */
@@ -23,5 +26,10 @@ public final class RefusedException extends IOException {
   /** Returns an error code of the HTTP API, or "proxy_refused". */
   public String getCode() {
     return code;
+  }
+
+  /** Returns the time until the next round for the code "window_exhausted", and otherwise zero. */
+  public Duration getNextUploadDelay() {
+    return nextUploadDelay;
   }
 }

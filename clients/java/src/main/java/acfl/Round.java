@@ -34,7 +34,7 @@ final class Round {
     bestParameters = assignment.parameters;
     if (assignment.signature != null) {
       Update update = trainModels(assignment);
-      if (!receipt.isPresent()) {
+      if (!receipt.isPresent() && assignment.getNextUploadDelay().isZero()) {
         receipt = Optional.of(client.uploadUpdate(assignment, update));
       }
     }

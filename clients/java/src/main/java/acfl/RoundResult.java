@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * The outcome of {@link Client#runRound}.
  *
- * @param receipt empty if the device has no data
+ * @param receipt empty if the device has no data, or the round skipped its upload because of {@link
+ *     Assignment#getNextUploadDelay}
  * @param losses the held-out loss of each model; empty without held-out data
  * @param bestSource the model that the learner now holds: the one with the lowest held-out loss, or
  *     the served one
