@@ -57,7 +57,19 @@ With training, `split_benefit=10, merge_benefit=3` gives 126 groups, 5 recovered
 A tail of a topic has `D` of 2.5 to 3.3 once it has a hundred clients, and up to 4.9 while it has twenty. A dialect's rises to 5 or 6. That is why a split waits for later clients.
 
 Component starts are only a fallback. As the only broad starts they lowered Norwegian's adjusted Rand index from 0.61 to 0.52, as a mean of four orders. That of 0.2.0 is 0.56.
-Scored by a smoothed unigram model for each group, all these partitions have 88 to 95% of the true regions' gain, so the partition is not what limits that benchmark.
+Scored by a smoothed unigram model for each group, all these partitions have 88 to 95% of the true regions' gain, but that proxy hardly distinguishes partitions whose trained losses differ.
+
+## With training
+
+[algorithm.md](../docs/algorithm.md#results) has the three runs. They used a build without the simulator's signature cache, to fit in 32 GB.
+On seed 11, in process, 0.2.0 had 80 groups after 23 minutes, 155 splits and 90 merges; that run was stopped there.
+The 30th group of the run with 2 million clients was split off in minute 36, and is no community's main group.
+
+Every missed dialect reports at half the rate. In replays of seed 11, its two such dialects were never candidates in 15 minutes (0 of 4 in two orders); at the full rate, all 8 had groups after 9 minutes.
+With a third of the sample for outliers instead of an eighth, 2 of 4 were candidates by then, and had groups by minute 25. That is now the default, but the runs with training predate it.
+Pending splits from 4 clients and a benefit of 13 gave groups to 1 of 4, and both changes together to 2 of 4, so that was left out.
+
+On the cluster, two ordinary dialects of the largest community took 21 and 33 minutes, against 2 to 8 in replays. The cause is not known.
 
 ## What failed
 
@@ -72,9 +84,9 @@ Scored by a smoothed unigram model for each group, all these partitions have 88 
 ## Measured losses
 
 A child starts with its parent's model, so its measured gain starts at 0, and a small group's stays low for days. A measurement therefore vetoes a merge at any age, but causes one only in a trained group.
-Signatures would propose the same split again, so the leader remembers it. Unit tests cover these rules. No workload here has a group that only a measurement removes.
+Signatures would propose the same split again, so the leader remembers it. Unit tests cover these rules. No run was checked for a merge that only a measurement caused.
 
 ## Mechanisms
 
-Each of 64 mechanisms was disabled in turn, and 38 left the package's own tests passing. The starts from the latest arrivals and from a hard bisection, and a spare's own separation threshold, were deleted.
+Each of 65 mechanisms was disabled in turn, and 38 left the package's own tests passing. The starts from the latest arrivals and from a hard bisection, and a spare's own separation threshold, were deleted.
 Without the first, Galician had its group after 12 and 14 clients; with it, after 12 and 17. Each of the others now has a test.

@@ -16,7 +16,7 @@ const (
 	maxCohortElements = 8 << 20
 	maxCohortClients  = 2048
 	// outlierDivisor is the ratio of a full sample to the outliers that it retains.
-	outlierDivisor = 8
+	outlierDivisor = 3
 	// bucketsPerOctave is the resolution at which example counts are alike.
 	bucketsPerOctave = 8
 	// runningMeanMemory is the number of reports that a mean distance and the eviction rate average.
