@@ -152,9 +152,14 @@ func (a *Admin) ReplaceMember(ctx context.Context, member api.Member) error {
 	return a.sendJSONOnce(ctx, http.MethodPut, formatMemberPath(member.NodeID), member, nil)
 }
 
-// RemoveMember removes a node.
-func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) error {
-	return a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""), nil)
+// RemoveMember removes a node. That node refuses the request, so the endpoints must include another one.
+func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) (err error) {
+	for range a.sender.pool.endpoints {
+		if err = a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""), nil); !HasCode(err, api.CodeUnavailable) {
+			break
+		}
+	}
+	return err
 }
 
 // BlockClient makes the cluster refuse the client's check-ins and uploads, in every task.

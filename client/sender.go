@@ -174,7 +174,11 @@ func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error 
 	if err == nil {
 		err = s.sendTo(node, r, outgoing)
 	}
-	s.pool.releaseEndpoint(node, err == nil, 0)
+	var downTime time.Duration
+	if HasCode(err, api.CodeUnavailable) {
+		downTime = minDownTime
+	}
+	s.pool.releaseEndpoint(node, err == nil, downTime)
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 	}

@@ -72,3 +72,9 @@ Turning a whole copy into a fragment locally would cost no traffic. It was not b
 - The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies.
 - Merges and splits have no reserve. The reviewer's are dropped if their blobs cannot be stored; an operator's are repeated.
 - A seed that changes its owner between attempts, or whose owner restarts, is stepped again and leaves a second set of blobs.
+
+## Membership changes on full disks
+
+Each attempt to promote or remove a node publishes two epochs before it fetches blobs, and was repeated after 100 ms. On 330 MiB disks that had no room for those blobs,
+an addition and a removal published 3,000 epochs in 140 s. Their log filled two disks, and the cluster lost its quorum.
+The delay is now half the time since the first attempt, up to 10 s. The ledger alone took up to 327 MiB in that run, so a disk below the formula's 0.5 GB can still fill with it.

@@ -27,7 +27,7 @@ func (p *promoter) runPromotion() {
 			p.alarms.reportAlarm(promotionAlarm, fmt.Sprintf("not yet a voter: %v", err))
 		}
 		if err != nil {
-			syncutil.Sleep(p.ctx, heartbeatInterval)
+			syncutil.Sleep(p.ctx, computeRetryDelay(startTime))
 		}
 	}
 	p.alarms.reportAlarm(promotionAlarm, "")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,18 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
+const (
+	// A membership change is retried after 1/retryDelayDivisor of the time for which it has failed, up to maxRetryDelay.
+	retryDelayDivisor = 2
+	maxRetryDelay     = 10 * time.Second
+)
+
 var errNotLeader = errors.New("this node is not the leader")
+
+// computeRetryDelay backs off, because PrepareToVote and PrepareToReconfigure write to every node's disk in each attempt.
+func computeRetryDelay(startTime time.Time) time.Duration {
+	return min(max(heartbeatInterval, time.Since(startTime)/retryDelayDivisor), maxRetryDelay)
+}
 
 // AddMember registers a node. That node starts with an empty directory,
 // catches up as a learner and becomes a voter by itself. Repeating the call
@@ -25,7 +37,8 @@ func (r *Replica) AddMember(ctx context.Context, nodeID uint64, peerAddress stri
 }
 
 // RemoveMember removes a node, unless the reachable voters that remain would
-// not be a majority.
+// not be a majority. A node that removes itself loses its connections, and so
+// cannot wait for the PrepareToReconfigure that follows the change.
 func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if err := r.WaitForRead(ctx); err != nil {
 		return err
@@ -45,7 +58,7 @@ func (r *Replica) ReplaceMember(ctx context.Context, nodeID uint64, peerAddress 
 
 // changeMembership retries request until the leader fulfils or rejects it.
 func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequest) error {
-	for {
+	for startTime := time.Now(); ; {
 		s, err := r.getSession()
 		if errors.Is(err, errRemoved) && request.Type == wire.ChangeRequest_REMOVE && request.NodeId == r.options.NodeID {
 			return nil
@@ -59,7 +72,7 @@ func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequ
 		} else if err == nil || errors.Is(err, ErrRejected) {
 			return err
 		}
-		if !syncutil.Sleep(ctx, heartbeatInterval) {
+		if !syncutil.Sleep(ctx, computeRetryDelay(startTime)) {
 			return fmt.Errorf("%w (last attempt: %w)", ctx.Err(), err)
 		}
 	}

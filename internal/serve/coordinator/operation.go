@@ -169,8 +169,12 @@ func (c *Coordinator) ReplaceMember(ctx context.Context, member api.Member) erro
 	})
 }
 
-// RemoveMember removes a node permanently.
+// RemoveMember removes another node permanently, and returns once no data depends on its disk.
+// A removed node cannot learn when that is, so it refers the caller to another node.
 func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
+	if nodeID == c.NodeID && len(c.Ledger.GetView().Control.Voters) > 1 {
+		return api.NewProblem(api.CodeUnavailable, "node %d cannot remove itself; send the request to another node", nodeID)
+	}
 	return c.changeMembers(ctx, func(ctx context.Context) error { return c.Ledger.Replica.RemoveMember(ctx, nodeID) })
 }
 

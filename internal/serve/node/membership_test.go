@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestNodeRefusesToRemoveItself(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.expectCode(c.getCoordinator(3).RemoveMember(c.ctx, 3), api.CodeUnavailable)
+		require.NoError(c, c.getCoordinator(1).RemoveMember(c.ctx, 3))
+	})
+}
+
+// Each attempt publishes two epochs before it fetches the blobs.
+func TestFailingMembershipChangesPublishFewEpochs(t *testing.T) {
+	const duration, maxEpochCount = time.Minute, 50
+	changes := map[string]func(c *smallDiskCluster, leader, failing, other uint64){
+		"promotion": func(c *smallDiskCluster, _, failing, _ uint64) {
+			c.stopNode(failing)
+			options := c.options[failing]
+			options.Registerer = nil
+			c.options[failing] = options
+			require.NoError(c, options.FS.RemoveAll(options.DataDirectory))
+			c.startNode(failing)
+			time.Sleep(duration)
+			c.expectCode(c.nodes[failing].CheckReady(), api.CodeUnavailable)
+		},
+		"removal": func(c *smallDiskCluster, leader, _, other uint64) {
+			c.stopNode(other)
+			ctx, cancel := context.WithTimeout(c.ctx, duration)
+			defer cancel()
+			require.ErrorContains(c, c.getCoordinator(leader).RemoveMember(ctx, other), "no majority holds every blob")
+		},
+	}
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			runWithSmallDisks(t, func(c *smallDiskCluster) {
+				leader, failing, other := c.listNodes()
+				c.areBlobsFailing[failing].Store(true)
+				c.contributeUpdate(leader, 0, 0)
+				c.flushEpoch(leader)
+				version := c.getCoordinator(leader).GetStatus().Version
+				change(c, leader, failing, other)
+				if epochCount := c.getCoordinator(leader).GetStatus().Version - version; epochCount > maxEpochCount {
+					c.Errorf("%d epochs were published in %s, expected at most %d", epochCount, duration, maxEpochCount)
+				}
+			})
+		})
+	}
+}
