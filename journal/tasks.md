@@ -66,3 +66,8 @@ The first attempt of seed 3 failed to create a task, for the first reason below.
 - A leader that could not open a task's directory stalled that task indefinitely. It now gives up the leadership.
 - A deletion sent to the base path of the same task cancelled its own request, and sometimes answered 404 after it had succeeded.
 - The transport had one pacing period. A task with 2 s epochs would have reset it before a large task's rate could start to rise, so each task has its own.
+- A task of 1.4 million parameters on 1.5 GB disks reserved 2.8 GB, and the default task fell from 30 acknowledgments a second to none. A task whose reserve does not fit is now suspended, and the default task kept its rate.
+  Refusing the creation would not cover a task that outgrows the disks later. A task that only just fits still leaves every task a small pool.
+- If no node could open a task, the leadership moved every 5 s. The leader now resigns only if a majority has opened the tasks.
+- A node whose disk was too full for its ledger never learned of the deletion that would have freed it. It now asks its peers for their task lists.
+- Restoring the default task dropped the blocks that covered later tasks.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
@@ -43,6 +44,11 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 	if err := l.checkGeneration(create.Generation); err != nil {
 		return err
 	}
+	if formatVersion >= Format3 {
+		if err := l.copyBlocks(store, namespace); err != nil {
+			return err
+		}
+	}
 	// The other namespaces hold the records of restores that neither finished nor were aborted.
 	// They also hold the samples of aborted restores: a command of version 1 must have the same writes on every release.
 	prefixes := namespacedPrefixes
@@ -59,6 +65,22 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 	l.invalidateObservations()
 	l.installCatalog(store, create.Catalog, create.Events)
 	return l.loadLineage(store)
+}
+
+// copyBlocks blocks in namespace the clients that were blocked while the ledger had no task.
+func (l *Ledger) copyBlocks(store kv.Store, namespace uint32) (err error) {
+	scanErr := l.view.ScanClients(store, func(entry *ledgerpb.ClientEntry) bool {
+		if !entry.Client.Blocked {
+			return true
+		}
+		client := &ledgerpb.Client{}
+		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err == nil {
+			client.Blocked = true
+			writeClient(store, namespace, entry.Key, client)
+		}
+		return err == nil
+	})
+	return errors.Join(scanErr, err)
 }
 
 func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {

@@ -22,8 +22,12 @@ const (
 //
 // The space that no task needs for its ledger and its blobs is the payload pool, of which each task has an equal share.
 // A task's payloads leave free what every task needs to publish, and the unused part of the other tasks' shares.
+//
+// A task is suspended while it has nothing to publish, and its reserve does not fit beside those of the older tasks.
+// It cannot store a payload then, so the others leave nothing free for it.
 type Disk struct {
-	mutex     sync.RWMutex
+	mutex sync.RWMutex
+	// reserves has the oldest task first.
 	reserves  []*Reserve
 	poolBytes atomic.Int64
 }
@@ -50,6 +54,7 @@ func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
 type Reserve struct {
 	disk                                      *Disk
 	clientTableBytes, blobBytes, payloadBytes atomic.Int64
+	isSuspended                               atomic.Bool
 }
 
 // Release returns the task's space to the other tasks.
@@ -59,26 +64,35 @@ func (r *Reserve) Release() {
 	r.disk.reserves = slices.DeleteFunc(r.disk.reserves, func(other *Reserve) bool { return other == r })
 }
 
-// GetLedgerBytes returns what blobs leave free. A task that is being created or restored
+// GetLedgerBytes returns what blobs leave free. A task that is suspended, or being created or restored,
 // has no acknowledged update to publish, so its blobs also leave free what the other tasks need.
 func (r *Reserve) GetLedgerBytes() int64 {
-	return r.sumReservedBytes(!r.hasModel())
+	if r.isActive() {
+		return r.disk.sumLedgerBytes()
+	}
+	return r.disk.sumLedgerBytes() + r.disk.sumActiveBlobBytes(nil)
 }
 
 // GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
 func (r *Reserve) GetPublicationBytes() int64 {
-	return r.sumReservedBytes(true) + r.sumUnusedShares()
+	return r.disk.sumLedgerBytes() + r.sumUnusedShares() + r.disk.sumTasks(func(task *Reserve) int64 {
+		if task != r && !task.isActive() {
+			return 0
+		}
+		return task.blobBytes.Load()
+	})
 }
 
-func (r *Reserve) hasModel() bool { return r.blobBytes.Load() > 0 }
+// isActive reports whether the task has a model and is not suspended.
+func (r *Reserve) isActive() bool { return r.blobBytes.Load() > 0 && !r.isSuspended.Load() }
 
-// sumUnusedShares covers the other tasks that have a model. It counts a share for r even before its Monitor has seen one.
+// sumUnusedShares covers the other active tasks. It counts a share for r even before its Monitor has seen a model.
 func (r *Reserve) sumUnusedShares() (byteCount int64) {
 	r.disk.mutex.RLock()
 	defer r.disk.mutex.RUnlock()
 	var others []*Reserve
 	for _, task := range r.disk.reserves {
-		if task != r && task.hasModel() {
+		if task != r && task.isActive() {
 			others = append(others, task)
 		}
 	}
@@ -88,13 +102,8 @@ func (r *Reserve) sumUnusedShares() (byteCount int64) {
 	return byteCount
 }
 
-func (r *Reserve) sumReservedBytes(includesBlobs bool) int64 {
-	return baseReserveBytes + r.disk.sumTasks(func(task *Reserve) int64 {
-		if includesBlobs {
-			return task.clientTableBytes.Load() + task.blobBytes.Load()
-		}
-		return task.clientTableBytes.Load()
-	})
+func (d *Disk) sumLedgerBytes() int64 {
+	return baseReserveBytes + d.sumTasks(func(task *Reserve) int64 { return task.clientTableBytes.Load() })
 }
 
 // update reserves the blobs of the two epochs that can hold acknowledged updates. The second may use the space of the first one's payloads.
@@ -109,9 +118,28 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, countUnpublishedUpdates(view)))
 	}
 	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
-	r.blobBytes.Store(epochBytes + max(0, epochBytes-payloadBytes))
+	blobBytes := epochBytes + max(0, epochBytes-payloadBytes)
 	r.payloadBytes.Store(payloads.FileBytes)
-	r.disk.poolBytes.Store(payloads.AvailableBytes - r.sumReservedBytes(true) + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() }))
+	usableBytes := payloads.AvailableBytes - r.disk.sumLedgerBytes() + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
+	isIdle := countUnpublishedUpdates(view) == 0 && payloads.LiveBytes == 0
+	r.isSuspended.Store(isIdle && r.disk.sumActiveBlobBytes(r)+blobBytes > usableBytes)
+	r.blobBytes.Store(blobBytes)
+	r.disk.poolBytes.Store(usableBytes - r.disk.sumActiveBlobBytes(nil))
+}
+
+// sumActiveBlobBytes covers the tasks that are older than end, or all of them if end is nil.
+func (d *Disk) sumActiveBlobBytes(end *Reserve) (byteCount int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, task := range d.reserves {
+		if task == end {
+			break
+		}
+		if task.isActive() {
+			byteCount += task.blobBytes.Load()
+		}
+	}
+	return byteCount
 }
 
 func countUnpublishedUpdates(view *ledger.View) uint64 {

@@ -106,6 +106,8 @@ type Node struct {
 	// namedTasks is replaced by the holder of reconciling, and never modified.
 	namedTasks  atomic.Pointer[[]*runningTask]
 	reconciling *semaphore.Weighted
+	// deletedTaskNumbers keeps a ledger that lags from opening a removed task again. reconciling guards it.
+	deletedTaskNumbers map[uint64]bool
 }
 
 // Start opens the data directory and joins the cluster in the background.
@@ -114,7 +116,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{options: options, reconciling: semaphore.NewWeighted(1)}
+	node := &Node{options: options, reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}}
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
@@ -151,6 +153,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	o.Registerer.MustRegister(namedTaskCollector{n})
 	n.transport.Handle(methodEnsureBlobs, n.handleEnsureBlobs)
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
+	transport.HandleProto(n.transport, methodGetTaskList, n.handleGetTaskList)
 	if err := n.reconcileTasks(context.Background()); err != nil {
 		o.Logger.Error(reconcileFailureMessage, "error", err)
 	}
@@ -158,7 +161,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.followTaskList)
+	n.runInBackground(n.followTaskList, n.followPeerTaskLists)
 	return nil
 }
 

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -22,7 +26,10 @@ const (
 	taskDirectoryFormat     = "%d-%s"
 )
 
-var methodOpenTasks = transport.Method{Name: "node.v1.OpenTasks"}
+var (
+	methodOpenTasks   = transport.Method{Name: "node.v1.OpenTasks"}
+	methodGetTaskList = transport.Method{Name: "node.v1.GetTaskList"}
+)
 
 func (o *Options) getTaskPath(task *ledgerpb.NamedTask) string {
 	return o.FS.PathJoin(o.getPath(tasksDirectory), fmt.Sprintf(taskDirectoryFormat, task.Number, task.Name))
@@ -62,13 +69,41 @@ func (n *Node) followTaskList(ctx context.Context) {
 	}
 }
 
+// followPeerTaskLists removes the tasks that a peer knows to be deleted while this node is recovering, until ctx ends.
+// On a full disk the ledger cannot apply the deletion that would free space.
+func (n *Node) followPeerTaskLists(ctx context.Context) {
+	for syncutil.Sleep(ctx, reconcileRetryDelay) {
+		if n.ledger.Replica.GetHealth().State != consensus.StateRecovering || len(*n.namedTasks.Load()) == 0 {
+			continue
+		}
+		for _, peer := range slices.Concat(n.ledger.GetView().Control.Voters, slices.Collect(maps.Keys(n.options.Peers))) {
+			list := &ledgerpb.TaskList{}
+			callContext, cancel := context.WithTimeout(ctx, reconcileRetryDelay)
+			err := transport.CallProto(callContext, n.transport, peer, methodGetTaskList, &emptypb.Empty{}, list)
+			cancel()
+			if err == nil {
+				// followTaskList repeats a failed step and logs its error, once the ledger is open.
+				_ = n.reconcileTasks(ctx, list)
+			}
+		}
+	}
+}
+
+func (n *Node) handleGetTaskList(context.Context, uint64, *emptypb.Empty) (*ledgerpb.TaskList, error) {
+	list, _ := n.ledger.GetTaskList()
+	return list, nil
+}
+
 // resignUnlessOpen gives up the leadership if a task of list is not open, since only the leader can publish its epochs.
+// It stays unless a majority has opened the tasks: no leader could publish then, and each election delays the other tasks.
 func (n *Node) resignUnlessOpen(ctx context.Context, list *ledgerpb.TaskList) {
 	isClosed := func(record *ledgerpb.NamedTask) bool { return n.findOpenTask(record) == nil }
 	if n.ledger.Replica.GetHealth().LeaderID == n.options.NodeID && slices.ContainsFunc(list.Tasks, isClosed) {
 		ctx, cancel := context.WithTimeout(ctx, reconcileRetryDelay)
 		defer cancel()
-		_ = n.ledger.Replica.TransferLeadership(ctx) // The next retry repeats it.
+		if n.callMajority(ctx, methodOpenTasks) == nil {
+			_ = n.ledger.Replica.TransferLeadership(ctx) // The next retry repeats it.
+		}
 	}
 }
 
@@ -76,7 +111,8 @@ func (n *Node) resignUnlessOpen(ctx context.Context, list *ledgerpb.TaskList) {
 //
 // The ledger's list can be older than the directories, or empty, after a crash or the loss of the ledger's files. A task that
 // it merely lacks may hold acknowledged updates, so it is opened for the peers. Only proof of its deletion removes a directory.
-func (n *Node) reconcileTasks(ctx context.Context) error {
+// The ledger's list or any of peerLists gives that proof.
+func (n *Node) reconcileTasks(ctx context.Context, peerLists ...*ledgerpb.TaskList) error {
 	if err := n.reconciling.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -84,7 +120,14 @@ func (n *Node) reconcileTasks(ctx context.Context) error {
 	list, _ := n.ledger.GetTaskList()
 	stored, err := n.options.listStoredTasks()
 	errs, previous := []error{err}, *n.namedTasks.Load()
-	isDeleted := func(task *runningTask) bool { return ledger.IsTaskDeleted(list, task.Number) }
+	for _, record := range stored {
+		if slices.ContainsFunc(append(peerLists, list), func(proof *ledgerpb.TaskList) bool { return ledger.IsTaskDeleted(proof, record.Number) }) {
+			n.deletedTaskNumbers[record.Number] = true
+		}
+	}
+	isDeleted := func(task *runningTask) bool {
+		return n.deletedTaskNumbers[task.Number] || ledger.IsTaskDeleted(list, task.Number)
+	}
 	n.namedTasks.Store(new(slices.DeleteFunc(slices.Clone(previous), isDeleted)))
 	for _, task := range previous {
 		if isDeleted(task) {
@@ -92,7 +135,7 @@ func (n *Node) reconcileTasks(ctx context.Context) error {
 		}
 	}
 	for _, record := range slices.Concat(list.Tasks, stored) {
-		if ledger.IsTaskDeleted(list, record.Number) {
+		if n.deletedTaskNumbers[record.Number] {
 			n.options.Logger.Info("removing the files of a deleted task", "task", record.Name)
 			errs = append(errs, n.options.FS.RemoveAll(n.options.getTaskPath(record)))
 		} else if n.findOpenTask(record) == nil {
