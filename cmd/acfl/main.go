@@ -14,7 +14,7 @@ import (
 )
 
 // version is the newest entry of CHANGELOG.md.
-const version = "0.2.0"
+const version = "0.3.0"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

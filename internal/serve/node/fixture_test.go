@@ -38,6 +38,7 @@ type fixtureManifest struct {
 	UnpublishedReceipts map[int]api.Receipt
 	// Resend is one of the unpublished updates. Unsent has a ticket, and was never uploaded.
 	Resend, Unsent api.UploadRequest
+	NamedTasks     *namedTaskManifest
 }
 
 type publishedContent struct {
@@ -79,6 +80,9 @@ func TestDataDirectoriesOfEveryReleaseOpen(t *testing.T) {
 			if model := c.readWorkingModel(receipt.Group); model[marker] <= 0 {
 				c.Errorf("update %d is missing from the model %v of group %d", marker, model, receipt.Group)
 			}
+		}
+		if manifest.NamedTasks != nil {
+			c.expectFixtureTasks(manifest.NamedTasks)
 		}
 	})
 }

@@ -37,6 +37,7 @@ func TestWriteFixture(t *testing.T) {
 		c.formatNodes()
 		c.startNodes()
 		manifest := fixtureManifest{PublishedReceipts: c.publishFixtureHistory(), UnpublishedReceipts: map[int]api.Receipt{}}
+		manifest.NamedTasks = c.createFixtureTasks()
 		var backup bytes.Buffer
 		require.NoError(t, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
 
