@@ -222,7 +222,7 @@ func TestCreationOfSuccessorSurvivesLeaderFailureAndErasure(t *testing.T) {
 			require.NoError(c, <-done)
 			startCreation("failure")
 			c.stopNode(leader)
-			_ = <-done // The request is repeated, whatever its outcome.
+			<-done // The request is repeated, whatever its outcome.
 			c.startNode(leader)
 			time.Sleep(startupDuration)
 			for _, successor := range []*testCluster{c.selectTask("erasure"), c.createSuccessor(followerID, "failure")} {
