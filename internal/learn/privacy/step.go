@@ -8,11 +8,11 @@ import (
 
 // A mass is a sum of update weights, in deviations of the noise. journal/privacy.md has the measurements behind these constants.
 const (
-	stepSize, momentum = 1.6, 0.8
+	stepSize, momentum = 2.4, 0.8
 	// noiseMass is twice the deviation of an empty group's mass. Steps shrink quadratically below it.
 	noiseMass = 10
-	// dampingPerNoiseNorm times the norm of the noise is added to the mass that divides a sum.
-	dampingPerNoiseNorm = 3
+	// maxNoiseShare bounds the norm of the noise in a mean delta, relative to the clip norm. A small group divides its sum by more than its mass.
+	maxNoiseShare = 0.25
 	// maxParentPull is the share of its distance from the parent's model that an empty group loses in a window.
 	maxParentPull = 0.01
 	// minParentRatio is the least mass of a parent, relative to its child's.
@@ -38,15 +38,16 @@ type Step struct {
 // UpdateModel takes a step with momentum. A group with a parent also copies that group's change, so its own noisy sums
 // have to supply only the difference between the two.
 func (s Step) UpdateModel() {
-	meanMass, damping := max(s.MeanMass, 0), dampingPerNoiseNorm*math.Sqrt(float64(len(s.Model)))
+	meanMass, minDivisor := max(s.MeanMass, 0), math.Sqrt(float64(len(s.Model)))/maxNoiseShare
 	confidence := meanMass * meanMass / (meanMass*meanMass + noiseMass*noiseMass)
 	tensor.Scale(momentum, s.Velocity)
-	tensor.Axpy(float32(confidence/(max(s.Mass, meanMass)+damping)), s.DeltaSum, s.Velocity)
+	tensor.Axpy(float32(confidence/max(s.Mass, meanMass, minDivisor)), s.DeltaSum, s.Velocity)
 	tensor.Axpy(stepSize, s.Velocity, s.Model)
 	if s.ParentModel == nil {
 		return
 	}
-	pull := float32(maxParentPull * math.Pow(damping/(meanMass+damping), 2))
+	noiseShare := minDivisor / (meanMass + minDivisor)
+	pull := float32(maxParentPull * noiseShare * noiseShare)
 	for index, parent := range s.ParentModel {
 		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
 	}

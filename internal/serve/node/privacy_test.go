@@ -78,7 +78,7 @@ func (o *sumObserver) recoverSum(model []float32) []float32 {
 	sum := make([]float32, len(model))
 	for index := range sum {
 		change := model[index] - o.model[index]
-		sum[index], o.change[index] = (change-0.8*o.change[index])/1.6, change
+		sum[index], o.change[index] = (change-0.8*o.change[index])/2.4, change
 	}
 	o.model = model
 	return sum
