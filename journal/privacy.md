@@ -50,6 +50,8 @@ with 500 and 50 clients and 1,600 times the ρ. Losses on day 28:
 | 4.8, 0.93 | 3.482 | 3.395 | 5.323 | 4.535 |
 
 Large groups need a larger step and small ones do not, so the divisor is now `max(mass, 4√P)`, with step size 2.4. That is 2.6 times the former step at 20,000 clients, and 1.3 times at 2,000.
+It also scaled a sum by the mean mass alone, so an empty window of a large group added all its noise, and the model of an ended task drifted.
+Only the mass above two deviations counts now, in the window and in the mean. The manual's run preceded that change, which alters its steps by under 0.5%.
 The other constants are those of the first design. All of this is one model family, with one run a row.
 
 ## Acceptance tests

@@ -93,3 +93,12 @@ func TestEachReleaseHasNewNoise(t *testing.T) {
 		t.Errorf("two releases have the noise %v", first)
 	}
 }
+
+func TestEmptyWindowOfALargeGroupAddsNoNoise(t *testing.T) {
+	for mass, expected := range map[float64]float64{8: 0, 1000: stepSize} {
+		step := Step{DeltaSum: []float32{1000}, Mass: mass, MeanMass: 1000, Model: []float32{0}, Velocity: []float32{0}}
+		if step.UpdateModel(); math.Abs(float64(step.Model[0])-expected) > 0.001 {
+			t.Errorf("mass %v moves the model by %v, expected %v", mass, step.Model[0], expected)
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 // A mass is a sum of update weights, in deviations of the noise. journal/privacy.md has the measurements behind these constants.
 const (
 	stepSize, momentum = 2.4, 0.8
-	// noiseMass is twice the deviation of an empty group's mass. Steps shrink quadratically below it.
+	// noiseMass is twice the deviation of an empty window's mass. A sum counts only as far as its mass exceeds it.
 	noiseMass = 10
 	// maxNoiseShare bounds the norm of the noise in a mean delta, relative to the clip norm. A small group divides its sum by more than its mass.
 	maxNoiseShare = 0.25
@@ -39,7 +39,9 @@ type Step struct {
 // have to supply only the difference between the two.
 func (s Step) UpdateModel() {
 	meanMass, minDivisor := max(s.MeanMass, 0), math.Sqrt(float64(len(s.Model)))/maxNoiseShare
-	confidence := meanMass * meanMass / (meanMass*meanMass + noiseMass*noiseMass)
+	// A large group has empty windows too: by day, in an outage, and after its task has ended.
+	excessMass := max(min(s.Mass, meanMass)-noiseMass, 0)
+	confidence := excessMass * excessMass / (excessMass*excessMass + noiseMass*noiseMass)
 	tensor.Scale(momentum, s.Velocity)
 	tensor.Axpy(float32(confidence/max(s.Mass, meanMass, minDivisor)), s.DeltaSum, s.Velocity)
 	tensor.Axpy(stepSize, s.Velocity, s.Model)
