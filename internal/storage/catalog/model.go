@@ -64,21 +64,23 @@ func (s *Store) getDifferenceFromCheckpoint(ctx context.Context, state *State, g
 // baseName, the result has only the Location of the whole model.
 func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName string) (api.Model, error) {
 	key, whole := bodyKey{name, baseName}, bodyKey{name: name}
-	if model, isCached := s.bodies.findModel(key); isCached {
+	source, base := findReleasedModel(state, name), findReleasedModel(state, baseName)
+	// An expired model is cached only if a client requested it, so serving it would reveal that client's group.
+	isWithheld := state.Privacy != nil && (source.vector == nil || baseName != "" && base.vector == nil)
+	if model, isCached := s.bodies.findModel(key); isCached && !isWithheld {
 		return model, nil
 	}
-	source := findReleasedModel(state, name)
 	if baseName == "" {
 		if source.vector == nil {
 			return api.Model{}, api.NewProblem(api.CodeModelNotFound, "model %.100q is not a recent release", name)
 		}
 		return s.getWholeModel(ctx, state, source)
 	}
-	if source.encoding != api.EncodingPacked {
+	if source.encoding != api.EncodingPacked || isWithheld {
 		return api.Model{Location: whole.formatLocation()}, nil
 	}
 	model, err := s.bodies.getModel(ctx, key, func(ctx context.Context) ([]byte, error) {
-		baseBody, err := s.getBaseBody(ctx, state, findReleasedModel(state, baseName))
+		baseBody, err := s.getBaseBody(ctx, state, base)
 		if baseBody == nil || !s.bodies.admitDifference(state.Task.ParameterCount) {
 			return nil, err
 		}
