@@ -67,7 +67,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 		}
 		evidence = fmt.Appendf(nil, `{"backup_version":%d,"removed_update_count":%d}`, restored.Version, removedCount)
 	}
-	firstNumber := uint64(now.Unix()) * numbersPerSecond
+	firstNumber := uint64(now.Unix())*numbersPerSecond + uint64(now.Nanosecond())*numbersPerSecond/uint64(time.Second)
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
