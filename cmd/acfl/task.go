@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -44,6 +45,9 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 		}
 		if flags.Changed("privacy-clip-norm") || flags.Changed("privacy-epsilon") || flags.Changed("privacy-window-s") {
 			options.Privacy = &privacy
+		}
+		if flags.Changed("privacy-epsilon") && privacy.Epsilon == 0 {
+			return created, errors.New("--privacy-epsilon is 0; expected a positive value")
 		}
 		if *clientConfig != "" {
 			if options.ClientConfig, err = readJSONArgument(*clientConfig); err != nil {

@@ -67,6 +67,7 @@ func TestPrivateTaskCommands(t *testing.T) {
 	create := []any{"task", "create", writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1)))}
 	c.requireFailure("privacy.clip_norm is 0", append(create, "--privacy-epsilon", "1")...)
 	c.requireFailure("privacy.epsilon is -1", append(create, "--privacy-clip-norm", "1", "--privacy-epsilon", "-1")...)
+	c.requireFailure("--privacy-epsilon is 0", append(create, "--privacy-clip-norm", "1", "--privacy-epsilon", "0")...)
 	c.requireFailure("cannot average the running statistic", append(create, "--privacy-clip-norm", "1", "--statistic", newWeight(1).name+"=mean")...)
 	c.requireOutput("differential, epsilon 3.3 in 30 days", append(create, "--privacy-clip-norm", "0.5")...)
 	c.requireFailure("another task name", create...)
