@@ -52,10 +52,13 @@ func (c *LocaleCount) isDisclosed() bool {
 	return bits.OnesCount64(c.ClientMask) >= minLocaleClientCount
 }
 
-// eraseLocale removes each count that can be, for the most part, that of client.
+// eraseLocale clears the bit of client in each undisclosed count, and removes the counts that then have no client.
 func (s *SeedState) eraseLocale(client ClientKey) {
 	s.Locales = slices.DeleteFunc(s.Locales, func(count *LocaleCount) bool {
-		return !count.isDisclosed() && count.ClientMask&client.getLocaleMask() != 0
+		if !count.isDisclosed() {
+			count.ClientMask &^= client.getLocaleMask()
+		}
+		return count.ClientMask == 0
 	})
 }
 
