@@ -117,7 +117,7 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 			return err
 		}
 		if client := d.findSampledClient(state, record); client != nil {
-			formerGroup := state.View.ResolveGroup(client.FormerGroup).GetId()
+			formerGroup := state.View.ResolveFormerGroup(client.FormerGroup)
 			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client), formerGroup, signature, record.ArrivedAt, record.SeenAt)
 		}
 	}

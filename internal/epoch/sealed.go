@@ -98,7 +98,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 		}
 		update.Client = grouping.ClientKey(record.Client)
 		update.Group = view.ResolveGroup(record.Group).Id
-		update.FormerGroup = view.ResolveGroup(record.FormerGroup).GetId()
+		update.FormerGroup = view.ResolveFormerGroup(record.FormerGroup)
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
 		update.IsProtected = view.IsPrivate() && !record.CohortMember

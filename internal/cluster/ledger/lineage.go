@@ -73,6 +73,14 @@ func (v *View) FindRestoration(group uint64) uint64 {
 	return cmp.Or(v.restorations[group].GetChild(), v.restorations[group].GetGroup())
 }
 
+// ResolveFormerGroup returns the live group that has the clients of the group id, or 0. Unlike ResolveGroup, it follows an undone merge.
+func (v *View) ResolveFormerGroup(id uint64) uint64 {
+	for v.successors[id] != 0 {
+		id = cmp.Or(v.FindRestoration(id), v.successors[id])
+	}
+	return v.ResolveGroup(id).GetId()
+}
+
 // ListEndedGroups returns the merged and retired groups in the order of their events. The caller must not modify the result.
 func (v *View) ListEndedGroups() []uint64 { return v.endedGroups }
 

@@ -109,3 +109,18 @@ func TestEmptyPrivateGroupFollowsOnlyARelatedParent(t *testing.T) {
 		t.Errorf("the child and the unrelated group are at %.3f and %.3f of the parent's movement from it, expected 0 and 1", child, unrelated)
 	}
 }
+
+func TestMergeWithoutACohortWeighsTheModelsByNoisyMass(t *testing.T) {
+	c := newPrivateTask(t, 3.3, 1, []float32{1, 0}, []float32{0, 1})
+	for _, seed := range c.Pool.ListSeeds() {
+		seed.GetState().Support = 0
+	}
+	c.addProtectedUpdates(2000, 2, Values{1})
+	c.closeWindow()
+	c.runEpoch(nil)
+	trained := c.readVector(2, ServedModel)[0]
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
+	if merged := c.readVector(1, ServedModel)[0]; merged < 0.9*trained {
+		t.Errorf("the merge into an empty group serves %v, expected about the trained %v", merged, trained)
+	}
+}

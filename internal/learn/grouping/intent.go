@@ -150,6 +150,10 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		if nearest == nil {
 			return nil, Change{}, fmt.Errorf("group %d is the last group", group.ID)
 		}
+		// An anchored centroid can still be random, and an anchored successor would keep the clients whatever their signatures.
+		if p.IsAnchored(group) || p.IsAnchored(nearest) {
+			return nil, Change{}, fmt.Errorf("group %d or its nearest group is anchored, so their distance is unknown; name the successor", group.ID)
+		}
 		successorID = nearest.ID
 	}
 	successor, err := p.getGroup(successorID)
@@ -162,7 +166,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	next := successor.clone()
 	from, to := group.state, next.state
 	change.Successor = successorID
-	change.FoldWeight = float32(min(max(from.Support/max(from.Support+to.Support, minDivisor), minFoldWeight), 1-minFoldWeight))
+	change.FoldWeight = computeFoldWeight(from, to)
 	to.Support += from.Support
 	to.Revision++
 	to.addTransition(from.Transition)
@@ -191,6 +195,14 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	return pool, change, nil
 }
 
+func computeFoldWeight(folded, successor *SeedState) float32 {
+	foldedSize, successorSize := folded.Support, successor.Support
+	if foldedSize+successorSize == 0 { // Without cohort members, only the noisy mass measures a private group.
+		foldedSize, successorSize = max(folded.Aggregator.GetMeanMass(), 0), max(successor.Aggregator.GetMeanMass(), 0)
+	}
+	return float32(min(max(foldedSize/max(foldedSize+successorSize, minDivisor), minFoldWeight), 1-minFoldWeight))
+}
+
 // redirectBoundaries keeps the boundaries against a merged group in force until they are refitted.
 func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
 	for _, seed := range p.seeds {
@@ -207,6 +219,9 @@ func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
 func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float64) (*Pool, error) {
 	if len(p.ListGroups()) >= p.config.MaxGroups {
 		return nil, fmt.Errorf("the group count has reached max_groups (%d)", p.config.MaxGroups)
+	}
+	if p.IsAnchored(group) {
+		return nil, fmt.Errorf("group %d is anchored, so a child would get none of its clients", group.ID)
 	}
 	if intent.ChildEstimate == nil || !(intent.ChildShare >= 0 && intent.ChildShare <= 1) {
 		return nil, fmt.Errorf("a split of group %d needs a child estimate and a child share from 0 to 1", group.ID)

@@ -54,7 +54,10 @@ func (p *Pool) IsModelDiscarded(group, version uint64) bool {
 // AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.
 func (p *Pool) AddGroup(seed *Seed) *Pool {
 	// The successor of the seed's fold holds these.
-	seed.state.DiscardedRanges, seed.state.Transition, seed.state.Aggregator = nil, nil, aggregator.NewState()
+	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
+	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.
+		seed.state.Transition = nil
+	}
 	seed.state.Optimizer = seed.state.Optimizer.Restart()
 	return p.replaceSeeds(0, seed)
 }
@@ -67,6 +70,9 @@ func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next.state.CentroidMass, next.state.CentroidNoise = saved.CentroidMass, saved.CentroidNoise
 	next.state.SquaredRadius, next.state.Composite = saved.SquaredRadius, saved.Composite
 	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
+	if transition := next.state.Transition; transition != nil {
+		transition.FormerClientCount = saved.Transition.GetFormerClientCount()
+	}
 	return p.replaceSeeds(0, next)
 }
 

@@ -12,6 +12,7 @@ import (
 //  1. The group starts anchored: it does not compete, and it wins all its former clients whatever their signature.
 //  2. Once maxAnchorClients have migrated, or transition_share of them, the reviewer fits its boundaries. Only then does it
 //     compete, since by distance alone a dialect wins more clients of a large neighbor than it has itself.
+//     It does so earlier if it finds new clients of the community in another group, since the remaining former clients may have left.
 //  3. Once it competes and transition_share of them have migrated, the reviewer may merge or retire it.
 //
 // No stage ends by time, since the app's release can reach a community months after the others.
@@ -58,10 +59,16 @@ func (p *Pool) IsExempt(seed *Seed) bool {
 	return seed.Pinned
 }
 
-// IsNearAnchoredGroup reports whether an anchored group will win the clients around point once it competes.
-// Until then other groups serve those of them that are new, and a split would give their community a second group.
-func (p *Pool) IsNearAnchoredGroup(point []float32) bool {
-	return p.IsAnchored(p.FindNearestGroup(point, func(seed *Seed) bool { return seed.state.CentroidMass > 0 }))
+// FindAnchoredGroup returns the anchored group that will win the clients around point once it competes, or nil.
+// A centroid of fewer than min_group_clients migrated clients locates no community.
+func (p *Pool) FindAnchoredGroup(point []float32) *Seed {
+	nearest := p.FindNearestGroup(point, func(seed *Seed) bool {
+		return seed.state.CentroidMass > 0 && (!p.IsAnchored(seed) || seed.state.Transition.MigratedClientCount >= uint64(p.config.MinGroupClients))
+	})
+	if !p.IsAnchored(nearest) {
+		return nil
+	}
+	return nearest
 }
 
 // AssignClient is Compete for a client whose group in the predecessor task was formerGroup, or 0 if it had none.

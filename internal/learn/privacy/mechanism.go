@@ -68,3 +68,6 @@ func (m *Mechanism) DescribeBudget(taskTimeMilliseconds uint64) *api.PrivacyStat
 		SpentEpsilon:           ComputeEpsilon(float64(window) * ratio * ratio / (2 * MaxGap)),
 	}
 }
+
+// ExceedsNoise reports whether a group's mean noisy mass shows that it has clients.
+func ExceedsNoise(meanMass float64) bool { return meanMass > noiseMass }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
 )
 
 const (
@@ -34,6 +35,15 @@ func (r *round) countAbsentMembers(group *grouping.Seed) (count int) {
 	return count
 }
 
+// lacksCohortMembers reports whether a confirmed group of a private task still has clients, of which too few are in the grouping cohort to test it.
+func (r *round) lacksCohortMembers(group *grouping.Seed) bool {
+	if state := group.GetState(); state.ConfirmedClients == 0 || !privacy.ExceedsNoise(state.Aggregator.GetMeanMass()) {
+		return false
+	}
+	activeCount, _ := r.countActiveClients(group)
+	return activeCount < r.config.MinGroupClients
+}
+
 // retireAbsentGroups expires old members, and retires the groups that have had no update for their
 // absence limit. Absence is measured up to the last update of any group.
 func (r *round) retireAbsentGroups() {
@@ -47,7 +57,7 @@ func (r *round) retireAbsentGroups() {
 				sample.expiredCount++
 			}
 		}
-		if group.Pinned || r.pool.IsInTransition(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
+		if group.Pinned || r.pool.IsInTransition(group) || r.lacksCohortMembers(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {

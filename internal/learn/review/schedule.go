@@ -69,7 +69,9 @@ func (r *round) isRepresentative(group *grouping.Seed) bool {
 // runDueTests runs test on the groups whose urgency is at least 1, most urgent first. excessWork carries
 // the work beyond workPerReview over to the next calls.
 func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
-	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool { return r.pool.IsExempt(group) || !r.isRepresentative(group) })
+	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool {
+		return r.pool.IsExempt(group) || !r.isRepresentative(group) || r.lacksCohortMembers(group)
+	})
 	urgencies := make([]float64, len(groups))
 	for index, group := range groups {
 		urgencies[index] = measureUrgency(group)

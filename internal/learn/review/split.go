@@ -52,7 +52,11 @@ func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) floa
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
 	intent, lossGain := r.makeSplit(parent, found, childShare), found.boundLossGain(-confidenceErrors)
-	if r.isRefuted(intent, lossGain) || r.pool.IsNearAnchoredGroup(intent.ChildEstimate.Centroid) {
+	if r.isRefuted(intent, lossGain) {
+		return false
+	}
+	if anchored := r.pool.FindAnchoredGroup(intent.ChildEstimate.Centroid); anchored != nil {
+		r.endAnchoring(anchored, parent, found.listInside())
 		return false
 	}
 	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
@@ -77,6 +81,14 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		}
 	}
 	return true
+}
+
+// endAnchoring refits an anchored group with the new clients of its community, which parent serves. A split would give them a second group.
+func (r *round) endAnchoring(group, parent *grouping.Seed, newMembers []*member) {
+	neighbors := slices.DeleteFunc(r.listLargerNeighbors(group), func(other *grouping.Seed) bool { return other == parent })
+	neighbors = slices.Insert(neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], 0, parent)
+	members := slices.Concat(excludeMembers(r.getSample(group.ID).members, newMembers), newMembers)
+	r.decideGroup(group, r.compareWithGroups(members, neighbors, r.getMergeRequirement()))
 }
 
 func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare float64) grouping.Intent {

@@ -4,41 +4,41 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// setTransition returns the round in which the group id has transition.
-func (r *round) setTransition(id uint64, transition *grouping.Transition) *round {
-	r.pool.GetSeed(id).GetState().Transition = transition
-	return r.newRound(grouping.NewPool(r.config, r.pool.ListSeeds()), r.now)
-}
-
-func TestAnchoredGroupKeepsItsSample(t *testing.T) {
-	g := newGenerator()
-	r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(10, 1)).setTransition(2, &grouping.Transition{FormerClientCount: 40, Anchored: true})
-	if memberCount := len(r.refreshSample(r.pool.GetSeed(2)).members); memberCount != 10 {
-		t.Errorf("the anchored group has %d members; expected 10", memberCount)
+func applyReview(t *testing.T, r *Reviewer, pool *grouping.Pool, now float64) *grouping.Pool {
+	for _, intent := range r.Review(pool, now) {
+		var err error
+		pool, _, err = pool.ApplyIntent(intent, uint64(len(pool.ListSeeds())+1), now)
+		require.NoError(t, err)
 	}
+	return pool
 }
 
-func TestNewClientsOfAnAnchoredCommunityGetNoSecondGroup(t *testing.T) {
-	for isAnchored, expected := range map[bool][]api.EventType{true: nil, false: {api.EventSplit}} {
-		g := newGenerator()
-		community := g.drawCommunity(30, 0.5)
-		r := newTestRound(t, slices.Concat(community[:20], g.drawCommunity(200, 0.5)), community[20:])
-		r = r.setTransition(2, &grouping.Transition{FormerClientCount: 40, Anchored: isAnchored})
-		r.proposeSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0], 0.1)
-		requireIntents(t, r, expected...)
-	}
-}
-
-func TestInheritedGroupNeedsOnlyTheMergeBenefit(t *testing.T) {
-	for transition, expected := range map[*grouping.Transition]api.EventType{nil: api.EventMerge, {FormerClientCount: 30, MigratedClientCount: 30}: grouping.IntentRefit} {
-		g := newGenerator()
-		r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(30, 1)).setTransition(2, transition)
-		r.config.SplitBenefit = 1e6
-		r.testGroup(r.pool.GetSeed(2))
-		requireIntents(t, r, expected)
+// Of a dialect's 40 former clients, fewer than transition_share ever migrate. The region serves its 30 new clients at first.
+func TestDepartedClientsDoNotKeepNewClientsOutOfTheirDialectsGroup(t *testing.T) {
+	const regionID, dialectID, childID = 1, 2, 3
+	for migratedCount, expected := range map[int]uint64{24: dialectID, 3: childID} {
+		g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
+		samples := g.drawCommunity(migratedCount+30, 0.5)
+		for index := range migratedCount {
+			samples[index].Group, samples[index].Winner = dialectID, dialectID
+		}
+		r.Observe(slices.Concat(samples, g.drawSamples(150, nil)), 0)
+		dialect := grouping.NewInheritedSeed(pool.GetSeed(regionID), 40, pool.GetConfig(), testSignatureSize, 0)
+		estimate, state := estimateMembers(r.getSample(dialectID).members), dialect.GetState()
+		dialect.ID, dialect.Centroid = dialectID, estimate.Centroid
+		state.CentroidMass, state.CentroidNoise, state.Transition.MigratedClientCount = estimate.Mass, estimate.Noise, uint64(migratedCount)
+		state.Support, pool.GetSeed(regionID).GetState().Support = float64(migratedCount), 180
+		pool = applyReview(t, r, grouping.NewPool(pool.GetConfig(), []*grouping.Seed{pool.GetSeed(regionID), dialect}), 0)
+		counts := map[uint64]int{}
+		for _, sample := range samples[migratedCount:] {
+			counts[pool.AssignClient(sample.Signature, 0).Group]++
+		}
+		if counts[expected] != 30 {
+			t.Errorf("with %d migrated clients the new clients by group are %v, expected all in group %d", migratedCount, counts, expected)
+		}
 	}
 }

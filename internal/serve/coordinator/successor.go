@@ -98,7 +98,7 @@ func (c *Coordinator) repeatErasures(ctx context.Context, predecessor *Coordinat
 
 // assignClient returns the outcome of a signature of client.
 func assignClient(state *catalog.State, client *ledgerpb.Client, signature []float32) grouping.Outcome {
-	return state.Pool.AssignClient(signature, state.View.ResolveGroup(client.FormerGroup).GetId())
+	return state.Pool.AssignClient(signature, state.View.ResolveFormerGroup(client.FormerGroup))
 }
 
 // checkNotEnded refuses a check-in or a new update after an operator has ended the task.

@@ -60,8 +60,8 @@ func inheritClients(state *catalog.State, snapshot kv.Reader, importEntries func
 	clientCounts, entries := map[uint64]uint64{}, &ledgerpb.Import{}
 	err = state.View.ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
 		// A client that has skipped the predecessor still has its group from the task before that.
-		group := state.View.ResolveGroup(cmp.Or(entry.Client.Group, entry.Client.FormerGroup)).GetId()
-		if group != 0 && entry.Client.Epoch >= firstActiveEpochs[group] {
+		group := state.View.ResolveFormerGroup(cmp.Or(entry.Client.Group, entry.Client.FormerGroup))
+		if group != 0 && !entry.Client.Blocked && entry.Client.Epoch >= firstActiveEpochs[group] {
 			clientCounts[group]++
 		}
 		if group == 0 && !entry.Client.Blocked {
