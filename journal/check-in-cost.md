@@ -43,7 +43,7 @@ At 2,200 a second the cores are nearly full, and batches follow the latency: the
 | A timer slack of 2 ms | 17 to 28% on 3 nodes; see below |
 | `GOMAXPROCS` plus 2 | 10% more throughput and half the p99 on one node, for 3 to 5% more CPU time; see below |
 | Recycled signatures and sketches, and a contiguous table for the sketch | 7.7 to 4.5% of a follower, and 80 KB less garbage. The two were not measured apart |
-| `Replicate` wakes once, not for each holder | 2.9 to 1.6%, in different runs |
+| `Replicate` wakes once, not for each storage node | 2.9 to 1.6%, in different runs |
 | `GetHealth` in place of five calls of `GetStatus` | 0.5% |
 | One proposer collects the uploads that complete together | 2.2 to 3.3 updates in a command, in different runs. Its CPU gain was within the noise |
 | I8 quantization loops over the rows in assembly | 47 / 53 / 52 to 25 / 25 / 24 µs for 50,000 values, which is 5% of the generator |

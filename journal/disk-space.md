@@ -12,7 +12,7 @@ Release 0.2.0 refused payloads below 10% of the disk. On 12 VMs with 8.3 GB disk
 | 40 to 120; the four return at 75 | 0 | 4.1 | 3.8 + 0.9 | 0 |
 
 The reserve was 0.8 GB, and one long epoch writes more. Thirteen attempts then failed within 3 s each, and each doubled the step timeout, so the next one had minutes.
-Each also excluded the owners that had failed, although the cause was their holders; by our reading, that leaves all the seeds to one or two nodes.
+Each also excluded the owners that had failed, although the cause was their storage nodes; by our reading, that leaves all the seeds to one or two nodes.
 A repeated attempt adds its partial sums in another order, so its blobs have other digests, and none of them can be collected before the epoch is published.
 
 ## Options
@@ -37,7 +37,7 @@ A repeated attempt adds its partial sums in another order, so its blobs have oth
 | The same, 16 later runs | 3 runs under 15 | |
 | **And failed uploads count in the bucket**, 40 runs | 38 or more | |
 
-While one disk is full, uploads fail after the other holders have stored them. Nothing is accepted, so the bucket drained and let every retry through, and those filled the other disks.
+While one disk is full, uploads fail after the other storage nodes have stored them. Nothing is accepted, so the bucket drained and let every retry through, and those filled the other disks.
 
 ## What failed
 

@@ -168,5 +168,5 @@ One pass takes 12.4%, and epochs 10 s.
 
 ### What remains
 
-With 5 of 12 nodes down every fragment is a whole copy. Requiring `k + 5` holders instead of `k + 6` would allow `k = 2` there and halve the bytes,
+With 5 of 12 nodes down every fragment is a whole copy. Requiring `k + 5` storage nodes instead of `k + 6` would allow `k = 2` there and halve the bytes,
 and every majority could still read the data. It was not built, because the data would then survive 5 lost disks instead of the promised 6.

@@ -13,10 +13,10 @@ to other tenants, and the noise grew during the hour, so only the trials in one 
 
 | Offered | Control | Change | Kept |
 |---|---|---|---|
-| 6,700 | 79%, 58% | The leader is the last choice as a holder, and owns no seed: 91%, 89% | The first half |
-| 6,700 | 79%, 58% | The same with two spare holders (k = 4): 65% | No |
+| 6,700 | 79%, 58% | The leader is the last choice as a storage node, and owns no seed: 91%, 89% | The first half |
+| 6,700 | 79%, 58% | The same with two spare storage nodes (k = 4): 65% | No |
 | 6,700 | 79%, 58% | `GOMAXPROCS=3`: 55%. `GOGC=300`: 61% | No |
-| 6,500 | 95% | Two spare holders: 94% | No |
+| 6,500 | 95% | Two spare storage nodes: 94% | No |
 | 6,500 | 95% | Batching pause times 1.5 and Raft flush interval times 2: 99.8% | No: it did not repeat at 7,000 (52% against 63%) |
 | 6,000 | 97% | No reviewer and no samples: 93% | No |
 | 6,000 | 97% | Half the batching pause: 86%. Six proposals in flight instead of two: 94% | No |

@@ -9,7 +9,7 @@ The target is 5,200 of 216 KB or 10,000 of 60 KB, on machines where a tunnel mak
 
 `BenchmarkReplicate`: 12 stores in one process, loopback TLS, one shared virtual disk, `GOMAXPROCS=4`, Poisson arrivals, 7 s of warm-up and 5 s measured;
 the last second's payloads are read back and compared. One node receives a twelfth of the target rate, so the process does about one machine's work.
-It overstates syncs, because each holder has one sender instead of eleven. Versions ran alternately, three times each (`a / b / c`).
+It overstates syncs, because each storage node has one sender instead of eleven. Versions ran alternately, three times each (`a / b / c`).
 Other jobs kept the 32-core host at a load of 30 to 110, so CPU times vary by about 20% and latencies are pessimistic. Bytes and counts are stable.
 Nothing here was measured on separate machines.
 
@@ -46,23 +46,23 @@ multi-key requests were not built, because a reader does not know the sizes and 
 
 ## Choices and wrong guesses
 
-**One spare holder.** On 12 nodes `k = 6` needs every node to answer, so any slow node forces a new encoding. `k = 5` sends 2.0 payloads over the network and `k = 4` sends 2.25
+**One spare storage node.** On 12 nodes `k = 6` needs every node to answer, so any slow node forces a new encoding. `k = 5` sends 2.0 payloads over the network and `k = 4` sends 2.25
 (computed). With `k = 5`, one paused node costs one more fragment.
 
-**No fallback that adds whole copies to fragments.** With `f >= k` fragment holders, replacing a fragment by a whole copy does not raise the number of losses that the payload survives,
+**No fallback that adds whole copies to fragments.** With `f >= k` fragment storage nodes, replacing a fragment by a whole copy does not raise the number of losses that the payload survives,
 until there are 7 whole copies. So a stalled payload is encoded again with a smaller `k`, and each encoding is counted by itself.
 
 **The pause.** The first version paused 1 ms for each concurrent payload. That barely engaged at 433 a second: 6.6 syncs a payload and 3,424 µs (one run). A larger constant
-would have slowed 3-node clusters, which have little to batch. The pause is now 0.35 ms for each concurrent payload and each holder, up to 20 ms. It raises the median latency at
+would have slowed 3-node clusters, which have little to batch. The pause is now 0.35 ms for each concurrent payload and each storage node, up to 20 ms. It raises the median latency at
 the target rates from 3 or 4 ms to about 20 ms, and is zero for a single upload.
 
-**Hedging fed an overload.** A stalled holder was left out of `k` for 2 s. With all 12 stores overloaded (667 a second on 2 to 4 cores), a few stalls a second kept `k` at 1:
+**Hedging fed an overload.** A stalled storage node was left out of `k` for 2 s. With all 12 stores overloaded (667 a second on 2 to 4 cores), a few stalls a second kept `k` at 1:
 the first 7 s wrote 10.1 and 10.0 GB where 2.2 GB were needed, and a third run failed. Two rules fixed it.
 
 | Rule | Effect by itself |
 |---|---|
 | A stall counts only while it exceeds 4 times the current median latency | 4.2 / 5.6 / 4.8 GB in that test. With one ingress at about twice its capacity, 566 / 577 / 597 KB of disk a payload (480 is the minimum); before, its send queues overflowed in all three runs |
-| At most 64 MiB/s of extra bytes for stalled holders | On top of that, 541 / 553 / 574 KB, and 0.13 new encodings a payload instead of 0.25 |
+| At most 64 MiB/s of extra bytes for stalled storage nodes | On top of that, 541 / 553 / 574 KB, and 0.13 new encodings a payload instead of 0.25 |
 
 A payload is also never encoded again before a majority has answered, since no encoding could then succeed sooner.
 
@@ -79,7 +79,7 @@ so a busy node with a large model sent each upload as ten requests with `k = 3`.
 Both fragment headers already had the same 40 bytes, so they became one type without a format change. `storage/quorum` now writes payloads and blobs.
 With a quarter of the voters unreachable it waits for `k` plus a minority, instead of one more. Only unreachable voters count, not slow or failing ones.
 
-The extra holder had a second purpose, which was not foreseen: it made the removal of one voter safe for data that was written after the preparation.
+The extra storage node had a second purpose, which was not foreseen: it made the removal of one voter safe for data that was written after the preparation.
 `models/fences` finds that loss once it models fragments. A removal now repeats the flush and the blob check before it succeeds.
 
 ### Method
@@ -106,7 +106,7 @@ two identical variants had a p99 of 448 and 532 ms, and a backlog carries over i
 
 - Pacing Raft by bytes cost 25 ms at 667/s and saved no measurable CPU time, so Raft is still paced by requests. Commit `f549fa3` has that design.
 - The fixed pause gains nothing at 667/s, and may raise the p99. It stays for its gain near saturation. A longer one with nodes down looks promising in its one run, and was not repeated.
-- Asking the spare holder for every upload gained nothing: 147 against 145 ms. It is asked at once only while a holder lags, which was tested in simulated time only.
+- Asking the spare storage node for every upload gained nothing: 147 against 145 ms. It is asked at once only while a storage node lags, which was tested in simulated time only.
 - Peers sent about 770 KB for a check-in at 667/s and 540 KB at 1,334/s. Fragments are 350 KB of that, and the epoch is the rest.
 - **1,334/s was not sustained.** The VMs were 75% busy, almost half of that outside the process, and epochs grew to 20 s.
 

@@ -55,7 +55,7 @@ At 80 ms that is 400 ms, and the median was 424. A p99 of 250 ms allows two and 
 
 1. The follower asks a majority for its term while it asks the leader for the commit index.
 2. Followers send their acknowledgments to the proposer too.
-3. Holders acknowledge to the leader, which appends the `Accept` once the payload is durable.
+3. Storage nodes acknowledge to the leader, which appends the `Accept` once the payload is durable.
 
 The first two count acknowledgments outside Raft, where the model of [disk recovery](disk-recovery.md) does not fence them. Any two together still miss the target, so none was built.
 Leases were rejected, because P3 must not depend on clocks.

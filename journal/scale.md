@@ -114,7 +114,7 @@ The next limit is the leader's link: it sends every node about 240 bytes for eac
 Three times the rate of 12 nodes therefore needs nodes that do not replicate the log, or a relay tree. Learners would not help, since they get the log too.
 Neither was built: a node without the log cannot deduplicate or plan an epoch, and the recovery protocol's model covers neither.
 
-## A smaller record, and surplus holders
+## A smaller record, and surplus storage nodes
 
 **None of this was measured on 24 or 48 nodes.**
 
@@ -122,7 +122,7 @@ Neither was built: a node without the log cannot deduplicate or plan an epoch, a
 |---|---|
 | An `Accept` omits what it shares with the previous one of its batch, and the receipt in its observation | About 50 bytes less |
 | Seed IDs are varints | 18 to 21 bytes less |
-| One surplus holder for each 16 reachable nodes | 24 nodes ask 23 and wait for 22; 48 ask 43 and wait for 40 |
+| One surplus storage node for each 16 reachable nodes | 24 nodes ask 23 and wait for 22; 48 ask 43 and wait for 40 |
 | The limit on the fragments' pause is 60 ms | Up to half the requests on 48 nodes |
 | The leader's cost factor is a sixth of the voters, and at least 2 | Clients avoid the leader more |
 

@@ -9,7 +9,7 @@
  *   PAYLOADS      every quorum of voters can decode each accepted, unpublished payload
  *   BLOBS         every quorum of voters can decode the current blob
  *
- * Four voters store fragments of which two are needed, on three holders: the rule of a degraded cluster, which has no margin.
+ * Four voters store fragments of which two are needed, on three storage nodes: the rule of a degraded cluster, which has no margin.
  * Three voters store whole copies. For fragments, a removed voter counts as a lost disk until its removal has completed.
  *
  * -DRECONFIGURE adds two membership changes, and -DWIPE two disk losses with a rejoin between them;
@@ -40,13 +40,13 @@ mtype = {
 #define COUNT(set)             (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define IS_QUORUM(set, voters) (((set) & ~(voters)) == 0 && 2 * COUNT(set) > COUNT(voters))
 /* No quorum can be formed from nodes that vote and lack the data, and one that has only a fragment. */
-#define IS_DURABLE(holders, fragment_holders) \
-	(2 * (COUNT(voters & ~recovering & ~(holders)) + ((voters & (holders) & (fragment_holders)) != 0 && !is_removing)) <= COUNT(voters))
-#define FRAGMENT_HOLDERS(holders) ((COUNT(voters) == 4) * (holders))
+#define IS_DURABLE(storage_nodes, fragment_nodes) \
+	(2 * (COUNT(voters & ~recovering & ~(storage_nodes)) + ((voters & (storage_nodes) & (fragment_nodes)) != 0 && !is_removing)) <= COUNT(voters))
+#define FRAGMENT_NODES(storage_nodes) ((COUNT(voters) == 4) * (storage_nodes))
 #define OPEN_EPOCH             (version + 1 + is_sealed)
 #define BLOB(digest, node)     blob_stamp[(digest) * DISK_COUNT + (node)]
 #define HOLDS(digest, node)    ((BLOB(digest, node) != NO_BLOB) << (node))
-#define BLOB_HOLDERS(digest)   (HOLDS(digest, 0) | HOLDS(digest, 1) | HOLDS(digest, 2) | HOLDS(digest, 3))
+#define BLOB_NODES(digest)   (HOLDS(digest, 0) | HOLDS(digest, 1) | HOLDS(digest, 2) | HOLDS(digest, 3))
 #define IN_EPOCH(epoch)        ((accepted_epoch[0] == (epoch)) + (accepted_epoch[1] == (epoch)))
 #define IS_PUBLISHED(attempt)  (accepted_epoch[attempt] != 0 && accepted_epoch[attempt] <= version)
 #define IS_PENDING(attempt)    (accepted_epoch[attempt] > version)
@@ -59,20 +59,20 @@ byte applied_count;
 byte accepted_epoch[2];
 
 /* The disks. */
-byte payload_stamp[2], payload_holders[2];
+byte payload_stamp[2], payload_nodes[2];
 byte blob_stamp[2 * DISK_COUNT] = { 0, 0, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB, NO_BLOB };
-/* The holders that have no whole copy, by attempt and by digest. */
-byte payload_fragment_holders[2], blob_fragment_holders[2];
+/* The storage nodes that have no whole copy, by attempt and by digest. */
+byte payload_fragment_nodes[2], blob_fragment_nodes[2];
 /* Voters that lost their disk. They store data, but take no part in a quorum. */
 byte recovering;
 
 hidden byte node;
 
-inline put_blob(digest, stamp, holders, fragment_holders) {
-	blob_fragment_holders[digest] = blob_fragment_holders[digest] & (~holders | fragment_holders) | fragment_holders & ~BLOB_HOLDERS(digest);
+inline put_blob(digest, stamp, storage_nodes, fragment_nodes) {
+	blob_fragment_nodes[digest] = blob_fragment_nodes[digest] & (~storage_nodes | fragment_nodes) | fragment_nodes & ~BLOB_NODES(digest);
 	for (node : 0 .. DISK_COUNT - 1) {
 		if
-		:: holders >> node & 1 && (BLOB(digest, node) == NO_BLOB || REMOVED != STAMP_RAISE && BLOB(digest, node) < stamp) ->
+		:: storage_nodes >> node & 1 && (BLOB(digest, node) == NO_BLOB || REMOVED != STAMP_RAISE && BLOB(digest, node) < stamp) ->
 			BLOB(digest, node) = stamp
 		:: else
 		fi
@@ -80,13 +80,13 @@ inline put_blob(digest, stamp, holders, fragment_holders) {
 	skip
 }
 
-/* Sets holders to any smallest quorum of members. Larger ones only add holders. */
-#define OPTION(set, members, holders) :: IS_QUORUM(set, members) && 2 * COUNT(set) <= COUNT(members) + 2 -> holders = set
-inline choose_holders(members, holders) {
+/* Sets storage_nodes to any smallest quorum of members. Larger ones only add storage nodes. */
+#define OPTION(set, members, storage_nodes) :: IS_QUORUM(set, members) && 2 * COUNT(set) <= COUNT(members) + 2 -> storage_nodes = set
+inline choose_storage_nodes(members, storage_nodes) {
 	if
-	OPTION(3, members, holders) OPTION(5, members, holders) OPTION(6, members, holders)
-	OPTION(10, members, holders) OPTION(12, members, holders)
-	OPTION(7, members, holders) OPTION(11, members, holders) OPTION(13, members, holders) OPTION(14, members, holders)
+	OPTION(3, members, storage_nodes) OPTION(5, members, storage_nodes) OPTION(6, members, storage_nodes)
+	OPTION(10, members, storage_nodes) OPTION(12, members, storage_nodes)
+	OPTION(7, members, storage_nodes) OPTION(11, members, storage_nodes) OPTION(13, members, storage_nodes) OPTION(14, members, storage_nodes)
 	fi
 }
 
@@ -95,8 +95,8 @@ proctype ingress(bit attempt) {
 	atomic {
 		payload_stamp[attempt] = OPEN_EPOCH;
 		seen_generation = generation;
-		choose_holders(voters, payload_holders[attempt]);
-		payload_fragment_holders[attempt] = FRAGMENT_HOLDERS(voters)
+		choose_storage_nodes(voters, payload_nodes[attempt]);
+		payload_fragment_nodes[attempt] = FRAGMENT_NODES(voters)
 	}
 	/* Accept */
 	d_step {
@@ -106,14 +106,14 @@ proctype ingress(bit attempt) {
 			FENCE(ACCEPT_STAMP, OPEN_EPOCH <= payload_stamp[attempt] + STAMP_WINDOW) &&
 			FENCE(ACCEPT_GENERATION, seen_generation == generation) ->
 			accepted_epoch[attempt] = OPEN_EPOCH
-		:: else -> payload_stamp[attempt] = 0; payload_holders[attempt] = 0; payload_fragment_holders[attempt] = 0
+		:: else -> payload_stamp[attempt] = 0; payload_nodes[attempt] = 0; payload_fragment_nodes[attempt] = 0
 		fi;
 		seen_generation = 0
 	}
 }
 
 proctype driver() {
-	byte epoch, seen_generation, base_count, summed_count, holders;
+	byte epoch, seen_generation, base_count, summed_count, storage_nodes;
 	bit digest;
 	do
 	:: atomic { !is_sealed && version < MAX_EPOCH -> is_sealed = 1 }
@@ -132,8 +132,8 @@ proctype driver() {
 		:: digest = catalog_digest[version] /* An idle seed writes no blob. */
 		:: CHECKS_BLOBS ->
 			if :: digest = 0 :: digest = 1 fi;
-			choose_holders(voters, holders);
-			d_step { put_blob(digest, epoch, holders, FRAGMENT_HOLDERS(holders)); holders = 0 }
+			choose_storage_nodes(voters, storage_nodes);
+			d_step { put_blob(digest, epoch, storage_nodes, FRAGMENT_NODES(storage_nodes)); storage_nodes = 0 }
 		fi
 	}
 	/* Publish */
@@ -153,7 +153,7 @@ proctype driver() {
 
 #define IS_COLLECTABLE(attempt) (payload_stamp[attempt] + (REMOVED == PAYLOAD_WINDOW -> 0 : STAMP_WINDOW) <= version)
 
-/* Deletes a blob on all nodes at once, as seen at version seen. Deleting on fewer nodes only adds holders. */
+/* Deletes a blob on all nodes at once, as seen at version seen. Deleting on fewer nodes only adds storage nodes. */
 inline collect_blob(seen) {
 	for (node : 0 .. DISK_COUNT - 1) {
 		if
@@ -161,13 +161,13 @@ inline collect_blob(seen) {
 		:: else
 		fi
 	};
-	blob_fragment_holders[1 - catalog_digest[seen]] = blob_fragment_holders[1 - catalog_digest[seen]] & BLOB_HOLDERS(1 - catalog_digest[seen])
+	blob_fragment_nodes[1 - catalog_digest[seen]] = blob_fragment_nodes[1 - catalog_digest[seen]] & BLOB_NODES(1 - catalog_digest[seen])
 }
 
 proctype collector() {
 	do
-	:: d_step { IS_COLLECTABLE(0) -> payload_holders[0] = 0 }
-	:: d_step { IS_COLLECTABLE(1) -> payload_holders[1] = 0 }
+	:: d_step { IS_COLLECTABLE(0) -> payload_nodes[0] = 0 }
+	:: d_step { IS_COLLECTABLE(1) -> payload_nodes[1] = 0 }
 	:: d_step { collect_blob(0) }
 	:: d_step { version >= 1 -> collect_blob(1) }
 	:: d_step { version >= 2 -> collect_blob(2) }
@@ -175,12 +175,12 @@ proctype collector() {
 	od
 }
 
-/* Reads the catalog and stores its blob on holders, which may finish several versions later. */
-inline ensure_blob(holders) {
+/* Reads the catalog and stores its blob on storage_nodes, which may finish several versions later. */
+inline ensure_blob(storage_nodes) {
 	d_step { seen_version = version };
 	d_step {
-		BLOB_HOLDERS(catalog_digest[seen_version]) != 0 ->
-		put_blob(catalog_digest[seen_version], seen_version, holders, 0);
+		BLOB_NODES(catalog_digest[seen_version]) != 0 ->
+		put_blob(catalog_digest[seen_version], seen_version, storage_nodes, 0);
 		seen_version = 0
 	}
 }
@@ -192,23 +192,23 @@ inline wait_for_publication(epoch) {
 
 /* Adds node 3, then removes node 0. One change keeps all quorums overlapping, so only the second needs preparation. */
 proctype reconfigure() {
-	byte seen_version, holders;
+	byte seen_version, storage_nodes;
 	d_step { voters = 15; generation++ }
 	wait_for_publication((REMOVED == RECONFIGURE_FLUSH -> 0 : OPEN_EPOCH));
-	choose_holders(voters, holders);
-	ensure_blob((REMOVED == RECONFIGURE_BLOBS -> 0 : holders));
-	d_step { voters = 14; generation++; holders = 0; is_removing = 1 }
+	choose_storage_nodes(voters, storage_nodes);
+	ensure_blob((REMOVED == RECONFIGURE_BLOBS -> 0 : storage_nodes));
+	d_step { voters = 14; generation++; storage_nodes = 0; is_removing = 1 }
 	wait_for_publication((REMOVED == REMOVAL_FLUSH -> 0 : OPEN_EPOCH));
-	choose_holders(voters, holders);
-	ensure_blob((REMOVED == REMOVAL_BLOBS -> 0 : holders));
-	d_step { holders = 0; is_removing = 0 }
+	choose_storage_nodes(voters, storage_nodes);
+	ensure_blob((REMOVED == REMOVAL_BLOBS -> 0 : storage_nodes));
+	d_step { storage_nodes = 0; is_removing = 0 }
 }
 
 inline wipe_node(wiped) {
 	d_step {
 		recovering = 1 << wiped;
-		payload_holders[0] = payload_holders[0] & ~recovering;
-		payload_holders[1] = payload_holders[1] & ~recovering;
+		payload_nodes[0] = payload_nodes[0] & ~recovering;
+		payload_nodes[1] = payload_nodes[1] & ~recovering;
 		BLOB(0, wiped) = NO_BLOB;
 		BLOB(1, wiped) = NO_BLOB
 	}
@@ -228,9 +228,9 @@ proctype wipe() {
 }
 
 #define IS_EXACTLY_ONCE (applied_count == (IS_PUBLISHED(0) || IS_PUBLISHED(1)))
-#define IS_PAYLOAD_DURABLE(attempt) (!IS_PENDING(attempt) || IS_DURABLE(payload_holders[attempt], payload_fragment_holders[attempt]))
+#define IS_PAYLOAD_DURABLE(attempt) (!IS_PENDING(attempt) || IS_DURABLE(payload_nodes[attempt], payload_fragment_nodes[attempt]))
 #define ARE_PAYLOADS_DURABLE (IS_PAYLOAD_DURABLE(0) && IS_PAYLOAD_DURABLE(1))
-#define IS_BLOB_DURABLE IS_DURABLE(BLOB_HOLDERS(catalog_digest[version]), blob_fragment_holders[catalog_digest[version]])
+#define IS_BLOB_DURABLE IS_DURABLE(BLOB_NODES(catalog_digest[version]), blob_fragment_nodes[catalog_digest[version]])
 proctype monitor() {
 	d_step { !(CHECKS_BLOBS -> IS_BLOB_DURABLE : (CHECKED == PAYLOADS -> ARE_PAYLOADS_DURABLE : IS_EXACTLY_ONCE)) -> assert(false) }
 }

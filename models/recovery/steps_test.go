@@ -157,13 +157,13 @@ func advanceCommit(s *state, id uint8) {
 	n := s.nodes[id]
 	n.match[id] = n.log.getLength() - n.unsyncedCount
 	for length := uint8(1); length <= n.log.getLength(); length++ {
-		holderCount := 0
+		replicaCount := 0
 		for _, match := range n.match {
 			if match >= length {
-				holderCount++
+				replicaCount++
 			}
 		}
-		if holderCount < quorumSize || n.log[length-1] != n.term {
+		if replicaCount < quorumSize || n.log[length-1] != n.term {
 			continue
 		}
 		for index := range length {

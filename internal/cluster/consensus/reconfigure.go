@@ -134,7 +134,7 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 			// with entries, so one more entry makes the change final.
 			_, err := c.submitProposal(ctx, &wire.Command{IsBarrier: true}, false)
 			if err == nil && request.Type == wire.ChangeRequest_REMOVE && c.options.PrepareToReconfigure != nil {
-				// Data that was written since the preparation may have counted the removed node as a holder.
+				// Data that was written since the preparation may have counted the removed node as a storage node.
 				err = c.options.PrepareToReconfigure(ctx)
 			}
 			return &wire.ChangeReply{}, err

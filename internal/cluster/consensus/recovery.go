@@ -30,7 +30,7 @@ import (
 //   - The node abstains in the highest reported term, in which it may have voted.
 //   - It supports no candidate whose log is behind the best reported one, the
 //     floor, because it may have acknowledged all of that log. It polls again
-//     while it is behind the floor, since the floor's holder may crash.
+//     while it is behind the floor, since the peer that reported the floor may crash.
 //
 // models/recovery checks these rules, and that each is needed.
 type recovery struct {

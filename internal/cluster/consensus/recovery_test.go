@@ -208,28 +208,28 @@ func TestRollbackToReplacedRaftIDIsContradicted(t *testing.T) {
 
 // commitOnTwoOfThree acknowledges keys that the third node, stale, never sees,
 // and then crashes all nodes and rolls back the disk of one of the two.
-func (c *testCluster) commitOnTwoOfThree() (holder, rolledBack, stale uint64) {
-	holder, followers := c.findRoles()
+func (c *testCluster) commitOnTwoOfThree() (formerLeader, rolledBack, stale uint64) {
+	formerLeader, followers := c.findRoles()
 	rolledBack, stale = followers[0], followers[1]
 	image := c.copyDisk(rolledBack)
 	c.crashNodes(stale)
-	c.writeKeys(holder, 5)
-	c.crashNodes(holder, rolledBack)
+	c.writeKeys(formerLeader, 5)
+	c.crashNodes(formerLeader, rolledBack)
 	c.nodes[rolledBack].disk = image
-	return holder, rolledBack, stale
+	return formerLeader, rolledBack, stale
 }
 
 // No peer can contradict this rollback. Without the floor, rolledBack and
 // stale elect each other and the acknowledged keys are lost.
 func TestRolledBackNodeSupportsNoStaleCandidate(t *testing.T) {
 	runClusterTest(t, 3, 27, nil, func(t *testing.T, c *testCluster) {
-		holder, rolledBack, stale := c.commitOnTwoOfThree()
+		formerLeader, rolledBack, stale := c.commitOnTwoOfThree()
 		c.startNodes(rolledBack, stale)
 		time.Sleep(recoveryGrace / 2)
-		c.startNodes(holder)
+		c.startNodes(formerLeader)
 		c.waitForState(rolledBack, StateServing)
 		c.waitForState(stale, StateServing)
-		c.network.Isolate(c.nodes[holder].address)
+		c.network.Isolate(c.nodes[formerLeader].address)
 		require.ErrorIs(t, c.tryWrite(c.nodes[stale].Replica, recoveryGrace/2), context.DeadlineExceeded)
 		c.network.Heal()
 		c.waitForConvergence()
@@ -257,18 +257,18 @@ func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
 	})
 }
 
-// A fixed floor would stall permanently here: its holder crashes with an uncommitted entry.
-func TestFloorFallsWhenItsHolderCrashes(t *testing.T) {
+// A fixed floor would stall permanently here: the node that reported it crashes with an uncommitted entry.
+func TestFloorFallsWhenItsReporterCrashes(t *testing.T) {
 	runClusterTest(t, 3, 28, nil, func(t *testing.T, c *testCluster) {
-		holder, followers := c.findRoles()
+		formerLeader, followers := c.findRoles()
 		c.crashNodes(followers...)
-		require.ErrorIs(t, c.tryWrite(c.nodes[holder].Replica, 100*time.Millisecond), context.DeadlineExceeded)
-		c.crashNodes(holder)
+		require.ErrorIs(t, c.tryWrite(c.nodes[formerLeader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
+		c.crashNodes(formerLeader)
 		c.startNodes(1, 2, 3)
 		for _, nodeID := range followers {
 			c.waitForState(nodeID, StateServing)
 		}
-		c.crashNodes(holder)
+		c.crashNodes(formerLeader)
 		startTime := time.Now()
 		c.writeKeys(followers[0], 1)
 		if elapsed := time.Since(startTime); elapsed < recoveryGrace/2 {

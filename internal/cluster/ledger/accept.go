@@ -10,7 +10,7 @@ import (
 
 const (
 	// StampWindow fences payload collection: a payload stamped s is accepted only into epochs up to
-	// s+StampWindow, so its holders may delete it once that epoch is published.
+	// s+StampWindow, so its storage nodes may delete it once that epoch is published.
 	StampWindow = 1
 	// MaxEpochUpdates bounds the memory that unpublished updates take on every node.
 	MaxEpochUpdates = 1 << 18

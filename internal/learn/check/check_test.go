@@ -128,7 +128,7 @@ func TestPassRates(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstTimelyReportOfAClientCounts(t *testing.T) {
+func TestLateAndRepeatedReportsAreIgnored(t *testing.T) {
 	state, late := newTrialState(), newReport(2, -1, -1, -1)
 	late.Trial--
 	for _, report := range []Report{newReport(1, 1, 1, 1), newReport(1, -1, -1, -1), late, newReport(3, -1)} {

@@ -44,7 +44,7 @@ func (c *Coordinator) proposeBatches(ctx context.Context) {
 	}
 }
 
-// collectBatch returns nil once ctx ends. One reply of a holder completes many uploads at once, and every
+// collectBatch returns nil once ctx ends. One reply of a storage node completes many uploads at once, and every
 // replica pays for each command. So only one proposer collects, and it yields to the runnable uploads first.
 func (c *Coordinator) collectBatch(ctx context.Context) []*pendingAccept {
 	c.collectorSlot <- struct{}{}

@@ -93,7 +93,7 @@ func selectGroup(state *catalog.State, client *ledgerpb.Client, body []byte, loc
 	return assignClient(state, client, signature).Group, nil
 }
 
-// computeCost returns the value of api.HeaderCost. Every upload waits for the slowest holders, so a client
+// computeCost returns the value of api.HeaderCost. Every upload waits for the slowest storage nodes, so a client
 // sees the same latency on every node, and could not otherwise tell which one to relieve. See journal/tail-latency.md.
 func (c *Coordinator) computeCost() uint64 {
 	cost := baseCost + c.Payloads.GetSyncDuration()

@@ -42,7 +42,7 @@ func (t *runningTask) ensureBlobs(ctx context.Context) error {
 	return t.catalog.EnsureBlobs(ctx, view)
 }
 
-// prepareToReconfigure returns once no data depends on holders that were counted in an earlier membership:
+// prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership:
 // all earlier payloads are published, and a majority of the present voters hold every blob.
 // Any such majority overlaps every majority after one more change.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {

@@ -35,7 +35,7 @@ func TestTaskThatFillsTheBodyBudgetLeavesOthersTheirShare(t *testing.T) {
 	const budgetBytes = 1 << 20
 	isHeld, release := make(chan struct{}), make(chan struct{})
 	f := startServer(t, &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
-		if request.ClientID == "holder" {
+		if request.ClientID == "stalled" {
 			close(isHeld)
 			<-release
 		}
@@ -44,10 +44,10 @@ func TestTaskThatFillsTheBodyBudgetLeavesOthersTheirShare(t *testing.T) {
 	sendUpload := func(path string, byteCount int) reply {
 		return f.sendRequest(http.MethodPut+" "+path+"/updates/1", bytes.NewReader(make([]byte, byteCount)))
 	}
-	var holder sync.WaitGroup
-	defer holder.Wait()
+	var stalledUpload sync.WaitGroup
+	defer stalledUpload.Wait()
 	defer close(release)
-	holder.Go(func() { sendUpload("/tasks/busy/v1/clients/holder", budgetBytes) })
+	stalledUpload.Go(func() { sendUpload("/tasks/busy/v1/clients/stalled", budgetBytes) })
 	<-isHeld
 	const shareBytes = budgetBytes / ledger.MaxTaskCount
 	f.requireCode(sendUpload("/tasks/busy/v1/clients/alice", shareBytes), api.CodeOverloaded)

@@ -57,7 +57,7 @@ func (t *transfer) encodeFragments(stamp uint64, blobs map[Digest][]byte) error 
 		for encoding, shards := range shardsByEncoding {
 			parts = append(parts, encoding.AppendHeader(nil, shardIndex), shards[shardIndex])
 		}
-		_, err := t.store.holders.Call(ctx, voter, parts...)
+		_, err := t.store.storageNodes.Call(ctx, voter, parts...)
 		return err
 	}
 	return nil

@@ -23,7 +23,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/transport"
-	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/storage/quorum"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
@@ -80,13 +80,13 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	transport                             *transport.Transport
-	nodeID                                uint64
-	records                               *segment.Store
-	cache                                 *bytecache.Cache[Digest]
-	copySources, fragmentSources, holders *holder.Selector
-	writer                                *quorum.Writer
-	loads                                 singleflight.Group
+	transport                                  *transport.Transport
+	nodeID                                     uint64
+	records                                    *segment.Store
+	cache                                      *bytecache.Cache[Digest]
+	copySources, fragmentSources, storageNodes *placement.Selector
+	writer                                     *quorum.Writer
+	loads                                      singleflight.Group
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
 	backgroundBytes  *semaphore.Weighted
 	repairLimiter    *rate.Limiter
@@ -109,15 +109,15 @@ func Open(options Options) (*Store, error) {
 		nodeID:           options.NodeID,
 		records:          records,
 		cache:            bytecache.New[Digest](maxCacheBytes),
-		copySources:      holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
-		fragmentSources:  holder.NewSelector(options.Transport, options.NodeID, fetchFragmentsMethod),
-		holders:          holder.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
+		copySources:      placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
+		fragmentSources:  placement.NewSelector(options.Transport, options.NodeID, fetchFragmentsMethod),
+		storageNodes:     placement.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
 		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 		checkRepairSpace: options.CheckRepairSpace,
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.writer = quorum.NewWriter(s.ctx.Done(), s.holders, func() time.Duration { return hedgeDelay })
+	s.writer = quorum.NewWriter(s.ctx.Done(), s.storageNodes, func() time.Duration { return hedgeDelay })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, adaptFetchHandler(s.handleFetch))
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)

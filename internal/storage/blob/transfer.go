@@ -16,7 +16,7 @@ const (
 	// these limits. A voter that misses a blob fetches it in Ensure.
 	maxBackgroundBytes = 256 << 20
 	backgroundTimeout  = 10 * time.Second
-	// hedgeDelay is constant, because the latency of a paced call says little about its holder.
+	// hedgeDelay is constant, because the latency of a paced call says little about its storage node.
 	hedgeDelay = 400 * time.Millisecond
 )
 

@@ -46,6 +46,6 @@ func (a *Assembler) addFragment(f Fragment) {
 	if data, err := f.decodeShards(shards, f.DataBytes); err == nil && a.IsExpected(f.ID, data) {
 		a.Data, a.isComplete = data, true
 	} else {
-		delete(a.shards, f.Encoding) // The wrong shard is unknown, so start again with other holders.
+		delete(a.shards, f.Encoding) // The wrong shard is unknown, so start again with other storage nodes.
 	}
 }

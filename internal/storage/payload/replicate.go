@@ -39,7 +39,7 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 		request.Fanout = quorum.FanoutRedundant
 	}
 	result, err := s.writer.Write(ctx, request)
-	s.metrics.lateFragments.Add(float64(result.LateHolderCount))
+	s.metrics.lateFragments.Add(float64(result.LateNodeCount))
 	s.metrics.reencodings.Add(float64(result.ReencodingCount))
 	if err != nil {
 		return fmt.Errorf("replicate payload: %w", err)

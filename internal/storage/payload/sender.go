@@ -11,37 +11,37 @@ import (
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/placement"
 )
 
 const (
 	// A request is closed at requestBytes, so that a burst spreads over several connections.
 	requestBytes = 512 << 10
-	// The limits for each holder. Queued shards refer to their callers' buffers.
+	// The limits for each storage node. Queued shards refer to their callers' buffers.
 	maxRequestsInFlight = 16
 	maxQueuedBytes      = 256 << 20
 	storeTimeout        = 10 * time.Second
 
 	// A request costs its packets, system calls and a sync, however few fragments
 	// it carries. So after a flush the sender pauses, in proportion to the number
-	// of holders and, under light load, of concurrent payloads. An idle node adds no latency.
-	pausePerFragment  = 350 * time.Microsecond
-	maxPausePerHolder = 2 * time.Millisecond
-	maxPause          = 60 * time.Millisecond
-	// The pause ends once each holder has flushBytes to receive. A larger request saves little more.
+	// of storage nodes and, under light load, of concurrent payloads. An idle node adds no latency.
+	pausePerFragment = 350 * time.Microsecond
+	maxPausePerNode  = 2 * time.Millisecond
+	maxPause         = 60 * time.Millisecond
+	// The pause ends once each storage node has flushBytes to receive. A larger request saves little more.
 	flushBytes = 112 << 10
 )
 
-type holderQueue struct {
+type nodeQueue struct {
 	transfers    []*transfer
 	queuedBytes  int
 	requestCount int
 }
 
 // A sender batches the fragments of concurrent payloads into one request for
-// each holder. It flushes all holders together, so a payload waits only once.
+// each storage node. It flushes all storage nodes together, so a payload waits only once.
 type sender struct {
-	selector        *holder.Selector
+	selector        *placement.Selector
 	isHeavilyLoaded func() bool
 	// payloadCount is the number of calls of Replicate in progress.
 	payloadCount atomic.Int64
@@ -50,15 +50,15 @@ type sender struct {
 	hasWork, isFull chan struct{}
 
 	mutex  sync.Mutex
-	queues map[uint64]*holderQueue
+	queues map[uint64]*nodeQueue
 	// unflushedBytes counts one fragment for each call of enqueueTransfer since the last flush.
 	unflushedBytes int
 }
 
-func newSender(selector *holder.Selector, isHeavilyLoaded func() bool) *sender {
+func newSender(selector *placement.Selector, isHeavilyLoaded func() bool) *sender {
 	return &sender{
 		selector: selector, isHeavilyLoaded: isHeavilyLoaded,
-		hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*holderQueue{},
+		hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*nodeQueue{},
 	}
 }
 
@@ -70,7 +70,7 @@ func (s *sender) enqueueTransfer(t *transfer, nodes []uint64) {
 	for _, node := range nodes {
 		queue := s.queues[node]
 		if queue == nil {
-			queue = &holderQueue{}
+			queue = &nodeQueue{}
 			s.queues[node] = queue
 		}
 		if queue.queuedBytes >= maxQueuedBytes {
@@ -116,10 +116,10 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unflushedBytes = 0
-	holderCount := 0
+	storageNodeCount := 0
 	for node, queue := range s.queues {
 		if len(queue.transfers) > 0 {
-			holderCount++
+			storageNodeCount++
 		}
 		for queue.requestCount < maxRequestsInFlight {
 			batch := queue.takeBatch(node)
@@ -130,16 +130,16 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 			requests.Go(func() { s.sendBatch(ctx, node, queue, batch) })
 		}
 	}
-	// One holder is this node, and one payload has just been sent.
-	perHolder := maxPausePerHolder
+	// One storage node is this node, and one payload has just been sent.
+	perNode := maxPausePerNode
 	if !s.isHeavilyLoaded() {
-		perHolder = min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, perHolder)
+		perNode = min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, perNode)
 	}
-	s.pause.Store(int64(min(time.Duration(max(holderCount-1, 0))*perHolder, maxPause)))
+	s.pause.Store(int64(min(time.Duration(max(storageNodeCount-1, 0))*perNode, maxPause)))
 }
 
 // takeBatch skips the transfers whose Replicate has returned.
-func (q *holderQueue) takeBatch(node uint64) (batch []*transfer) {
+func (q *nodeQueue) takeBatch(node uint64) (batch []*transfer) {
 	takenCount := 0
 	for size := 0; size < requestBytes && takenCount < len(q.transfers); takenCount++ {
 		t := q.transfers[takenCount]
@@ -160,7 +160,7 @@ func (q *holderQueue) takeBatch(node uint64) (batch []*transfer) {
 	return batch
 }
 
-func (s *sender) sendBatch(ctx context.Context, node uint64, queue *holderQueue, batch []*transfer) {
+func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, batch []*transfer) {
 	headers := make([]byte, 0, len(batch)*erasure.HeaderBytes)
 	parts := make([][]byte, 0, 2*len(batch))
 	for _, t := range batch {

@@ -1,10 +1,10 @@
 // Package payload keeps the bodies of accepted updates durable until their
 // epoch is published. Payloads travel from the ingress node directly to their
-// holders, never through the Raft leader.
+// storage nodes, never through the Raft leader.
 //
-// Each holder syncs one Reed-Solomon fragment. The number of data shards falls
+// Each storage node syncs one Reed-Solomon fragment. The number of data shards falls
 // as nodes fail, down to one, where every fragment is a whole copy. Fragments
-// describe themselves, so a reader needs no record of the encoding or the holders.
+// describe themselves, so a reader needs no record of the encoding or the storage nodes.
 package payload
 
 import (
@@ -24,7 +24,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/storage/quorum"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
@@ -50,13 +50,13 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// WholeCopies makes this node send whole copies to a majority instead of
-	// fragments. A payload then survives on any one of its holders, and fewer
-	// holders must answer. It is off because it takes three times the bytes on 12
+	// fragments. A payload then survives on any one of its storage nodes, and fewer
+	// storage nodes must answer. It is off because it takes three times the bytes on 12
 	// nodes; turn it on when latency between sites matters more than bandwidth.
 	// See journal/payload-coding.md.
 	WholeCopies bool
 	// GetLeader, if set, returns the consensus leader or 0. Every request waits for
-	// the leader, so it is the last choice as a holder. See journal/leader-load.md.
+	// the leader, so it is the last choice as a storage node. See journal/leader-load.md.
 	GetLeader func() uint64
 	// GetReservedBytes is segment.Options.GetReservedBytes.
 	GetReservedBytes func() int64
@@ -70,7 +70,7 @@ type Store struct {
 	dataShardLimit int
 	writer         *quorum.Writer
 	sender         *sender
-	fetchSelector  *holder.Selector
+	fetchSelector  *placement.Selector
 	metrics        metrics
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -95,9 +95,9 @@ func Open(options Options) (*Store, error) {
 		records:        records,
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
-		sender:         newSender(holder.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport.IsHeavilyLoaded),
+		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport.IsHeavilyLoaded),
 		metrics:        newMetrics(options.Registerer),
-		fetchSelector:  holder.NewSelector(options.Transport, options.NodeID, fetchMethod),
+		fetchSelector:  placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}
 	s.sender.selector.GetBusyNode = options.GetLeader
 	if options.WholeCopies {

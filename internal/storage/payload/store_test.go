@@ -177,7 +177,7 @@ func TestDataShardCountFallsAsNodesFail(t *testing.T) {
 	})
 }
 
-func TestLightLoadDoesNotWaitForTwoSlowHolders(t *testing.T) {
+func TestLightLoadDoesNotWaitForTwoSlowStorageNodes(t *testing.T) {
 	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
 		for _, id := range c.Voters[4:6] {
 			delaySyncs(c.Nodes[id].Disk, 500*time.Millisecond)
@@ -220,7 +220,7 @@ func TestOnlyHeavyLoadBatchesSparsePayloads(t *testing.T) {
 	}
 }
 
-func TestLaggingHolderIsHedgedAtOnceUntilItRecovers(t *testing.T) {
+func TestLaggingStorageNodeIsHedgedAtOnceUntilItRecovers(t *testing.T) {
 	const slowNode, leader = 5, 12
 	runWithOptions(t, 12, Options{GetLeader: func() uint64 { return leader }}, func(t *testing.T, c *testCluster) {
 		sender := c.Nodes[1].Store.sender
@@ -278,7 +278,7 @@ func TestPayloadIsEncodedAgainOnlyIfThatHelps(t *testing.T) {
 	}
 }
 
-func TestStalledHoldersAreAwaitedWhenExtraBytesAreExhausted(t *testing.T) {
+func TestStalledStorageNodesAreAwaitedWhenExtraBytesAreExhausted(t *testing.T) {
 	runUnderHeavyLoad(t, 12, func(t *testing.T, c *testCluster) {
 		c.Nodes[1].Store.writer.ExtraBytes.SetBurst(0)
 		for _, id := range c.Voters[1:6] {
@@ -371,12 +371,12 @@ func TestLoadIsSpreadEvenly(t *testing.T) {
 			usedBytes = append(usedBytes, c.Nodes[id].Disk.GetUsedBytes(t))
 		}
 		if slices.Max(usedBytes) > slices.Min(usedBytes)*11/10 {
-			t.Fatalf("disk use of the holders is %v", usedBytes)
+			t.Fatalf("disk use of the storage nodes is %v", usedBytes)
 		}
 	})
 }
 
-func TestSlowAndFailingHoldersAreReplaced(t *testing.T) {
+func TestSlowAndFailingStorageNodesAreReplaced(t *testing.T) {
 	faults := map[string]func(c *testCluster, id uint64){
 		"isolated":    func(c *testCluster, id uint64) { c.Network.Isolate(storetest.FormatHost(id)) },
 		"failed sync": func(c *testCluster, id uint64) { c.Nodes[id].Disk.FailOperations(errorfs.OpFileSyncData) },
@@ -401,7 +401,7 @@ func TestSlowAndFailingHoldersAreReplaced(t *testing.T) {
 	}
 }
 
-func TestReadAvoidsCorruptAndIsolatedHolders(t *testing.T) {
+func TestReadAvoidsCorruptAndIsolatedStorageNodes(t *testing.T) {
 	runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
 		c.replicatePayloads(1, 50)
 		for _, id := range []uint64{2, 3, 4} {

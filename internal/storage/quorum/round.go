@@ -23,7 +23,7 @@ type Round struct {
 	write             *write
 	startTime         time.Time
 	majority          int
-	holderCount       int
+	storageNodeCount  int
 	acknowledgedCount atomic.Int64
 	// majorityLatency is the time from startTime until a majority had acknowledged, in nanoseconds.
 	majorityLatency atomic.Int64
@@ -31,9 +31,9 @@ type Round struct {
 	// Only the goroutine of Write uses the remaining fields.
 	transfer    Transfer
 	neededCount int
-	// candidates have not been asked. Of the holders that have not answered, late
-	// ones have exceeded the hedge delay, and timely ones have not.
-	candidates, timely, late []uint64
+	// candidates have not been asked. Of the storage nodes that have not answered, late
+	// ones have exceeded the hedge delay, and pending ones have not.
+	candidates, pending, late []uint64
 }
 
 type outcome struct {
@@ -55,8 +55,8 @@ func (r *Round) ReportOutcome(node uint64, err error) {
 		if count == r.majority {
 			r.majorityLatency.Store(int64(time.Since(r.startTime)))
 		}
-		// Waking Write for each holder would cost more than the encoding.
-		if count != r.holderCount {
+		// Waking Write for each storage node would cost more than the encoding.
+		if count != r.storageNodeCount {
 			return
 		}
 	}

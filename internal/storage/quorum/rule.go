@@ -10,15 +10,15 @@ import (
 // A cluster is degraded while at least 1/degradedDivisor of its voters are unreachable.
 const degradedDivisor = 4
 
-// A rule says how many holders make an encoding durable.
+// A rule says how many storage nodes make an encoding durable.
 //
 // The ledger survives the loss of any minority of the voters, so data must too: with k data shards, k + minority
 // voters each sync a different one. An even number of voters has a majority that exceeds the minority by 2, and then
-// one more holder is required, as a margin for a disk that is damaged undetected. A degraded cluster waives that margin,
+// one more storage node is required, as a margin for a disk that is damaged undetected. A degraded cluster waives that margin,
 // because it would otherwise store whole copies, and so the most bytes, when it has the fewest nodes.
 type rule struct {
 	majority int
-	// toleratedLossCount holders can be lost, and k shards remain.
+	// toleratedLossCount storage nodes can be lost, and k shards remain.
 	toleratedLossCount int
 }
 
@@ -30,14 +30,14 @@ func newRule(voterCount, reachableCount int) rule {
 	return rule{majority, majority - 1}
 }
 
-// countHolders returns the number of voters that must each sync a different shard.
-func (r rule) countHolders(dataShardCount int) int {
+// countStorageNodes returns the number of voters that must each sync a different shard.
+func (r rule) countStorageNodes(dataShardCount int) int {
 	return max(r.majority, dataShardCount+r.toleratedLossCount)
 }
 
-// countDataShards returns the most data shards that holderCount holders make durable, and at least 1.
-func (r rule) countDataShards(holderCount int) int {
-	return max(r.majority, holderCount) - r.toleratedLossCount
+// countDataShards returns the most data shards that storageNodeCount nodes make durable, and at least 1.
+func (r rule) countDataShards(storageNodeCount int) int {
+	return max(r.majority, storageNodeCount) - r.toleratedLossCount
 }
 
 // sortVoters returns a sorted copy of voters, which must be distinct for their acknowledgments to be counted.

@@ -1,5 +1,5 @@
-// Package quorum makes payloads and blobs durable. It chooses their Reed-Solomon code and their holders, replaces
-// slow and failed holders, and decides when enough have synced. Its callers encode and send the fragments.
+// Package quorum makes payloads and blobs durable. It chooses their Reed-Solomon code and their storage nodes, replaces
+// slow and failed storage nodes, and decides when enough have synced. Its callers encode and send the fragments.
 package quorum
 
 import (
@@ -12,18 +12,18 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
 const (
-	// spareHolderCount reachable nodes are left out of an encoding, so that a slow
-	// holder is hedged with one more fragment instead of a new encoding.
-	spareHolderCount = 1
-	// The slowest of many holders is slow in most rounds. So a round asks one more
-	// holder than it waits for, for each nodesPerSurplusHolder reachable nodes.
-	nodesPerSurplusHolder = 16
-	// stallMultiplier hedge delays pass before an encoding that has no spare holder
+	// spareNodeCount reachable nodes are left out of an encoding, so that a slow
+	// storage node is hedged with one more fragment instead of a new encoding.
+	spareNodeCount = 1
+	// The slowest of many storage nodes is slow in most rounds. So a round asks one more
+	// storage node than it waits for, for each nodesPerSurplusRequest reachable nodes.
+	nodesPerSurplusRequest = 16
+	// stallMultiplier hedge delays pass before an encoding that has no spare storage node
 	// left is replaced. That doubles the cost of the write, so it must stay rare.
 	stallMultiplier     = 3
 	extraBytesPerSecond = 64 << 20
@@ -55,21 +55,21 @@ type Request struct {
 // Result describes how a write went.
 type Result struct {
 	// DataShardCount is that of the round that succeeded.
-	DataShardCount                   int
-	LateHolderCount, ReencodingCount int
+	DataShardCount                 int
+	LateNodeCount, ReencodingCount int
 }
 
-// Selector is the part of holder.Selector that a Writer uses.
+// Selector is the part of placement.Selector that a Writer uses.
 type Selector interface {
-	RankNodes(nodes []uint64) holder.Ranking
+	RankNodes(nodes []uint64) placement.Ranking
 	MarkSlow(node uint64)
 	MarkUnhealthy(node uint64, latency time.Duration)
 }
 
 // Writer is safe for concurrent use.
 type Writer struct {
-	// ExtraBytes limits the bytes that are added to avoid holders that are reachable
-	// but stalled. In an overload many holders stall, and more bytes make it worse.
+	// ExtraBytes limits the bytes that are added to avoid storage nodes that are reachable
+	// but stalled. In an overload many storage nodes stall, and more bytes make it worse.
 	ExtraBytes *rate.Limiter
 
 	closed        <-chan struct{}
@@ -77,18 +77,18 @@ type Writer struct {
 	getHedgeDelay func() time.Duration
 }
 
-// NewWriter returns a Writer whose writes fail once closed is. getHedgeDelay returns the time after which a holder is late.
+// NewWriter returns a Writer whose writes fail once closed is. getHedgeDelay returns the time after which a storage node is late.
 func NewWriter(closed <-chan struct{}, selector Selector, getHedgeDelay func() time.Duration) *Writer {
 	return &Writer{rate.NewLimiter(extraBytesPerSecond, extraBytesPerSecond), closed, selector, getHedgeDelay}
 }
 
 // A write is one call of Write. If its newest round stalls or fails, it starts another with fewer data shards,
-// which needs fewer holders. The earlier rounds stay in flight, and the first to succeed ends the call.
+// which needs fewer storage nodes. The earlier rounds stay in flight, and the first to succeed ends the call.
 type write struct {
 	*Writer
 	request Request
 	result  Result
-	// voters is sorted, and a holder's index in it is that of its shard.
+	// voters is sorted, and a storage node's index in it is that of its shard.
 	voters   []uint64
 	rounds   []*Round
 	outcomes chan outcome
@@ -120,9 +120,9 @@ func (w *write) closeRounds() {
 	}
 }
 
-// computeRoundBytes returns the bytes that holderCount holders store.
-func (w *write) computeRoundBytes(dataShardCount, holderCount int) int {
-	return w.request.DataBytes * holderCount / dataShardCount
+// computeRoundBytes returns the bytes that storageNodeCount nodes store.
+func (w *write) computeRoundBytes(dataShardCount, storageNodeCount int) int {
+	return w.request.DataBytes * storageNodeCount / dataShardCount
 }
 
 func (w *write) allowExtraBytes(size int) bool {
@@ -130,10 +130,10 @@ func (w *write) allowExtraBytes(size int) bool {
 }
 
 // chooseDataShardCount returns as many data shards as the state of the voters allows, up to limit.
-func (w *write) chooseDataShardCount(rule rule, ranking holder.Ranking, limit int) int {
-	forReachable := min(limit, rule.countDataShards(ranking.ReachableCount-spareHolderCount-ranking.ReachableCount/nodesPerSurplusHolder))
+func (w *write) chooseDataShardCount(rule rule, ranking placement.Ranking, limit int) int {
+	forReachable := min(limit, rule.countDataShards(ranking.ReachableCount-spareNodeCount-ranking.ReachableCount/nodesPerSurplusRequest))
 	forHealthy := rule.countDataShards(ranking.HealthyCount)
-	extraBytes := w.computeRoundBytes(forHealthy, rule.countHolders(forHealthy)) - w.computeRoundBytes(forReachable, rule.countHolders(forReachable))
+	extraBytes := w.computeRoundBytes(forHealthy, rule.countStorageNodes(forHealthy)) - w.computeRoundBytes(forReachable, rule.countStorageNodes(forReachable))
 	// The bytes of a later round are either accounted for by handleTimeout, or required by failures.
 	if forHealthy < forReachable && (len(w.rounds) > 0 || w.allowExtraBytes(extraBytes)) {
 		return forHealthy
@@ -145,8 +145,8 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	ranking := w.selector.RankNodes(w.voters)
 	rule := newRule(len(w.voters), ranking.ReachableCount)
 	dataShardCount := w.chooseDataShardCount(rule, ranking, maxDataShardCount)
-	// A lagging holder is hedged at once. It is still asked, which shows when it has recovered.
-	surplusCount, askedCount := ranking.ReachableCount/nodesPerSurplusHolder+ranking.LaggingCount, rule.countHolders(dataShardCount)
+	// A lagging storage node is hedged at once. It is still asked, which shows when it has recovered.
+	surplusCount, askedCount := ranking.ReachableCount/nodesPerSurplusRequest+ranking.LaggingCount, rule.countStorageNodes(dataShardCount)
 	askedCount = max(askedCount, min(askedCount+surplusCount, ranking.HealthyCount))
 	switch {
 	case w.request.Fanout == FanoutAll:
@@ -156,7 +156,7 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	}
 	r := &Round{
 		Code: erasure.Code{DataShardCount: dataShardCount, ShardCount: len(w.voters)}, write: w, candidates: ranking.Nodes,
-		majority: rule.majority, holderCount: rule.countHolders(dataShardCount),
+		majority: rule.majority, storageNodeCount: rule.countStorageNodes(dataShardCount),
 	}
 	if r.transfer, err = w.request.StartTransfer(r); err != nil {
 		return err
@@ -165,20 +165,20 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 		// Each round has fewer data shards than the previous, so ReportOutcome never blocks.
 		w.outcomes = make(chan outcome, dataShardCount*len(w.voters))
 	}
-	r.startTime, r.neededCount = time.Now(), r.holderCount
+	r.startTime, r.neededCount = time.Now(), r.storageNodeCount
 	w.rounds = append(w.rounds, r)
 	w.askCandidates(r, askedCount)
 	return nil
 }
 
-// askCandidates brings the number of timely holders up to targetCount.
+// askCandidates brings the number of pending storage nodes up to targetCount.
 func (w *write) askCandidates(r *Round, targetCount int) {
-	count := min(targetCount-len(r.timely), len(r.candidates))
+	count := min(targetCount-len(r.pending), len(r.candidates))
 	if count <= 0 {
 		return
 	}
 	r.transfer.SendFragments(r.candidates[:count])
-	r.timely, r.candidates = append(r.timely, r.candidates[:count]...), r.candidates[count:]
+	r.pending, r.candidates = append(r.pending, r.candidates[:count]...), r.candidates[count:]
 	w.restartTimer()
 }
 
@@ -203,7 +203,7 @@ func (w *write) waitUntilDurable(ctx context.Context) error {
 			received := <-w.outcomes
 			r := received.round
 			isSender := func(node uint64) bool { return node == received.node }
-			r.timely, r.late = slices.DeleteFunc(r.timely, isSender), slices.DeleteFunc(r.late, isSender)
+			r.pending, r.late = slices.DeleteFunc(r.pending, isSender), slices.DeleteFunc(r.late, isSender)
 			if received.err != nil {
 				err = w.handleFailure(r, received.err)
 			} else if r.neededCount--; r.neededCount == 0 {
@@ -223,7 +223,7 @@ func (w *write) handleFailure(r *Round, cause error) error {
 	if r != w.rounds[len(w.rounds)-1] {
 		return nil
 	}
-	if w.askCandidates(r, r.neededCount); len(r.timely)+len(r.late) >= r.neededCount {
+	if w.askCandidates(r, r.neededCount); len(r.pending)+len(r.late) >= r.neededCount {
 		return nil
 	}
 	if r.DataShardCount == 1 {
@@ -236,18 +236,18 @@ func (w *write) handleFailure(r *Round, cause error) error {
 func (w *write) handleTimeout() error {
 	r := w.rounds[len(w.rounds)-1]
 	w.restartTimer()
-	if len(r.timely) > 0 {
-		for _, node := range r.timely {
+	if len(r.pending) > 0 {
+		for _, node := range r.pending {
 			w.selector.MarkSlow(node)
 		}
-		w.result.LateHolderCount += len(r.timely)
-		r.late, r.timely = append(r.late, r.timely...), r.timely[:0]
+		w.result.LateNodeCount += len(r.pending)
+		r.late, r.pending = append(r.late, r.pending...), r.pending[:0]
 		w.askCandidates(r, r.neededCount)
 		return nil
 	}
-	// Unless a majority has answered, no encoding can succeed without the late holders. The likely cause is then
+	// Unless a majority has answered, no encoding can succeed without the late storage nodes. The likely cause is then
 	// this node's own link, and more bytes would only prolong the stall. So the others get the majority's time again.
-	answeredCount, elapsed := r.holderCount-r.neededCount, time.Since(r.startTime)
+	answeredCount, elapsed := r.storageNodeCount-r.neededCount, time.Since(r.startTime)
 	if answeredCount < r.majority || elapsed < max(stallMultiplier*w.getHedgeDelay(), 2*time.Duration(r.majorityLatency.Load())) {
 		return nil
 	}

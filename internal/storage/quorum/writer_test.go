@@ -7,20 +7,20 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/holder"
+	"github.com/acfl/acfl/internal/storage/placement"
 )
 
 // A fakeCluster has the voters 0 to voterCount - 1, of which the first reachableCount acknowledge at once.
 type fakeCluster struct {
 	voterCount, reachableCount int
-	// The remaining fields describe the round that succeeded. holderMask has the
+	// The remaining fields describe the round that succeeded. storageNodeMask has the
 	// shard indexes of only those acknowledgments that Write had counted when it returned.
-	askedCount int
-	holderMask uint64
+	askedCount      int
+	storageNodeMask uint64
 }
 
-func (c *fakeCluster) RankNodes(nodes []uint64) holder.Ranking {
-	return holder.Ranking{Nodes: nodes, HealthyCount: c.reachableCount, ReachableCount: c.reachableCount}
+func (c *fakeCluster) RankNodes(nodes []uint64) placement.Ranking {
+	return placement.Ranking{Nodes: nodes, HealthyCount: c.reachableCount, ReachableCount: c.reachableCount}
 }
 func (*fakeCluster) MarkSlow(uint64)                     {}
 func (*fakeCluster) MarkUnhealthy(uint64, time.Duration) {}
@@ -48,10 +48,10 @@ func (t *fakeTransfer) Close(isDurable bool) {
 	}
 	t.cluster.askedCount = len(t.acknowledged)
 	for _, node := range t.acknowledged {
-		t.cluster.holderMask |= 1 << t.round.GetShardIndex(node)
+		t.cluster.storageNodeMask |= 1 << t.round.GetShardIndex(node)
 	}
 	for unread := t.round.write.outcomes; len(unread) > 0; {
-		t.cluster.holderMask &^= 1 << t.round.GetShardIndex((<-unread).node)
+		t.cluster.storageNodeMask &^= 1 << t.round.GetShardIndex((<-unread).node)
 	}
 }
 
@@ -65,15 +65,15 @@ func (c *fakeCluster) writeData(t *testing.T, fanout Fanout, maxDataShardCount i
 }
 
 // countSurvivingShards returns the fewest shards that remain after the loss of lostCount voters.
-// It enumerates the sets of lost voters in a small cluster, and otherwise loses holders only.
+// It enumerates the sets of lost voters in a small cluster, and otherwise loses storage nodes only.
 func (c *fakeCluster) countSurvivingShards(lostCount int) int {
-	count := bits.OnesCount64(c.holderMask)
+	count := bits.OnesCount64(c.storageNodeMask)
 	if c.voterCount > 14 {
 		return count - lostCount
 	}
 	for lostMask := range uint64(1) << c.voterCount {
 		if bits.OnesCount64(lostMask) == lostCount {
-			count = min(count, bits.OnesCount64(c.holderMask&^lostMask))
+			count = min(count, bits.OnesCount64(c.storageNodeMask&^lostMask))
 		}
 	}
 	return count
@@ -90,7 +90,7 @@ func checkDurability(t *testing.T, c *fakeCluster, fanout Fanout, maxDataShardCo
 	if 4*c.reachableCount <= 3*c.voterCount {
 		lostCount = (c.voterCount - 1) / 2
 	}
-	if 2*bits.OnesCount64(c.holderMask) <= c.voterCount || c.countSurvivingShards(lostCount) < result.DataShardCount || result.DataShardCount > maxDataShardCount {
+	if 2*bits.OnesCount64(c.storageNodeMask) <= c.voterCount || c.countSurvivingShards(lostCount) < result.DataShardCount || result.DataShardCount > maxDataShardCount {
 		t.Fatalf("cluster %+v, fanout %d: %d data shards are not on a majority, or do not survive %d losses", c, fanout, result.DataShardCount, lostCount)
 	}
 }
@@ -108,7 +108,7 @@ func TestEveryWriteSurvivesEveryMinorityLoss(t *testing.T) {
 }
 
 func TestEncodingFollowsReachableCount(t *testing.T) {
-	type plan struct{ dataShardCount, askedCount, holderCount int }
+	type plan struct{ dataShardCount, askedCount, storageNodeCount int }
 	for counts, expected := range map[[2]int]plan{
 		{3, 2}: {1, 2, 2}, {3, 3}: {1, 2, 2}, {5, 5}: {2, 4, 4}, {6, 4}: {2, 4, 4}, {6, 6}: {2, 5, 5},
 		{12, 7}: {2, 7, 7}, {12, 8}: {2, 7, 7}, {12, 9}: {3, 8, 8}, {12, 10}: {3, 9, 9}, {12, 11}: {4, 10, 10}, {12, 12}: {5, 11, 11},
@@ -116,7 +116,7 @@ func TestEncodingFollowsReachableCount(t *testing.T) {
 	} {
 		c := &fakeCluster{voterCount: counts[0], reachableCount: counts[1]}
 		result, err := c.writeData(t, FanoutMinimal, erasure.MaxDataShards)
-		if actual := (plan{result.DataShardCount, c.askedCount, bits.OnesCount64(c.holderMask)}); err != nil || actual != expected {
+		if actual := (plan{result.DataShardCount, c.askedCount, bits.OnesCount64(c.storageNodeMask)}); err != nil || actual != expected {
 			t.Errorf("%d voters, %d reachable: got %+v and error %v, expected %+v", counts[0], counts[1], actual, err, expected)
 		}
 	}

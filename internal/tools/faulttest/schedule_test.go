@@ -134,16 +134,16 @@ func (c *cluster) combineWithFlapping(kind verify.FaultKind) verify.FaultKind {
 }
 
 // killNodesInPartition leaves recent data on a bare majority, and then has the cluster restart
-// with the nodes that missed it and as few of the holders as possible.
+// with the nodes that missed it and as few of the storage nodes as possible.
 func (c *cluster) killNodesInPartition(ctx context.Context, injector *verify.Injector, nodeIDs []uint64) error {
 	c.network.Partition(c.listSides(nodeIDs))
 	injector.HoldFault(ctx)
-	holders := slices.DeleteFunc(injector.SelectAll(), func(nodeID uint64) bool { return slices.Contains(nodeIDs, nodeID) })
+	storageNodes := slices.DeleteFunc(injector.SelectAll(), func(nodeID uint64) bool { return slices.Contains(nodeIDs, nodeID) })
 	killErr := verify.ApplyToNodes(injector.SelectAll(), c.Kill)
 	c.network.Heal()
-	restartErr := verify.ApplyToNodes(slices.Concat(nodeIDs, holders[len(nodeIDs):]), c.Restart)
+	restartErr := verify.ApplyToNodes(slices.Concat(nodeIDs, storageNodes[len(nodeIDs):]), c.Restart)
 	injector.SleepUpTo(ctx, 20*time.Second)
-	return errors.Join(killErr, restartErr, verify.ApplyToNodes(holders[:len(nodeIDs)], c.Restart))
+	return errors.Join(killErr, restartErr, verify.ApplyToNodes(storageNodes[:len(nodeIDs)], c.Restart))
 }
 
 // skewClocks sets each wall clock up to 6 hours off, for the rest of the run.

@@ -35,7 +35,7 @@ func (c *cluster) holdPayloadSpace(t *testing.T, payloadBytes int64, duration ti
 	}
 }
 
-// With 5 nodes a holder stores half of each payload, and with 3 all of it. The disks suffice for the load only in the first case.
+// With 5 nodes a storage node stores half of each payload, and with 3 all of it. The disks suffice for the load only in the first case.
 func TestSmallDisksServeSteadilyWithNodesDown(t *testing.T) {
 	const rate, payloadBytes, windowSeconds = 30, 560 << 10, 5
 	const window = windowSeconds * time.Second

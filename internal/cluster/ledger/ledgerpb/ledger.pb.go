@@ -791,7 +791,7 @@ type Accept struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Update   *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The membership generation in which the payload's holders were counted.
+	// The membership generation in which the payload's storage nodes were counted.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Optional. It saves the replicas a read, and never changes the result.
 	Observation *Observation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`

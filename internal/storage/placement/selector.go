@@ -1,6 +1,6 @@
-// Package holder decides which nodes to ask for storing or fetching a record,
+// Package placement decides which nodes to ask for storing or fetching a record,
 // and when a slow one is hedged. The payload and blob stores share it.
-package holder
+package placement
 
 import (
 	"context"
@@ -188,12 +188,12 @@ func (s *Selector) Gather(ctx context.Context, ranked []uint64, consume func(rep
 	hedgeDelay := s.GetHedgeDelay()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	var timely []uint64 // The calls in flight that were not hedged yet.
+	var pending []uint64 // The calls in flight that were not hedged yet.
 	failure := ErrExhausted
 	for neededCount, pendingCount := 1, 0; neededCount > 0; {
-		for ; len(timely) < neededCount && len(ranked) > 0; ranked = ranked[1:] {
+		for ; len(pending) < neededCount && len(ranked) > 0; ranked = ranked[1:] {
 			node := ranked[0]
-			timely = append(timely, node)
+			pending = append(pending, node)
 			pendingCount++
 			timer.Reset(hedgeDelay)
 			go func() {
@@ -208,14 +208,14 @@ func (s *Selector) Gather(ctx context.Context, ranked []uint64, consume func(rep
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timer.C:
-			for _, node := range timely {
+			for _, node := range pending {
 				s.MarkSlow(node)
 			}
-			timely = timely[:0]
+			pending = pending[:0]
 			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
 		case result := <-outcomes:
 			pendingCount--
-			timely = slices.DeleteFunc(timely, func(node uint64) bool { return node == result.node })
+			pending = slices.DeleteFunc(pending, func(node uint64) bool { return node == result.node })
 			if result.err == nil {
 				neededCount = consume(result.reply)
 			} else if err := ctx.Err(); err != nil {

@@ -1,4 +1,4 @@
-package holder
+package placement
 
 import (
 	"context"
