@@ -18,7 +18,8 @@ var runsMutations = flag.Bool("mutations", false, "run a schedule with each plan
 type mutation struct {
 	name string
 	// expectedCheck must report a violation. If it is empty, the schedule must pass.
-	expectedCheck   string
+	expectedCheck string
+	// faults and durationSeconds configure TestSchedule. If faults is empty, TestSplitOfGroupWithBufferedUpdates runs instead.
 	faults          string
 	durationSeconds int
 	nodeCounts      []int
@@ -44,7 +45,7 @@ func listMutations() []mutation {
 		{"releases never change the served model", verify.CheckServedMarks, "kill-leader", 20, fiveNodes},
 		{"earlier buffers are released again", verify.CheckServedSteps, "kill-leader", 160, fiveNodes},
 		{"merge drops a served model", verify.CheckServedMarks, "kill-leader", 90, fiveNodes},
-		{"child releases its parent's buffer", verify.CheckServedMarks, "kill-leader", 180, fiveNodes},
+		{"child releases its parent's buffer", verify.CheckServedMarks, "", 0, fiveNodes},
 		{"every trial releases its candidate", verify.CheckReleases, "kill-leader", 60, fiveNodes},
 	}
 }
@@ -80,8 +81,12 @@ func TestMutationIsDetected(t *testing.T) {
 }
 
 func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
+	testName := "TestSchedule"
+	if m.faults == "" {
+		testName = "TestSplitOfGroupWithBufferedUpdates"
+	}
 	// Many of the bugs take effect only at a merge or a split, or when the version changes during a fault.
-	command := exec.CommandContext(t.Context(), binary, "-test.run=^TestSchedule$", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
+	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+testName+"$", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
 		"-operation-interval=2s", "-faults="+m.faults, fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
 	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
 	output, err := command.CombinedOutput()
