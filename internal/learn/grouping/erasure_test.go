@@ -1,0 +1,25 @@
+package grouping
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/internal/learn/aggregator"
+)
+
+func TestErasureResetsOnlyACentroidOfThatClientAlone(t *testing.T) {
+	config, signature := DefaultConfig(), []float32{3, 4}
+	seeds := NewInitialSeeds(config, len(signature), 1)
+	for index, clients := range [][]ClientKey{{{1}}, {{1}, {2}}, {{2}}} {
+		state := seeds[index].state
+		seeds[index].Centroid, state.CentroidMass = signature, 1
+		for _, client := range clients {
+			state.Aggregator.RecentUpdates = append(state.Aggregator.RecentUpdates, &aggregator.RecentUpdate{Client: client.GetContributorID()})
+		}
+	}
+	for _, seed := range NewPool(config, seeds).EraseClient(ClientKey{1}).ListSeeds()[:3] {
+		if isKept := slices.Equal(seed.Centroid, signature); isKept != (seed.ID != 1) {
+			t.Errorf("group %d has the centroid %v; expected only that of group 1 to differ from %v", seed.ID, seed.Centroid, signature)
+		}
+	}
+}
