@@ -48,6 +48,7 @@ The check found a real loss in 1 of its first 20 schedules. The bound on one cli
 while the seven updates counted as released. The counts and the working model were right.
 
 A child that releases its parent's buffer escaped in 2 of 4 runs, since it showed only if the child released first. Two groups that release one mark at the same version are now a violation too.
+It still escaped in 1 of 6 runs, so it has a scenario of its own: after each split of a group with a buffer, one burst of updates makes both sides release together.
 It still escaped in 1 of 6 runs: the parent usually releases first, and the operator merges most children back within a few epochs.
 Delaying the parent's uploads for 9 s after each split did not help (1 of 5), and was dropped.
 
