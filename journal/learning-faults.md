@@ -25,6 +25,8 @@ Letting a majority decide as soon as repeats end a trial was rejected without a 
 | A growing bias within the clipping limit | 0.81 | 0.81 |
 
 No limit on norms removes the last bias. That is left to the release check.
+On nightly `languages`, three seeds have the mean gaps 0.183, 0.191 and 0.182 with the plain median, and 0.182, 0.194 and 0.188 with the weighted one.
+The worst gaps are 0.48, 0.63 and 0.51, against 0.53, 0.60 and 0.49.
 
 ## Dominance
 

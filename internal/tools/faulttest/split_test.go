@@ -30,8 +30,10 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 			// The updates are then published, and that version is observed.
 			time.Sleep(2 * config.DefaultEpochInterval)
 		}
-		for range 3 {
-			sendUpdates(burstUpdateCount)
+		listGroups := func() []api.Group { return require.Value(c.admin.ListGroups(t.Context())).Groups }
+		// A large first epoch would scatter each community over many initial groups.
+		for count := 5; count <= burstUpdateCount; count *= 2 {
+			sendUpdates(count)
 		}
 		splitCount := 0
 		for attempt := 0; attempt < maxAttemptCount && splitCount < expectedSplitCount; attempt++ {
@@ -42,17 +44,25 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 			if err == nil && operation.Type == api.EventMerge {
 				err = c.run.Operate(t.Context(), api.Operation{Type: api.EventSplit, Group: parent})
 			}
-			groups := require.Value(c.admin.ListGroups(t.Context())).Groups
-			if err != nil || !slices.ContainsFunc(groups, func(group api.Group) bool { return group.ID == parent && group.UnreleasedUpdateCount > 0 }) {
-				t.Logf("attempt %d split no buffer of group %d; error: %v", attempt, parent, err)
+			if err != nil {
+				t.Logf("attempt %d: %v", attempt, err)
 				continue
 			}
-			splitCount++
 			sendUpdates(0)
+			groups := listGroups()
+			if !slices.ContainsFunc(groups, func(group api.Group) bool { return group.ID == parent && group.UnreleasedUpdateCount > 0 }) {
+				continue
+			}
+			child := slices.MaxFunc(groups, func(left, right api.Group) int { return cmp.Compare(left.ID, right.ID) }).ID
 			sendUpdates(burstUpdateCount)
+			if slices.ContainsFunc(listGroups(), func(group api.Group) bool {
+				return group.ID == child && group.AppliedUpdateCount > group.UnreleasedUpdateCount
+			}) {
+				splitCount++
+			}
 		}
 		if c.checkHistory(t); splitCount < expectedSplitCount {
-			t.Errorf("%d groups with buffered updates were split, expected %d", splitCount, expectedSplitCount)
+			t.Errorf("%d children released while their parents had buffered updates, expected %d", splitCount, expectedSplitCount)
 		}
 	})
 }
