@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
@@ -48,20 +50,14 @@ func estimateDifference(votes []*Vote, index int) Estimate {
 
 // excludeOutliers reorders values, and returns a prefix of them.
 func excludeOutliers(values []float64) []float64 {
-	median := computeMedian(values)
+	median, deviation := tensor.ComputeMedianDeviation(values, make([]float64, len(values)))
 	measureDeviation := func(value float64) float64 { return math.Abs(value - median) }
 	slices.SortStableFunc(values, func(left, right float64) int { return cmp.Compare(measureDeviation(left), measureDeviation(right)) })
-	limit, minCount := outlierDeviations*measureDeviation(values[len(values)/2]), len(values)-int(maxOutlierShare*float64(len(values)))
+	limit, minCount := outlierDeviations*deviation, len(values)-int(maxOutlierShare*float64(len(values)))
 	for len(values) > minCount && measureDeviation(values[len(values)-1]) > limit {
 		values = values[:len(values)-1]
 	}
 	return values
-}
-
-// computeMedian sorts values, which must not be empty.
-func computeMedian(values []float64) float64 {
-	slices.Sort(values)
-	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
 }
 
 // computeFalseProbability returns the probability that at least count of total reports are false.

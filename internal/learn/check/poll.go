@@ -3,6 +3,8 @@ package check
 import (
 	"math"
 	"slices"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
@@ -102,5 +104,5 @@ func (p *poll) computeDivergenceLimit() float64 {
 	for index, vote := range p.votes {
 		losses[index] = math.Abs(float64(vote.ServedLoss))
 	}
-	return divergedLossShare * computeMedian(losses)
+	return divergedLossShare * tensor.ComputeMedian(losses)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -79,13 +78,8 @@ func (l Layout) addRobustDelta(model, slots []float32, minClientCount int) bool 
 // computeClippedMean returns a value within the range of values, which a minority of them can move only by
 // a multiple of the others' spread. It sorts values, and overwrites deviations, which has the same length.
 func computeClippedMean(values, deviations []float64) (mean float64) {
-	slices.Sort(values)
-	median := (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-	for index, value := range values {
-		deviations[index] = math.Abs(value - median)
-	}
-	slices.Sort(deviations)
-	limit := clipDeviations * deviations[len(values)/2]
+	median, deviation := tensor.ComputeMedianDeviation(values, deviations)
+	limit := clipDeviations * deviation
 	for _, value := range values {
 		mean += min(max(value, median-limit), median+limit) / float64(len(values))
 	}
