@@ -43,3 +43,19 @@ So inheritance keeps the identities, and does not improve the final models. 492 
 ## Not measured
 
 New installations during a transition, faulty clients among the first to migrate, a neural model, and the loss in the first hours, while the groups' models are near the base.
+
+## Departed clients and operators
+
+An independent review found that `transition_share` can be unreachable. In the reviewer's test, 24 of a dialect's 40 former clients migrate. The group then stayed anchored,
+and the rule against a second group left all 30 new clients of the dialect in the region's group, for good.
+
+| Option | Result |
+|---|---|
+| End the stage some time after the last migration | Not built: a paused rollout looks the same as departed clients |
+| Allow the split | Not built for the general case: the community would have two groups, of which the anchored one cannot be merged |
+| Turn the split into a refit of the anchored group (chosen) | 30 of 30 new clients are in the inherited group |
+
+The centroid of fewer than `min_group_clients` clients is too noisy to identify a community, so the split is then allowed. With 3 migrated clients, 30 of 30 are in a new group.
+The competing stage can still last for good. It prevents only merges and retirements, and a setting ends it.
+
+A rollback of a merge restored a pinned group with a random centroid, while its former clients stayed anchored to the successor. Former groups now resolve through undone merges.

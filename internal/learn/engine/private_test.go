@@ -110,7 +110,7 @@ func TestEmptyPrivateGroupFollowsOnlyARelatedParent(t *testing.T) {
 	}
 }
 
-func TestMergeWithoutACohortWeighsTheModelsByNoisyMass(t *testing.T) {
+func TestNoisyMassMeasuresTheGroupsWithoutACohort(t *testing.T) {
 	c := newPrivateTask(t, 3.3, 1, []float32{1, 0}, []float32{0, 1})
 	for _, seed := range c.Pool.ListSeeds() {
 		seed.GetState().Support = 0
@@ -118,6 +118,9 @@ func TestMergeWithoutACohortWeighsTheModelsByNoisyMass(t *testing.T) {
 	c.addProtectedUpdates(2000, 2, Values{1})
 	c.closeWindow()
 	c.runEpoch(nil)
+	if group := c.Pool.GetDefaultGroup(); group != 2 {
+		t.Errorf("the default group is %d, expected the trained group 2", group)
+	}
 	trained := c.readVector(2, ServedModel)[0]
 	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
 	if merged := c.readVector(1, ServedModel)[0]; merged < 0.9*trained {

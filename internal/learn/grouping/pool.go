@@ -79,8 +79,11 @@ func (p *Pool) ListGroups() []*Seed {
 }
 
 // GetDefaultGroup returns the group with the most support. It serves clients that send no signature.
+// A private task without cohort members has no support, and the noisy mass decides.
 func (p *Pool) GetDefaultGroup() uint64 {
-	return slices.MaxFunc(p.ListGroups(), func(a, b *Seed) int { return cmp.Compare(a.state.Support, b.state.Support) }).ID
+	return slices.MaxFunc(p.ListGroups(), func(a, b *Seed) int {
+		return cmp.Or(cmp.Compare(a.state.Support, b.state.Support), cmp.Compare(a.state.Aggregator.GetMeanMass(), b.state.Aggregator.GetMeanMass()))
+	}).ID
 }
 
 // FindNearestGroup returns the eligible group whose centroid is nearest to point, or nil.
