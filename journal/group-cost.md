@@ -86,6 +86,15 @@ On the cluster, two ordinary dialects of the largest community took 21 and 33 mi
 A child starts with its parent's model, so its measured gain starts at 0, and a small group's stays low for days. A measurement therefore vetoes a merge at any age, but causes one only in a trained group.
 Signatures would propose the same split again, so the leader remembers it. Unit tests cover these rules. No run was checked for a merge that only a measurement caused.
 
+The veto at first froze the random initial partition of the Norwegian corpus, with groups that mixed all six regions. A vetoed group also got fitted boundaries, and so counted as having passed. Seeds 1 to 3, after two days:
+
+| Rule | Adjusted Rand index | Mean loss |
+|---|---|---|
+| A veto only above 0.1 nats | 0.50, 0.28, 0.28 | 5.23, 5.25, 5.23 |
+| A vetoed group gets no fitted boundary | 0.45, 0.18, 0.34 | 5.18, 5.30, 5.28 |
+| No veto for a group without a benefit | 0.43, 0.53, 0.55 | 5.16, 5.15, 5.15 |
+| No fitted boundary, and no veto for such a group of 48 clients that never passed (chosen; seeds 2 and 3) | 0.60, 0.51 | 5.15, 5.18 |
+
 ## Mechanisms
 
 Each of 65 mechanisms was disabled in turn, and 38 left the package's own tests passing. The starts from the latest arrivals and from a hard bisection, and a spare's own separation threshold, were deleted.

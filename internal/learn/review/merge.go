@@ -26,12 +26,21 @@ func (r *round) testGroup(group *grouping.Seed) {
 	}
 	sample.pair = r.newTestRecord(group, neighbors)
 	required := getSplitRequirement(r.config)
-	// An inherited group has passed its test in the predecessor task.
-	if len(group.GetState().Boundaries) > 0 || group.GetState().Transition != nil {
+	if hasPassedTest(group) {
 		required = r.getMergeRequirement()
 	}
 	r.decideGroup(group, r.compareWithGroups(sample.members, neighbors, required))
 }
+
+// hasPassedTest reports whether group has a fitted boundary. An inherited group has passed its test in the predecessor task.
+func hasPassedTest(group *grouping.Seed) bool {
+	isFitted := func(boundary *grouping.Boundary) bool { return boundary.Offset != 0 || boundary.LogPrior != 0 }
+	return slices.ContainsFunc(group.GetState().Boundaries, isFitted) || group.GetState().Transition != nil
+}
+
+// minArbitraryClients is the size from which an initial group without a benefit is an arbitrary part of a population, not a
+// community with too few clients to show one. Any such part fits its own model best, so no measurement can veto its merge.
+const minArbitraryClients = quickTestClients / 2
 
 // decideGroup merges group if it is not worth its cost against one of the neighbors, and gives it new boundaries otherwise.
 func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
@@ -42,12 +51,20 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 		}
 	}
 	if failed != nil && !r.pool.IsInTransition(group) && !r.pool.IsInTransition(failed.neighbor) {
-		if activeCount, threshold := r.countActiveClients(group); activeCount < threshold || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
+		activeCount, threshold := r.countActiveClients(group)
+		isArbitrary := activeCount >= minArbitraryClients && failed.Benefit < failed.Threshold && !hasPassedTest(group)
+		if activeCount < threshold || isArbitrary || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
 			r.mergeGroup(group, failed.neighbor, failed.evidence)
 			return
 		}
 		// The group's clients evaluate the model of the first boundary's neighbor.
 		comparisons[0], *failed = *failed, comparisons[0]
+		if !hasPassedTest(group) {
+			// A fitted boundary would sharpen an arbitrary partition until it meets the weaker merge requirement.
+			for index := range comparisons {
+				comparisons[index].partition = nil
+			}
+		}
 	}
 	sample.mergeOption = findMergeOption(group.ID, comparisons)
 	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Fits: makeFits(comparisons, group.GetState().Support)}

@@ -62,6 +62,7 @@ func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
 		"small loss":       {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.02}, 0.01, 30, grouping.IntentRefit},
 		"another neighbor": {&grouping.NeighborComparison{Neighbor: 7}, 4, 30, grouping.IntentRefit},
 		"expired":          {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 1, StartedAt: -1e6}, 4, 30, api.EventMerge},
+		"arbitrary part":   {&grouping.NeighborComparison{Neighbor: 1, MeanGain: 1}, 4, 60, api.EventMerge},
 		"too few clients":  {&grouping.NeighborComparison{Neighbor: 7, MeanGain: 1}, 4, 3, api.EventRetire},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,7 +79,7 @@ func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
 
 func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	g := newGenerator()
-	r := newTestRound(t, g.drawSamples(200, nil), g.drawCommunity(50, 1), g.drawSamples(40, nil))
+	r := newTestRound(t, g.drawSamples(60, nil), g.drawCommunity(50, 1), g.drawSamples(20, nil))
 	group := r.pool.GetSeed(3)
 	group.GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 2, MeanGain: 1}
 	r.decideGroup(group, r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, r.getMergeRequirement()))
@@ -92,6 +93,21 @@ func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	r.intents, state.NeighborComparison = nil, &grouping.NeighborComparison{Neighbor: 1, StartedAt: 1}
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	requireIntents(t, r, api.EventMerge)
+}
+
+func TestRefusedMergeDoesNotWeakenTheRequirement(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(30, 1))
+	for _, test := range []struct {
+		meanGain float64
+		expected api.EventType
+	}{{1, grouping.IntentRefit}, {0, api.EventMerge}} {
+		r.config.SplitBenefit = 1e6
+		r.pool.GetSeed(2).GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.meanGain}
+		r.testGroup(r.pool.GetSeed(2))
+		requireIntents(t, r, test.expected)
+		r = r.applyIntents(t)
+	}
 }
 
 func TestTrainedGroupWithoutMeasuredGainIsMergedAndNotSplitAgain(t *testing.T) {
