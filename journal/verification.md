@@ -159,3 +159,8 @@ Single situations, at `849e0ca` or earlier, with 50,000 parameters:
 | A follower is paused, or loses power | 667 a second, i8 | The p99 of that second is 187 or 528 ms, against 49 to 152 ms in the seconds before |
 | One disk is capped at 5 MiB/s and 50 operations a second | 667 and 2,500 a second | The rate holds |
 | Overload, from four load machines | 6,000 a second, f32 | 2,946 a second are acknowledged (1,800 in the worst seconds), against 3,214 when 3,200 are offered. Peak memory is 2.8 to 3.6 GB a node. The 10 smallest of 30 communities get 9.9% of the updates, against 10.0% |
+
+## Operating procedures
+
+The procedures to add, replace and remove a node, restart in turn, rotate the authority and the node certificates, back up and restore
+were run on separate machines before 0.3.0, under a load of 200 check-ins a second that `acfl bench` verified.

@@ -19,7 +19,7 @@ import (
 // minReplicatedBytesPerSecond extends the timeout for a large task, which this node sends to every voter.
 const minReplicatedBytesPerSecond = 2 << 20
 
-// GetTask describes the cluster's task.
+// GetTask describes the coordinator's task.
 func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 	state, err := c.readState(ctx)
 	if err != nil {
@@ -61,7 +61,7 @@ func (c *Coordinator) GetReference(ctx context.Context, isCompact bool) (api.Mod
 	return api.Model{ETag: `"` + name + `"`, Body: reference.body}, nil
 }
 
-// AddFrozenTensors is task.Task.AddFrozenTensors for the cluster's task.
+// AddFrozenTensors is task.Task.AddFrozenTensors for the coordinator's task.
 func (c *Coordinator) AddFrozenTensors(ctx context.Context, body []byte) ([][]byte, error) {
 	state, err := c.getLocalState(ctx, 0)
 	if err != nil {

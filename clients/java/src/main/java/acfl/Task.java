@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The cluster's task.
+ * The selected task.
  *
  * @param maxAbsoluteValue the largest magnitude that the cluster accepts in a tensor
  * @param clientConfig the operator's JSON value: a Map, List, String, Long, Double, Boolean or null
