@@ -11,7 +11,7 @@ Each is one run, and rows come from successive drafts. Every workload here was s
 | Population | Definition |
 |---|---|
 | Mixed topics | `--topics 200`: 22 communities, 8 dialects of 0.05%, and a fifth of each client's text from 3 topics |
-| Synthetic | 2 million clients as in `TestTopicsAndHabitsAddFewGroups`, with 30 communities and 8 such dialects |
+| Synthetic | 2 million clients as in `TestTopicsAndSparseFeaturesAddFewGroups`, with 30 communities and 8 such dialects |
 
 | 0.2.0, 20 minutes | Communities | Groups | Recovered | Splits; undone |
 |---|---|---|---|---|

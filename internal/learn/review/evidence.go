@@ -91,7 +91,7 @@ func (p *partition) measureEvidence(required requirement) evidence {
 // predictLossGain returns the lesser of two limits on what a model for each side can save.
 //
 //   - A gradient step lowers the loss in proportion to the squared shift between the sides' mean gradients.
-//     A habit, such as one favorite word, has little shift, however clearly it shows.
+//     A sparse feature, such as one frequent token, has little shift, however clearly it shows.
 //   - One model serves a side only as far as its clients share that shift. The log-likelihood that a client's signature gains
 //     measures this, at the larger of the sides' deviations. A topic's clients differ in how much of it they have; a dialect's do not.
 func (p *partition) predictLossGain() float64 {

@@ -239,16 +239,16 @@ func TestPredictedLossGainOfATailIsBelowTheCost(t *testing.T) {
 	}
 }
 
-func TestDistinctHabitWithLittleShiftIsNotWorthItsCost(t *testing.T) {
-	const signatureSize, habitClientCount, squaredShift = 4096, 200, 0.012
+func TestSparseFeatureWithLittleShiftIsNotWorthItsCost(t *testing.T) {
+	const signatureSize, featureClientCount, squaredShift = 4096, 200, 0.012
 	g := newGenerator()
 	samples := g.drawSamples(500, nil)
 	for index := range samples {
-		if samples[index].Signature = tensor.DrawNormal(g.Rand, signatureSize, 1/math.Sqrt(signatureSize)); index < habitClientCount {
+		if samples[index].Signature = tensor.DrawNormal(g.Rand, signatureSize, 1/math.Sqrt(signatureSize)); index < featureClientCount {
 			samples[index].Signature[0] += float32(math.Sqrt(squaredShift))
 		}
 	}
-	e := buildTestCohort(samples).newPartition(listRange(habitClientCount)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
+	e := buildTestCohort(samples).newPartition(listRange(featureClientCount)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
 	if e.Benefit < e.Threshold || e.meetsRequirement() {
 		t.Errorf("the evidence is %+v; expected a benefit, and a loss gain below the cost", e)
 	}

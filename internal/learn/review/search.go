@@ -62,7 +62,7 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 }
 
 // excludeCrossedCandidates omits a candidate if a fifth of its clients are also in unrelated ones with at least two thirds
-// of its loss gain. A client has one community but many habits, and a group for each combination of those would never end.
+// of its loss gain. A client has one community but many sparse features, whose combinations would need exponentially many groups.
 func excludeCrossedCandidates(candidates []candidate) []candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool {
 		inside := c.listInside()

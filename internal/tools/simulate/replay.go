@@ -73,6 +73,7 @@ type action struct {
 	order int
 }
 
+// replay runs the rows of a trace against a backend, one epoch at a time.
 type replay struct {
 	population     *Population
 	backend        Backend

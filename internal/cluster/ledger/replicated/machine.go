@@ -17,6 +17,7 @@ type stateMachine struct {
 	loadCount atomic.Uint64
 }
 
+// committedState holds the views of all tasks at one commit, so that a reader never combines two commits.
 type committedState struct {
 	taskList    *ledgerpb.TaskList
 	defaultTask committedView

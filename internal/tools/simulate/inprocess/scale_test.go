@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	topicalClientCount  = flag.Int("topical-clients", 10_000, "clients in TestTopicsAndHabitsAddFewGroups")
+	topicalClientCount  = flag.Int("topical-clients", 10_000, "clients in TestTopicsAndSparseFeaturesAddFewGroups")
 	scaleCommunityCount = flag.Int("scale-communities", 10, "communities in the scale tests, at least 3")
 	scaleSignatureSize  = flag.Int("scale-signature-size", 1024, "signature size in the scale tests")
 	scaleDialectShift   = flag.Float64("scale-dialect-shift", 0.15, "squared shift of the dialect, relative to the median squared noise")
@@ -77,9 +77,9 @@ func TestRareDialectAmongMillionClients(t *testing.T) {
 }
 
 // Each client mixes three of its community's 200 topics, whose popularity follows Zipf's law, and has 8 of 500
-// habits, each of which shifts 1% of the elements. Topics and habits each shift it about as far as its community does.
-func TestTopicsAndHabitsAddFewGroups(t *testing.T) {
-	const topicCount, habitCount, squaredShift, epochCount = 200, 500, 0.15, 400
+// sparse features, each of which shifts 1% of the elements. Topics and features each shift it about as far as its community does.
+func TestTopicsAndSparseFeaturesAddFewGroups(t *testing.T) {
+	const topicCount, featureCount, squaredShift, epochCount = 200, 500, 0.15, 400
 	t.Parallel()
 	p := newPopulation(t, grouping.DefaultConfig(), *scaleSignatureSize)
 	directions := tensor.DrawNormal(p.random, noiseTableSize, 1)
@@ -90,8 +90,8 @@ func TestTopicsAndHabitsAddFewGroups(t *testing.T) {
 			tensor.Axpy(float32(random.ExpFloat64()*math.Sqrt(squaredShift/6/float64(size))), directions[topic:][:size], signature)
 		}
 		for range 8 {
-			habit, width := random.IntN(habitCount), size/100
-			tensor.Axpy(float32(math.Sqrt(squaredShift/8/float64(width))), directions[habit*width:][:width], signature[habit*(size-width)/habitCount:][:width])
+			feature, width := random.IntN(featureCount), size/100
+			tensor.Axpy(float32(math.Sqrt(squaredShift/8/float64(width))), directions[feature*width:][:width], signature[feature*(size-width)/featureCount:][:width])
 		}
 	}
 	var communities [][]int
