@@ -43,7 +43,7 @@ type Config struct {
 	StepDamping float64 `toml:"step_damping" json:"step_damping"`
 	// ClipMultiple is the multiple of a group's median delta norm above which a delta is scaled down.
 	ClipMultiple float64 `toml:"clip_multiple" json:"clip_multiple"`
-	// MinReleaseClients is the number of distinct contributors after which the served model advances.
+	// MinReleaseClients is the number of distinct contributors after which the candidate model advances.
 	MinReleaseClients int `toml:"min_release_clients" json:"min_release_clients"`
 }
 
