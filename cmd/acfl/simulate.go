@@ -130,7 +130,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 		defer func() { err = errors.Join(err, target.Close()) }()
 		fmt.Fprintf(log, "Cluster of %d nodes. Dashboard: %s%s\n", len(target.Endpoints), strings.TrimSuffix(target.Endpoints[0], "/"), dashboard.Path)
 		cluster, connectErr := simulate.ConnectCluster(ctx, w, simulate.ClusterOptions{
-			Endpoints: target.Endpoints, Credentials: target.Credentials, Encoding: api.Encoding(s.encoding),
+			Endpoints: target.Endpoints, Credentials: target.Credentials, Encoding: api.Encoding(s.encoding), RetryLog: log,
 		})
 		if connectErr != nil {
 			return connectErr

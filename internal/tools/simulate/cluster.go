@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
@@ -16,6 +19,8 @@ import (
 
 // outageTimeout is how long a replay waits for a cluster that has lost its quorum.
 const outageTimeout = 10 * time.Minute
+
+const retryLogInterval = 10 * time.Second
 
 // ClusterBackend is a Backend that reaches a real cluster through the public Go client.
 type ClusterBackend struct {
@@ -42,11 +47,19 @@ type ClusterOptions struct {
 	Encoding api.Encoding
 	// Predecessor, if set, names the task whose groups the new one inherits.
 	Predecessor string
+	// RetryLog, if set, gets the cause of a failed attempt, at most once in each retryLogInterval.
+	RetryLog io.Writer
 }
 
 // ConnectCluster creates w's task in a cluster, which must have no task or the same one.
 func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOptions) (*ClusterBackend, error) {
 	clientOptions := client.Options{Endpoints: options.Endpoints, RootCAs: options.Credentials.RootCAs, Encoding: options.Encoding, ShareModels: true}
+	if options.RetryLog != nil {
+		limiter := rate.Sometimes{Interval: retryLogInterval}
+		clientOptions.OnRetry = func(_ context.Context, endpoint string, err error) {
+			limiter.Do(func() { fmt.Fprintf(options.RetryLog, "Retrying a request to %s: %v\n", endpoint, err) })
+		}
+	}
 	admin, err := client.NewAdmin(clientOptions, options.Credentials.AdminToken)
 	if err != nil {
 		return nil, err
