@@ -44,21 +44,26 @@ func (r *Release) limitRows(step []float32, gain float64) {
 //
 // A layer's output changes by at most the spectral norm of its step, and the relative changes of layers add up.
 // So each matrix gets an equal part of trustRadius, times the spectral norm of a random matrix of its scale.
-// A tensor may always move as far as at stableStepSize, since it can start at zero.
+// A tensor that starts at zero, such as a LoRA factor, has at least the model's scale. Any tensor may move as far as at stableStepSize.
 func (r *Release) limitSingularValues(step []float32, stepSize, releaseCount float64) {
 	if stepSize <= stableStepSize {
 		return
 	}
 	relativeRadius := trustRadius * min((1+releaseCount)/2, maxWidening) / float64(max(r.Geometry.CountMatrices(), 1))
-	for span, columnCount := range r.Geometry.ListTensors() {
-		values := step[span.Begin:span.End]
-		shapeFactor := 1/math.Sqrt(float64(columnCount)) + 1/math.Sqrt(float64(len(values)/columnCount))
-		radius := relativeRadius * shapeFactor * math.Sqrt(span.ComputeDot(r.Base, r.Base))
+	modelScale := r.Geometry.MeasureScale(r.Base)
+	for matrix := range r.Geometry.ListTensors() {
+		values := step[matrix.Begin:matrix.End]
+		shapeFactor := 1/math.Sqrt(float64(matrix.ColumnCount)) + 1/math.Sqrt(float64(len(values)/matrix.ColumnCount))
+		norm := math.Sqrt(matrix.ComputeDot(r.Base, r.Base))
+		if matrix.StartsAtZero {
+			norm = max(norm, modelScale*math.Sqrt(float64(len(values))))
+		}
+		radius := relativeRadius * shapeFactor * norm
 		// The Frobenius norm bounds the spectral norm.
-		if span.ComputeDot(step, step) <= radius*radius {
+		if matrix.ComputeDot(step, step) <= radius*radius {
 			continue
 		}
-		if spectrum := computeSpectrum(values, columnCount); spectrum != nil {
+		if spectrum := computeSpectrum(values, matrix.ColumnCount); spectrum != nil {
 			spectrum.clipValues(max(radius, spectrum.getLargestValue()*stableStepSize/stepSize))
 		}
 	}

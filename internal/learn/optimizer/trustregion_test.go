@@ -44,6 +44,15 @@ func TestRadiusFollowsTheDepthAndTheAveragedReleases(t *testing.T) {
 	expectWithin(t, "the step of matrices that are zero", zeroStep, 0.01, 0.03)
 }
 
+func TestMatrixThatStartsAtZeroHasTheModelsScale(t *testing.T) {
+	base, geometry := []float32{2, 2, 2, 2, 0, 0, 0, 0}, &tensor.Geometry{Length: 8}
+	geometry.AddTensor(0, []int{2, 2}, base[:4])
+	geometry.AddTensor(4, []int{2, 2}, base[4:])
+	step := []float32{10, 0, 0, 0, 10, 0, 0, 0}
+	(&Release{Geometry: geometry, Base: base}).limitSingularValues(step, 1000, 1)
+	expectWithin(t, "the ratio of the steps", float64(step[4]/step[0]), 0.7, 0.71)
+}
+
 func TestRowMovesAtMostATenthOfTheParameterScale(t *testing.T) {
 	g := newTestGroup(1, 0.03, 0, 0)
 	g.getClientRate = func(row, _ int) float64 { return max(1-float64(row), 0) }

@@ -28,9 +28,16 @@ func (s Span) ComputeDot(left, right []float32) float64 {
 	return float64(Dot(left[s.Begin:s.End], right[s.Begin:s.End]))
 }
 
-type tensorRows struct {
+// Matrix is an optimized tensor. A vector is a matrix of one row.
+type Matrix struct {
 	Span
-	rowLength, firstRow, columnCount int
+	ColumnCount  int
+	StartsAtZero bool
+}
+
+type tensorRows struct {
+	Matrix
+	rowLength, firstRow int
 }
 
 // AddTensor adds the tensor whose initial values start at offset in the parameter vector, after all earlier tensors.
@@ -45,10 +52,11 @@ func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
 		g.matrixCount++
 	}
 	rowLength *= (minRowLength + rowLength - 1) / rowLength
-	g.tensors = append(g.tensors, tensorRows{Span{offset, offset + length}, rowLength, g.rowCount, columnCount})
+	squaredNorm := float64(Dot(initialValues, initialValues))
+	g.tensors = append(g.tensors, tensorRows{Matrix{Span{offset, offset + length}, columnCount, squaredNorm == 0}, rowLength, g.rowCount})
 	g.rowCount += (length + rowLength - 1) / rowLength
 	g.parameterCount += length
-	g.initialSquaredNorm += float64(Dot(initialValues, initialValues))
+	g.initialSquaredNorm += squaredNorm
 }
 
 // CountParameters returns the number of optimized parameters.
@@ -74,11 +82,11 @@ func (g *Geometry) ListRows() iter.Seq2[int, Span] {
 	}
 }
 
-// ListTensors yields each tensor with its number of columns as a matrix. A vector is a matrix of one row.
-func (g *Geometry) ListTensors() iter.Seq2[Span, int] {
-	return func(yield func(Span, int) bool) {
+// ListTensors yields each optimized tensor.
+func (g *Geometry) ListTensors() iter.Seq[Matrix] {
+	return func(yield func(Matrix) bool) {
 		for _, rows := range g.tensors {
-			if !yield(rows.Span, rows.columnCount) {
+			if !yield(rows.Matrix) {
 				return
 			}
 		}
