@@ -55,7 +55,7 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 	if r.isRefuted(intent, lossGain) {
 		return false
 	}
-	if anchored := r.pool.FindAnchoredGroup(intent.ChildEstimate.Centroid); anchored != nil {
+	if anchored := r.pool.FindAnchoredGroup(intent.ChildEstimate.Centroid); anchored != nil && r.isChildsCommunity(anchored, intent) {
 		r.endAnchoring(anchored, parent, found.listInside())
 		return false
 	}
@@ -81,6 +81,22 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		}
 	}
 	return true
+}
+
+// isChildsCommunity reports whether the child of split would win most of the migrated clients of an anchored group.
+func (r *round) isChildsCommunity(group *grouping.Seed, split grouping.Intent) bool {
+	refit := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Estimate: split.ChildEstimate, Fits: split.Fits}
+	pool, _, err := r.pool.ApplyIntent(refit, 0, r.now)
+	if err != nil {
+		return false
+	}
+	members, wonCount := r.getSample(group.ID).members, 0
+	for _, m := range members {
+		if r.competeMember(pool, m).Group == group.ID {
+			wonCount++
+		}
+	}
+	return 2*wonCount > len(members)
 }
 
 // endAnchoring refits an anchored group with the new clients of its community, which parent serves. A split would give them a second group.

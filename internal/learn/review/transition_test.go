@@ -20,11 +20,19 @@ func applyReview(t *testing.T, r *Reviewer, pool *grouping.Pool, now float64) *g
 // Of a dialect's 40 former clients, fewer than transition_share ever migrate. The region serves its 30 new clients at first.
 func TestDepartedClientsDoNotKeepNewClientsOutOfTheirDialectsGroup(t *testing.T) {
 	const regionID, dialectID, childID = 1, 2, 3
-	for migratedCount, expected := range map[int]uint64{24: dialectID, 3: childID} {
+	for _, test := range []struct {
+		migratedCount int
+		isFaulty      bool
+		expected      uint64
+	}{{24, false, dialectID}, {8, false, dialectID}, {3, false, childID}, {10, true, childID}} {
+		migratedCount, expected := test.migratedCount, test.expected
 		g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
 		samples := g.drawCommunity(migratedCount+30, 0.5)
 		for index := range migratedCount {
 			samples[index].Group, samples[index].Winner = dialectID, dialectID
+			if test.isFaulty {
+				samples[index].Signature = g.drawVector(4)
+			}
 		}
 		r.Observe(slices.Concat(samples, g.drawSamples(150, nil)), 0)
 		dialect := grouping.NewInheritedSeed(pool.GetSeed(regionID), 40, pool.GetConfig(), testSignatureSize, 0)
@@ -32,6 +40,9 @@ func TestDepartedClientsDoNotKeepNewClientsOutOfTheirDialectsGroup(t *testing.T)
 		dialect.ID, dialect.Centroid = dialectID, estimate.Centroid
 		state.CentroidMass, state.CentroidNoise, state.Transition.MigratedClientCount = estimate.Mass, estimate.Noise, uint64(migratedCount)
 		state.Support, pool.GetSeed(regionID).GetState().Support = float64(migratedCount), 180
+		if test.isFaulty {
+			state.CentroidNoise *= 2 // The running estimate is too high for few clients, which makes the group seem near.
+		}
 		pool = applyReview(t, r, grouping.NewPool(pool.GetConfig(), []*grouping.Seed{pool.GetSeed(regionID), dialect}), 0)
 		counts := map[uint64]int{}
 		for _, sample := range samples[migratedCount:] {
