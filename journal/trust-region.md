@@ -43,7 +43,8 @@ The first five rows ran with an early release check, under which the rule of 0.2
 No fixed radius suits both the transformer's 10 matrices and the bigram model's 2. The relative changes of layers add up, so the sum is what must be bounded.
 The final widening lies between the last two rows. I expected the spectral limit to replace the row limit, but a step in one rare row has a small singular value.
 
-A LoRA factor starts at zero, and so had no radius. `examples/lora.py` ended at a mean loss of 1.78 from 1.92, against 1.63 under 0.2.0. With the model's scale for such tensors it ends at 1.64.
+A LoRA factor starts at zero, and so had no radius. `examples/lora.py` ended at a mean loss of 1.78 from 1.92, against 1.50 under 0.2.0. With the model's scale for such tensors it ends at 1.65, and at 1.62 with no spectral limit at all.
+Widening both limits while steps are parallel to the recent movement gave 1.60, which three runs cannot tell from noise, so it was not kept.
 
 With the radius in place, a tolerated cosine of 0.15 in place of 0.1 gained 0.01 on the transformer and 0.007 on *stale*. A momentum of 0.7 gained 0.004 on `languages`, but converged less closely on quadratic losses.
 

@@ -48,13 +48,13 @@ def executable(tmp_path_factory):
 
 @pytest.fixture
 def run_method(dataset, executable, tmp_path):
-    """A function that runs a subcommand for two days, and returns the reports by method."""
+    """A function that runs a subcommand, by default for two days, and returns the reports."""
     write_dataset(dataset, tmp_path)
 
     def run_subcommand(name, *flags):
         options = ["--seeds=1", "--days=2", "--workers=2", f"--executable={executable}"]
         run_command([name, str(tmp_path), *options, *flags])
-        (directory,) = tmp_path.glob("*-2-sgd-1")
+        (directory,) = tmp_path.glob("*-sgd-1")
         return {report["method"]: report for report in read_reports(directory)}
 
     return run_subcommand
@@ -90,19 +90,19 @@ def test_grouped_rivals_beat_one_model(run_method, tmp_path, capsys):
 
 
 def test_acfl_learns_from_fresh_and_stale_updates(run_method, dataset):
-    report = run_method("acfl", "--nodes=1", "--traffic=nightly")["acfl"]
+    report = run_method("acfl", "--nodes=1", "--traffic=nightly", "--days=5")["acfl"]
     final = report["curve"][-1]
-    assert final["update_count"] == 2 * len(dataset.clients)
-    data = next(client for client in dataset.clients if client.region == "a")
+    assert final["update_count"] == 5 * len(dataset.clients)
+    data = next(client for client in dataset.clients if client.region == "o")
     learner = ClientLearner(dataset.load_base(), data, ClientTraining("sgd", 1))
     base_loss = learner.compute_test_loss(
         dataset.architecture.name_parameters(dataset.base), should_fine_tune=False
     )
-    assert report["fine_tuned"]["region_losses"]["a"] < final["region_losses"]["a"] < base_loss - 1
-    hourly_losses = report["timelines"]["a"]["losses"]
+    assert report["fine_tuned"]["region_losses"]["o"] < final["region_losses"]["o"] < base_loss - 1
+    hourly_losses = report["timelines"]["o"]["losses"]
     assert len(hourly_losses) > 24
     assert hourly_losses[0] == pytest.approx(base_loss, rel=0.1)
-    assert hourly_losses[-1] == pytest.approx(final["region_losses"]["a"], rel=0.1)
+    assert hourly_losses[-1] == pytest.approx(final["region_losses"]["o"], rel=0.1)
 
 
 def test_packed_encoding_learns_with_fewer_bytes_than_parameters(
