@@ -65,3 +65,8 @@ The other constants are those of the first design. All of this is one model fami
 | 96 empty groups of 1.4 million parameters, three node processes | All released 120 s after the window, 6 in each epoch, without an alarm |
 
 The audit first failed now and then: it read the limit from the same decoded state in which it had halved the noise.
+
+## Open
+
+With a tenth of the scaled noise (`-clients 500 -epsilon 22000 -cohort-stride 1 -seed 2`), the dialect of 50 clients ended at 3.766, against 3.693 under its parent's model.
+I did not separate overfitting from an oscillation of the copied step. Nightly participation and neural models are not measured.
