@@ -62,6 +62,9 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 	const maxParallelReads = 8
 	models := groupModels{map[uint64][]float32{}, map[uint64][]float32{}}
 	var modelsMutex sync.Mutex
+	// Until the first update no model changes, so the many groups of a new task may take several epochs to download.
+	var hasUpdates bool
+	r.recordHistory(func(history *History) { hasUpdates = len(history.Updates) > 0 })
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelReads)
 	for _, group := range list.Groups {
@@ -75,7 +78,7 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 				if err != nil {
 					return err
 				}
-				if read.Version != list.Version {
+				if hasUpdates && read.Version != list.Version {
 					return fmt.Errorf("version changed from %d to %d between reads", list.Version, read.Version)
 				}
 				modelsMutex.Lock()
