@@ -53,7 +53,7 @@ func checkReads(history *History, result *CheckResult) {
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
-// and a body that was replaced returns only if the group's clients have reported it as better since. The load requests no rollback.
+// and a body that was replaced returns only if clients have reported it as better since. The load requests no rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
 		group uint64
@@ -63,7 +63,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 		model
 		digest uint64
 	}
-	latest := map[model]Read{}
+	latest, reportedDigests := map[model]Read{}, history.indexReportedDigests()
 	// lastVersions holds the last version at which each replaced body was read.
 	lastVersions := map[modelBody]uint64{}
 	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
@@ -77,7 +77,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 		case read.Version == previous.Version:
 			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
 				previous.EndpointIndex, read.EndpointIndex, read.Group, read.Version)
-		case isReplaced && !history.isPreferredSince(read, lastVersion):
+		case isReplaced && !history.isReturnRequested(cmp.Or(reportedDigests[read.BodyDigest], read.BodyDigest), lastVersion, previous, read):
 			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, read.Group, read.Version)
 		default:
 			lastVersions[modelBody{key, previous.BodyDigest}] = previous.Version

@@ -267,6 +267,59 @@ func TestReplacedModelReturnsOnlyAfterAReportOfItsGroup(t *testing.T) {
 	}
 }
 
+// The group serves the body 21 until version 4, then 24, and 21 again at version 8. The F32 bodies of those models are 31 and 34.
+func TestUntrainedGroupFollowsAnotherGroupToAReplacedModel(t *testing.T) {
+	untrained := api.Group{ID: 1, AppliedUpdateCount: 4}
+	untrained.UnreleasedUpdateCount = 4
+	trained, child := untrained, untrained
+	trained.UnreleasedUpdateCount, child.CreatedVersion = 3, 1
+	for _, test := range []struct {
+		name           string
+		group          api.Group
+		origin         groupEpoch
+		violationCount int
+	}{
+		{"untrained group", untrained, groupEpoch{2, 6}, 0},
+		{"untrained group, old report", untrained, groupEpoch{2, 2}, 2},
+		{"untrained group, later report", untrained, groupEpoch{2, 8}, 2},
+		{"child of a split", child, groupEpoch{2, 6}, 2},
+		{"trained group", trained, groupEpoch{2, 6}, 2},
+		{"trained group, own report", trained, groupEpoch{1, 6}, 0},
+	} {
+		history := &History{
+			GroupLists:  []api.GroupList{{Version: 1, Groups: []api.Group{untrained}}, {Version: 5, Groups: []api.Group{test.group}}},
+			LossReports: map[uint64][]groupEpoch{21: {test.origin}},
+		}
+		for version, digest := range map[uint64]uint64{4: 21, 5: 24, 8: 21} {
+			history.Reads = append(history.Reads,
+				Read{Group: 1, Version: version, BodyDigest: digest}, Read{Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10})
+		}
+		var result CheckResult
+		if checkModelBodies(history, &result); result.ViolationCount != test.violationCount {
+			t.Errorf("%s: got %+v, expected %d violations", test.name, result, test.violationCount)
+		}
+	}
+}
+
+func TestOnlyAnUntrainedGroupMayAdoptAnUnreportedModel(t *testing.T) {
+	for _, test := range []struct {
+		releasedCount, sourceVersion uint64
+		violationCount               int
+	}{{0, 1, 0}, {0, 2, 1}, {5, 1, 1}} {
+		before := api.Group{ID: 1, AppliedUpdateCount: test.releasedCount, ReleasedVersion: 1, Release: api.Release{State: api.ReleaseCurrent}}
+		after := before
+		after.ReleasedVersion = 2
+		history := &History{
+			GroupLists: []api.GroupList{{Version: 1, Groups: []api.Group{before}}, {Version: 2, Groups: []api.Group{after}}},
+			Reads:      []Read{{Group: 2, Version: test.sourceVersion, BodyDigest: 22}, {Group: 1, Version: 2, BodyDigest: 22}},
+		}
+		var result CheckResult
+		if checkReleases(history, &result); result.ViolationCount != test.violationCount {
+			t.Errorf("case %+v: got %+v", test, result)
+		}
+	}
+}
+
 func TestGapsEndWithTheLoad(t *testing.T) {
 	ackTimes := []time.Duration{250 * time.Millisecond, time.Second, 1250 * time.Millisecond, 9 * time.Second}
 	longest, gaps := findGaps(ackTimes, 4*time.Second)
