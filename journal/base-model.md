@@ -55,7 +55,8 @@ and the rule against a second group left all 30 new clients of the dialect in th
 | Allow the split | Not built for the general case: the community would have two groups, of which the anchored one cannot be merged |
 | Turn the split into a refit of the anchored group (chosen) | 30 of 30 new clients are in the inherited group |
 
-The centroid of fewer than `min_group_clients` clients is too noisy to identify a community, so the split is then allowed. With 3 migrated clients, 30 of 30 are in a new group.
+A first version allowed the split below `min_group_clients` migrated clients. On `dialects-hard`, only 90 and 79 of one community's 207 clients then kept their group ID.
+The refit now requires instead that the would-be child wins most of the migrated clients, which also excludes a centroid of faulty ones.
 The competing stage can still last for good. It prevents only merges and retirements, and a setting ends it.
 
 A rollback of a merge restored a pinned group with a random centroid, while its former clients stayed anchored to the successor. Former groups now resolve through undone merges.

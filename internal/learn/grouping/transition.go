@@ -60,11 +60,8 @@ func (p *Pool) IsExempt(seed *Seed) bool {
 }
 
 // FindAnchoredGroup returns the anchored group that will win the clients around point once it competes, or nil.
-// A centroid of fewer than min_group_clients migrated clients locates no community.
 func (p *Pool) FindAnchoredGroup(point []float32) *Seed {
-	nearest := p.FindNearestGroup(point, func(seed *Seed) bool {
-		return seed.state.CentroidMass > 0 && (!p.IsAnchored(seed) || seed.state.Transition.MigratedClientCount >= uint64(p.config.MinGroupClients))
-	})
+	nearest := p.FindNearestGroup(point, func(seed *Seed) bool { return seed.state.CentroidMass > 0 })
 	if !p.IsAnchored(nearest) {
 		return nil
 	}

@@ -24,7 +24,7 @@ func TestDepartedClientsDoNotKeepNewClientsOutOfTheirDialectsGroup(t *testing.T)
 		migratedCount int
 		isFaulty      bool
 		expected      uint64
-	}{{24, false, dialectID}, {8, false, dialectID}, {3, false, childID}, {10, true, childID}} {
+	}{{24, false, dialectID}, {8, false, dialectID}, {3, false, dialectID}, {10, true, childID}} {
 		migratedCount, expected := test.migratedCount, test.expected
 		g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
 		samples := g.drawCommunity(migratedCount+30, 0.5)
