@@ -95,6 +95,9 @@ The veto at first froze the random initial partition of the Norwegian corpus, wi
 | No veto for a group without a benefit | 0.43, 0.53, 0.55 | 5.16, 5.15, 5.15 |
 | No fitted boundary, and no veto for such a group of 48 clients that never passed (chosen; seeds 2 and 3) | 0.60, 0.51 | 5.15, 5.18 |
 
+That rule left the 130 devices of `examples/next_word.py` in 4 to 7 groups for 3 dialects (five runs): parts of 10 to 35 clients each waited for a measurement or were vetoed by one.
+Their held-out signatures gained 0.0 nats from separate centroids, so a gain below 1 nat now also lifts the veto.
+
 ## Mechanisms
 
 Each of 65 mechanisms was disabled in turn, and 38 left the package's own tests passing. The starts from the latest arrivals and from a hard bisection, and a spare's own separation threshold, were deleted.

@@ -38,9 +38,18 @@ func hasPassedTest(group *grouping.Seed) bool {
 	return slices.ContainsFunc(group.GetState().Boundaries, isFitted) || group.GetState().Transition != nil
 }
 
-// minArbitraryClients is the size from which an initial group without a benefit is an arbitrary part of a population, not a
-// community with too few clients to show one. Any such part fits its own model best, so no measurement can veto its merge.
-const minArbitraryClients = quickTestClients / 2
+const (
+	// minArbitraryClients is the size from which an initial group without a benefit is not just too small to show one.
+	minArbitraryClients = quickTestClients / 2
+	// maxArbitraryGain is the evidence.Gain below which signatures do not separate two groups at all.
+	maxArbitraryGain = 1
+)
+
+// isArbitraryPart reports whether group and the neighbor of failed divide one population arbitrarily.
+// Any such part can fit its own model best, so no measurement vetoes its merge.
+func isArbitraryPart(group *grouping.Seed, activeCount int, failed *comparison) bool {
+	return failed.Gain < maxArbitraryGain || activeCount >= minArbitraryClients && failed.Benefit < failed.Threshold && !hasPassedTest(group)
+}
 
 // decideGroup merges group if it is not worth its cost against one of the neighbors, and gives it new boundaries otherwise.
 func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
@@ -52,8 +61,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 	}
 	if failed != nil && !r.pool.IsInTransition(group) && !r.pool.IsInTransition(failed.neighbor) {
 		activeCount, threshold := r.countActiveClients(group)
-		isArbitrary := activeCount >= minArbitraryClients && failed.Benefit < failed.Threshold && !hasPassedTest(group)
-		if activeCount < threshold || isArbitrary || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
+		if activeCount < threshold || isArbitraryPart(group, activeCount, failed) || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
 			r.mergeGroup(group, failed.neighbor, failed.evidence)
 			return
 		}

@@ -77,12 +77,22 @@ func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
 	}
 }
 
+func TestSmallPartOfOneCommunityMergesDespiteAMeasuredGain(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawSamples(30, nil), g.drawSamples(12, nil))
+	r.pool.GetSeed(2).GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: 1}
+	r.testGroup(r.pool.GetSeed(2))
+	requireIntents(t, r, api.EventMerge)
+}
+
 func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	g := newGenerator()
-	r := newTestRound(t, g.drawSamples(60, nil), g.drawCommunity(50, 1), g.drawSamples(20, nil))
+	r := newTestRound(t, g.drawSamples(60, nil), g.drawCommunity(50, 1), g.drawCommunity(20, 1))
 	group := r.pool.GetSeed(3)
 	group.GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 2, MeanGain: 1}
-	r.decideGroup(group, r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, r.getMergeRequirement()))
+	comparisons := r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, r.getMergeRequirement())
+	comparisons[1].Threshold = 1e6
+	r.decideGroup(group, comparisons)
 	requireIntents(t, r, grouping.IntentRefit)
 	r = r.applyIntents(t)
 	state := r.pool.GetSeed(3).GetState()
@@ -91,6 +101,7 @@ func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	}
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	r.intents, state.NeighborComparison = nil, &grouping.NeighborComparison{Neighbor: 1, StartedAt: 1}
+	r.config.SplitBenefit = 1e6
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	requireIntents(t, r, api.EventMerge)
 }
