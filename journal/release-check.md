@@ -31,7 +31,8 @@ Figures are the mean / worst gap in the in-process simulator, seed 1, one run ea
 
 Training from the candidate wins, and beats no check, since partial points average the steps. A large lagging community needed about twice as long for the same loss, and did not stall.
 But a second model for everyone exceeds the byte budget. So sampled clients train from the candidate and the others lag: a small fleet samples everyone, and a large one has short trials.
-That a fleet of 2 million loses little by lagging is inferred, not measured with a real model. On a quadratic whose trials took 3 epochs, such a fleet needed over 8 times as many epochs.
+With `acfl simulate --in-process --clients 200000 --min-community-size 200 --seed 11 --hours 0.1 --checkins 260000 --epoch-seconds 2 --max-stale-hours 0.02 --late-communities 0`,
+the mean loss was 3.730, against 3.652 with `--unchecked-share 1`; the dialects were 0.02 to 0.15 behind. Whether a longer run closes that gap is not measured. On a quadratic whose trials took 3 epochs, such a fleet needed over 8 times as many epochs.
 
 Not built: releasing once an hour in a large fleet, so that the served model is the packed base and everyone gets the candidate for free. It would do nothing for `i8`.
 
