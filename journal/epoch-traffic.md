@@ -170,3 +170,19 @@ One pass takes 12.4%, and epochs 10 s.
 
 With 5 of 12 nodes down every fragment is a whole copy. Requiring `k + 5` storage nodes instead of `k + 6` would allow `k = 2` there and halve the bytes,
 and every majority could still read the data. It was not built, because the data would then survive 5 lost disks instead of the promised 6.
+
+## Pacing with nodes down
+
+With 4 of 12 VMs down, at 667/s of 1.4 million parameters, the median latency rose from 170 to 450 ms for 3 s of every epoch. A temporary build changed the pacer every 50 s in one run.
+The figure is the median of the seconds' p99, in two or four windows of 25 s.
+
+| Bytes spread over; rate steady for; lowest rate | All up, ms | Epoch, s | 4 down, ms | Epoch, s |
+|---|---|---|---|---|
+| 3.5 s; 6 s; 48 MiB/s | 234, 210 | 7 | 532, 371 | 9 |
+| 6 s; 8 s; 24 MiB/s | 217, 221 | 12 | 317, 379, 326, 344 | 12 |
+| 9 s; 12 s; 16 MiB/s | 193, 201 | 17 | 293, 268 | 16 |
+
+A healthy cluster gains little for twice the apply lag. So the first row is slowed by the number of voters over the number that are reachable.
+
+The release budget also fell from 4 to 2 MiB for each second, which changes only epochs over 8 s: a long epoch had released more models, and so prolonged the next.
+The two changes were not measured apart. With 5 down, the windows' figure went from 510 to 890 ms to 290 to 440, but packed decoding became faster in between, and the earlier figure includes evaluations.
