@@ -33,13 +33,9 @@ func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
 	return nil
 }
 
-// ensureBlobs returns once this node holds every blob of a current catalog.
+// ensureBlobs returns once this node holds every live blob that was published before the call.
 func (t *runningTask) ensureBlobs(ctx context.Context) error {
-	view, err := t.ledger.ReadView(ctx)
-	if err != nil {
-		return err
-	}
-	return t.catalog.EnsureBlobs(ctx, view)
+	return t.catalog.EnsureLiveBlobs(ctx)
 }
 
 // prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership:

@@ -250,6 +250,26 @@ func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, vote
 	return repairs.Wait()
 }
 
+// EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long fetch,
+// so after ErrNotFound it continues with the digests that listLive still returns.
+func (s *Store) EnsureLive(ctx context.Context, stamp uint64, digests []Digest, voters []uint64, listLive func() ([]Digest, error)) error {
+	for {
+		ensureErr := s.Ensure(ctx, stamp, digests, voters)
+		if !errors.Is(ensureErr, ErrNotFound) {
+			return ensureErr
+		}
+		live, err := listLive()
+		if err != nil {
+			return err
+		}
+		remaining := slices.DeleteFunc(slices.Clone(digests), func(d Digest) bool { return !slices.Contains(live, d) })
+		if len(remaining) == len(digests) {
+			return ensureErr
+		}
+		digests = remaining
+	}
+}
+
 // Collect deletes, with their fragments, the blobs that are not in live and whose stamp is at most throughStamp. It does no I/O.
 func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	liveKeys, livePrefixes := map[segment.Key]bool{}, map[digestPrefix]bool{}

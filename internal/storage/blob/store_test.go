@@ -114,6 +114,26 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 	})
 }
 
+func TestEnsureLiveSkipsOnlyTheBlobsThatAreNoLongerLive(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c testCluster) {
+		c.CrashNodes(3)
+		blobs := generateBlobs(0, 4, 1000)
+		digests := c.replicateBlobs(1, blobs)
+		c.CrashNodes(1, 2)
+		c.StartNodes(c.Voters...)
+		for _, id := range c.Voters {
+			c.Nodes[id].Store.Collect(1, digests[:2])
+		}
+		ensureLive := func(live ...Digest) error {
+			return c.Nodes[3].Store.EnsureLive(t.Context(), 1, digests, c.Voters, func() ([]Digest, error) { return live, nil })
+		}
+		laterDigest := Digest{1}
+		require.NoError(t, ensureLive(digests[0], digests[1], laterDigest))
+		require.ErrorIs(t, ensureLive(digests[:3]...), ErrNotFound)
+		c.expectDurable(3, blobs[:2])
+	})
+}
+
 func TestCollectRespectsLiveSetAndRaisedStamps(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c testCluster) {
 		blobs := generateBlobs(0, 4, 1000)

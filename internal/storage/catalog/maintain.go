@@ -139,6 +139,22 @@ func (s *Store) EnsureBlobs(ctx context.Context, view *ledger.View) error {
 	return s.blobs.Ensure(ctx, view.Catalog.Version, ListDigests(view), view.Control.Voters)
 }
 
+// EnsureLiveBlobs returns once every blob of the current catalog is whole on this node's disk, or is dropped by a later catalog.
+// It does not wait for the blobs of later catalogs, which epochs can write faster than this node fetches them.
+func (s *Store) EnsureLiveBlobs(ctx context.Context) error {
+	view, err := s.ledger.ReadView(ctx)
+	if err != nil {
+		return err
+	}
+	return s.blobs.EnsureLive(ctx, view.Catalog.Version, ListDigests(view), view.Control.Voters, func() ([]blob.Digest, error) {
+		latest, err := s.ledger.ReadView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return ListDigests(latest), nil
+	})
+}
+
 func (s *Store) scrubPeriodically(ctx context.Context) {
 	for {
 		if err := s.blobs.Scrub(ctx); err != nil && ctx.Err() == nil {
