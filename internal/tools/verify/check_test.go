@@ -301,16 +301,23 @@ func TestUntrainedGroupFollowsAnotherGroupToAReplacedModel(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUntrainedGroupMayAdoptAnUnreportedModel(t *testing.T) {
+func TestOnlyAGroupWithoutAModelMayAdoptAnUnreportedModel(t *testing.T) {
 	for _, test := range []struct {
-		releasedCount, sourceVersion uint64
-		violationCount               int
-	}{{0, 1, 0}, {0, 2, 1}, {5, 1, 1}} {
-		before := api.Group{ID: 1, AppliedUpdateCount: test.releasedCount, ReleasedVersion: 1, Release: api.Release{State: api.ReleaseCurrent}}
+		releasedCount, releasedVersion, sourceVersion, mergeVersion uint64
+		violationCount                                              int
+	}{
+		{releasedVersion: 1, sourceVersion: 1},
+		{releasedVersion: 1, sourceVersion: 2, violationCount: 1},
+		{releasedCount: 5, sourceVersion: 2, mergeVersion: 2},
+		{releasedCount: 5, sourceVersion: 1, mergeVersion: 1, violationCount: 1},
+		{releasedCount: 5, releasedVersion: 1, sourceVersion: 1, mergeVersion: 2, violationCount: 1},
+	} {
+		before := api.Group{ID: 1, AppliedUpdateCount: test.releasedCount, ReleasedVersion: test.releasedVersion, Release: api.Release{State: api.ReleaseCurrent}}
 		after := before
 		after.ReleasedVersion = 2
 		history := &History{
 			GroupLists: []api.GroupList{{Version: 1, Groups: []api.Group{before}}, {Version: 2, Groups: []api.Group{after}}},
+			Events:     []api.Event{{Group: 2, Successor: 1, Version: test.mergeVersion}},
 			Reads:      []Read{{Group: 2, Version: test.sourceVersion, BodyDigest: 22}, {Group: 1, Version: 2, BodyDigest: 22}},
 		}
 		var result CheckResult

@@ -103,13 +103,16 @@ func isUntrained(group api.Group) bool {
 	return group.ID != 0 && group.CreatedVersion == 0 && group.UnreleasedUpdateCount == group.AppliedUpdateCount
 }
 
-// isAdoption reports whether group id had no model of its own before version, and another group had already served the model with digest.
-// An untrained group takes a near group's model, and the successor of a merge that still serves the initial model takes the larger side's.
+// isAdoption reports whether group id may take the model with digest from another group at version.
+// An untrained group takes one that a near group has served. A group without any release takes that of a group
+// that is merged into it, which can be from the same epoch and so was never read.
 func (h *History) isAdoption(id, version, digest uint64) bool {
 	group := h.findGroup(id, version-1)
-	return (isUntrained(group) || group.ReleasedVersion == 0) && slices.ContainsFunc(h.Reads, func(read Read) bool {
+	isMerge := func(event api.Event) bool { return event.Successor == id && event.Version == version }
+	isEarlierRead := func(read Read) bool {
 		return read.Kind == ModelServed && read.BodyDigest == digest && read.Group != id && read.Version < version
-	})
+	}
+	return group.ReleasedVersion == 0 && slices.ContainsFunc(h.Events, isMerge) || isUntrained(group) && slices.ContainsFunc(h.Reads, isEarlierRead)
 }
 
 // indexServedDigests returns the body digest of each group's served model, at each version at which it was read.
