@@ -16,6 +16,9 @@ import (
 // A node of 0.1.x may still compute the epochs of such a ledger, and cannot parse every update that this release accepts.
 func TestLedgerOfFormat1AcceptsNoUpdateBeforeAnEpoch(t *testing.T) {
 	runWithEachFixture(t, func(t *testing.T, directory string, manifest fixtureManifest) {
+		if manifest.NamedTasks != nil {
+			t.Skip("the fixture already has format 3")
+		}
 		c := newCluster(t, fixtureNodeCount)
 		c.extractDataDirectories(filepath.Join(directory, fixtureDataFile))
 		c.startNodes()
