@@ -84,7 +84,27 @@ A decay of 0.05 toward the prior gained a further 0.04 on Norwegian, but 0.03 ra
 
 ## Rises that no release causes
 
-With the check and the trust region, each remaining rise above 0.1 that I traced came when clients changed group, mostly in the first two days.
+With the check and the trust region, nearly every remaining rise above 0.1 that I traced came when clients changed group, mostly in the first two days.
 The largest, 0.7 and 2.5 nats for an hour, had one cause: a seed with a few updates won the clients of a trained group, and still served the initial model. `engine/warmstart.go` covers that.
 
 Two causes remain. The warm-up can merge the fragments of a small language into foreign groups. And once the unused seeds are gone, a community that has not reported yet gets the nearest group's model, even if the initial one suits it better.
+
+## Before and after
+
+0.2.0 with its own client, on one node with seed 1, against the range of the three seeds in [results](../docs/results.md#neural-models).
+
+| Case | Final mean loss | Above its earlier best | Above the base |
+|---|---|---|---|
+| Help, transformer | 3.62; 3.50 to 3.51 | 0.81; 0.15 to 0.40 | 0.55; up to 0.01 |
+| Nightly | 3.85; 3.73 to 3.77 | 1.23; 0.20 to 0.23 | 1.23; 0.05 to 0.22 |
+| AdamW | 5.06; 3.47 to 3.48 | 2.94; 0.11 to 0.21 | 2.92; 0 |
+| 79 clients | 3.71; 3.41 to 3.43 | 1.03; up to 0.02 | 1.03; 0 |
+| 40 days | 6.08; 4.22 to 4.23 | 3.42; 0.16 to 0.25 | 3.12; up to 0.03 |
+| Help, LSTM | 4.02; 3.87 to 3.91 | 0.21; 0.13 to 0.22 | 0.04; 0 |
+| Nightly | 4.34; 4.19 to 4.25 | 0.22; 0.19 to 0.50 | 0.20; 0.08 to 0.26 |
+| Manuals, transformer | 3.83; 3.74 to 3.76 | 0.70; 0.23 to 0.43 | 0.55; up to 0.30 |
+| Nightly | 4.10; 3.97 to 4.01 | 1.02; 0.07 to 0.30 | 0.48; 0.04 to 0.12 |
+| Norwegian, LSTM | 5.12; 5.08 to 5.11 | 0.63; 0.43 to 0.84 | 0.28; 0 |
+| Swiss German, LSTM | 5.54; 5.49 | 0.29; 0.08 to 1.26 | 0; 0 |
+
+The LSTM hardly overshot before, so its rises did not shrink. Manuals had been run once before the [last change of the merge rule](group-cost.md#measured-losses), which was chosen on Norwegian.
