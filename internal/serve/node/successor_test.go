@@ -222,7 +222,7 @@ func TestCreationOfSuccessorSurvivesLeaderFailureAndErasure(t *testing.T) {
 			require.NoError(c, <-done)
 			startCreation("failure")
 			c.stopNode(leader)
-			<-done // The request is repeated, whatever its outcome.
+			c.Log("repeating the request, which returned:", <-done)
 			c.startNode(leader)
 			time.Sleep(startupDuration)
 			for _, successor := range []*testCluster{c.selectTask("erasure"), c.createSuccessor(followerID, "failure")} {
