@@ -104,3 +104,11 @@ Commit `9d05ba2`, with the data on the VMs' own disks. They lost up to a third o
 Two minutes of `cdf3cc7` at 6,667 a second in I8 had 95.3% on time, and a p99 of 326 ms. With 20 million clients, `dc5a4dd` had 92% on time at 6,000 a second,
 and 11% in the minute after the restore. A soak of `9d05ba2` at 2,500 a second verified 4,526,174 updates, but [false splits](split-test.md#doubling-was-removed)
 grew its blobs from 68 to 335 MiB, and its memory from 760 to 1,487 MB.
+
+## Release 0.3.0 against 0.2.0
+
+`docs/performance.md` has the comparison at 50,000 parameters. The higher p99 on pooled connections remains without evaluations, and its cause was not found.
+
+Four runs are left out of that page. A run of 0.2.0 at 6,667/s (99.9% on time, p99 201 ms) and one of 48 nodes at 12,000/s (70%, 426 ms) failed their verification with more updates applied
+than acknowledged, and with later receipts for their clients. In both cases the next run was scheduled about 12 s after their end, and that run wrote no complete report.
+So the runs most likely overlapped. They were not repeated.
