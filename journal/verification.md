@@ -134,7 +134,7 @@ and [does not check](split-test.md#slow-communities) whether the clients belong 
 |---|---|---|
 | `849e0ca` | The fault list, with a power loss of the leader and 5 machines destroyed | No check failed |
 | `9d05ba2` | 2,500 a second, 50,000 parameters, 480 s | No check failed over 959,724 updates. The median latency was 1.3 s, and a fifth of the check-ins were abandoned |
-| `882f1b6` | 3,333 a second, 20,000 parameters, 420 s | See [guarantees](../docs/guarantees.md#measured-under-faults) |
+| `882f1b6` | 3,333 a second, 20,000 parameters, 420 s | See [below](#faults-of-011-on-twelve-machines) |
 
 The second run probably saturated its one load machine, which by calculation sent 240 MB/s with F32 signatures. `--encoding i8` now covers the signatures too.
 
@@ -164,3 +164,50 @@ Single situations, at `849e0ca` or earlier, with 50,000 parameters:
 
 The procedures to add, replace and remove a node, restart in turn, rotate the authority and the node certificates, back up and restore
 were run on separate machines before 0.3.0, under a load of 200 check-ins a second that `acfl bench` verified.
+
+## Faults of 0.1.1 on twelve machines
+
+One run of release 0.1.1 (commit `882f1b6`) on twelve virtual machines of 4 cores, with TLS, tokens and the default settings, at half of the highest rate that it sustained.
+The model is smaller than in that benchmark, because one machine of 8 cores sends the whole load.
+
+```sh
+acfl verify --operator-dir cluster/operator --rate 3333 --encoding i8 --parameters 20000 --duration 420s --operation-interval 1s --lost-nodes 5
+```
+
+**No check failed**, over 1,324,095 acknowledged updates, of which 18,912 were marked, and 308 merges, splits and retirements.
+5% of the check-ins were abandoned before they had a model. Latency runs from the intended start of a check-in to its receipt, download and retries included.
+Its median was about 70 ms between faults, and its p99 over the whole run was 3.4 s.
+
+| Fault | Result |
+|---|---|
+| The leader is killed or paused, or loses power or is cut off together with 4 more nodes | No acknowledgment for 0.6 to 0.8 s. With 5 nodes gone the load exceeds the capacity, and the median latency reaches 0.7 to 1.8 s |
+| 6 nodes lose power; all 12 lose power | Requests are refused or time out. Acknowledgments resume 2.8 and 2.3 s after the restart |
+| A partition of 6 and 6 | Both sides refuse. Acknowledgments resume 0.3 s after it heals |
+| One disk is capped at 5 MiB/s and 50 operations a second | The rate holds. That node did not fall behind |
+| Two disks are full | Those nodes refuse, and the rate holds |
+| 5 disks are wiped; one is rolled back; two have a flipped bit in every file | The nodes rejoin by themselves |
+| Two clocks are 5 hours ahead, and two are 5 hours behind; a rolling restart | The rate holds |
+| 5 machines are destroyed | The other 7 publish every acknowledged update, and go on serving |
+
+Commit `99476a3`, which has the server optimizer and blob fragments, passed the same checks on 12 such machines at 2,000 check-ins a second for 85 s: 161,814 updates,
+through a power loss of all nodes, a partition of 5 and 7, and 5 wiped disks.
+
+## Audit of 0.3.0
+
+[Guarantees](../docs/guarantees.md#measured-under-faults) has the runs. `acfl verify` knows no base change, so a separate program, which is not in the repository, logged every HTTP exchange of Go clients.
+Its checks were: equal receipts, gapless indexes, each group's count, each mark in its group's working model and no other mark, equal events and state hashes, ordered versions, `Retry-After`,
+no served model that was not evaluated before, inherited IDs, names and blocks, refused tickets of the old task, and the replies of an ended task. It found each of three errors that I planted in the log.
+
+**Wiped nodes rejoined slowly, and no check noticed.** They took 93, 156, 307, 487 and 505 s. A node needed every blob of one catalog, its peers collected some during the paced fetch, and each retry began with a newer catalog.
+It now continues with the blobs that are still live. The simulated schedules have small models, and `recovery` looks at a cluster with outside faults only after the load.
+A backup still needs one whole catalog, and retries in the old way. With 16 groups it took 67 s under that load; more groups were not measured.
+
+**`reads` and `releases` rejected legitimate models.** `reads` failed in 3 of 36 runs of seed 303: an untrained group followed a near one back to the initial model.
+`releases` failed in 2 of 48. My first guess was the same mechanism. The case that I traced was a merge into a group without a release, which takes the larger side's model of the same epoch.
+Both checks now admit these cases, and the planted bugs are still found. Afterwards 3 of 862 schedules failed, none with seed 1, 2 or 303:
+
+| Seed | Check | Cause |
+|---|---|---|
+| 708 | `served_marks` | A defect. An unchecked successor of a trained group counted as untrained, so a near group's model replaced the merged one |
+| 708 | `reads` | Unknown. The child of a split served a replaced model at version 14, on three nodes alike |
+| 14700 | `communities` | Unknown. The smallest dialect's share of its group's updates fell from 10 of 12 to 8 of 15 |
