@@ -12,7 +12,8 @@ import (
 // suits the origin, and stays if no trained group is nearer than that.
 func (e *Epoch) warmStartGroup(seed *grouping.Seed, group *Group) {
 	state := group.Check
-	isUntrained := group.CreatedVersion == 0 && seed.GetReleasedMass() == 0 && state.Lag == nil && state.LastResult == nil
+	// Unlike the released mass, the count includes the groups that were merged into this one.
+	isUntrained := group.CreatedVersion == 0 && seed.GetState().Aggregator.GetReleasedUpdateCount() == 0 && state.Lag == nil && state.LastResult == nil
 	if !isUntrained || state.Paused || seed.GetState().CentroidMass == 0 {
 		return
 	}

@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 	"testing"
+
+	"github.com/acfl/acfl/api"
 )
 
 func TestUntrainedGroupServesTheCheckedModelOfANearGroup(t *testing.T) {
@@ -25,4 +27,22 @@ func TestUntrainedGroupServesTheCheckedModelOfANearGroup(t *testing.T) {
 		c.runCheckedEpochs(40, 6)
 		c.expectErrorBelow(near, 0.3)
 	}
+}
+
+func TestSuccessorOfATrainedGroupKeepsTheMergedModel(t *testing.T) {
+	const trained, successor, merged = 1, 2, 3
+	c := newCheckedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{10, 2})
+	c.clientRate, c.evaluatorShare = 0.3, 1
+	for range 20 {
+		c.runEpoch(c.runRounds(6, trained), c.reports[c.Version]...)
+		c.TaskTime += 300
+	}
+	c.evaluatorShare = 0
+	c.runEpoch(c.runRounds(1, successor))
+	c.runEpoch(c.runRounds(12, merged))
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: merged, Successor: successor})
+	expected := c.readVector(successor, ServedModel)
+	c.Groups[trained].ReleasedVersion = c.Version
+	c.runEpoch(nil)
+	c.expectVector(successor, ServedModel, expected...)
 }
