@@ -18,7 +18,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Buckets: []float64{1, 2, 3, 4, 5, 8},
 		}),
 		lateFragments: factory.NewCounter(prometheus.CounterOpts{
-			Name: "acfl_payload_late_fragments_total", Help: "Fragments whose holder exceeded the hedge delay.",
+			Name: "acfl_payload_late_fragments_total", Help: "Fragments whose storage node exceeded the hedge delay.",
 		}),
 		reencodings: factory.NewCounter(prometheus.CounterOpts{
 			Name: "acfl_payload_reencodings_total", Help: "Payloads sent again with fewer data shards, because too few storageNodes answered.",
