@@ -95,6 +95,19 @@ func TestFalseReportsDoNotReturnAGroupToTheInitialModel(t *testing.T) {
 	}
 }
 
+func TestAlternativeThatTiesWithANewReleaseDoesNotReplaceIt(t *testing.T) {
+	state, result := &State{Comparison: &Comparison{Version: 3, ServedChange: -1 + 1e-15}}, (*ComparisonResult)(nil)
+	for client := 0; result == nil; client++ {
+		report := newReport(client, -1)
+		report.Request = Request{Comparison: 3}
+		state.AddReport(report, 0)
+		result = state.DecideComparison(Population{}, 0)
+	}
+	if result.Winner != nil {
+		t.Errorf("an alternative with the loss difference %v won against a served change of %v", result.Estimates[0].Mean, result.ServedChange)
+	}
+}
+
 func TestLargeMinorityVetoesAPointThatHelpsTheMean(t *testing.T) {
 	result := runTrial(&State{}, func(client int) Report { return newReport(client, 0, 0, []float64{0.3, -1, -2}[client%3]) })
 	if result.Verdict == Result_VERDICT_PASSED {

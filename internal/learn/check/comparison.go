@@ -57,7 +57,8 @@ func (s *State) DecideComparison(population Population, now float64) *Comparison
 		requiredCount = maxClientCount
 	}
 	result := &ComparisonResult{Comparison: comparison, Estimates: poll.estimates}
-	if index := poll.findWinner(); index >= 0 && poll.estimates[index].Mean < comparison.ServedChange {
+	// Losses have the precision of float32, so a smaller difference between two means is a rounding error.
+	if index := poll.findWinner(); index >= 0 && float32(poll.estimates[index].Mean) < float32(comparison.ServedChange) {
 		result.Winner = new(Alternative(index))
 	} else if len(poll.votes) < requiredCount && !poll.isExhausted {
 		return nil
