@@ -17,7 +17,7 @@ import (
 // A child's copy of its parent's buffer shows only if the child releases no later than the parent. Under a steady load
 // the parent, whose buffer is partly full, is usually first. Here one burst of updates makes both release in one epoch.
 func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
-	const expectedSplitCount, burstUpdateCount, maxAttemptCount = 3, 80, 100
+	const expectedSplitCount, minPassedTrialCount, burstUpdateCount, maxAttemptCount = 3, 6, 80, 100
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 0.01, Duration: time.Hour})
 		sendUpdates := func(count int) {
@@ -59,6 +59,16 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 				return group.ID == child && group.AppliedUpdateCount > group.UnreleasedUpdateCount
 			}) {
 				splitCount++
+			}
+		}
+		// The check "releases" fails without an observation, and three splits can end before any trial has passed.
+		passedVersions := map[uint64]bool{}
+		for attempt := 0; attempt < maxAttemptCount && len(passedVersions) < minPassedTrialCount; attempt++ {
+			sendUpdates(burstUpdateCount / 2)
+			for _, group := range listGroups() {
+				if trial := group.Release.LastTrial; trial != nil && trial.Verdict == "passed" {
+					passedVersions[trial.Version] = true
+				}
 			}
 		}
 		if c.checkHistory(t); splitCount < expectedSplitCount {
