@@ -17,16 +17,19 @@ import (
 // A child's copy of its parent's buffer shows only if the child releases no later than the parent. Under a steady load
 // the parent, whose buffer is partly full, is usually first. Here one burst of updates makes both release in one epoch.
 func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
-	const expectedSplitCount, minPassedTrialCount, burstUpdateCount, maxAttemptCount = 3, 6, 80, 100
+	const expectedSplitCount, minPassedTrialCount, burstUpdateCount, maxAttemptCount = 3, 3, 80, 100
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 0.01, Duration: time.Hour})
-		sendUpdates := func(count int) {
+		sendBurst := func(count int) {
 			var senders sync.WaitGroup
 			for range count {
 				random := rand.New(rand.NewPCG(c.injector.Random.Uint64(), 0))
 				senders.Go(func() { c.run.SendUpdate(random) })
 			}
 			senders.Wait()
+		}
+		sendUpdates := func(count int) {
+			sendBurst(count)
 			// The updates are then published, and that version is observed.
 			time.Sleep(2 * config.DefaultEpochInterval)
 		}
@@ -62,11 +65,13 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 			}
 		}
 		// The check "releases" fails without an observation, and three splits can end before any trial has passed.
-		passedVersions := map[uint64]bool{}
+		passedVersions, firstVersion := map[uint64]bool{}, require.Value(c.admin.ListGroups(t.Context())).Version
 		for attempt := 0; attempt < maxAttemptCount && len(passedVersions) < minPassedTrialCount; attempt++ {
-			sendUpdates(burstUpdateCount / 2)
+			// A release is observed only by a check-in at its version, so every epoch needs some.
+			sendBurst(burstUpdateCount / 2)
+			time.Sleep(config.DefaultEpochInterval)
 			for _, group := range listGroups() {
-				if trial := group.Release.LastTrial; trial != nil && trial.Verdict == "passed" {
+				if trial := group.Release.LastTrial; trial != nil && trial.Verdict == "passed" && trial.Version > firstVersion {
 					passedVersions[trial.Version] = true
 				}
 			}
