@@ -8,6 +8,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/storage/backup"
+	"github.com/acfl/acfl/internal/storage/blob"
 )
 
 // WriteBackup writes a backup that holds every update acknowledged before the call.
@@ -15,7 +16,11 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 	if _, err := c.readTaskView(ctx); err != nil {
 		return err
 	}
-	return backup.Write(ctx, c.Ledger, c.Catalog, output)
+	err := backup.Write(ctx, c.Ledger, c.Catalog, output)
+	if errors.Is(err, blob.ErrTooManyReaders) {
+		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, blob.MaxReaderCount)
+	}
+	return err
 }
 
 // Restore loads a backup into a task that has no model, and returns the restore event.

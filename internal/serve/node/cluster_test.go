@@ -128,12 +128,12 @@ func (c *testCluster) getCoordinator(id uint64) *coordinator.Coordinator {
 	return c.nodes[id].findLocalTask(c.taskName).coordinator
 }
 
-// encodeBody returns the signature of community 0 or 1, and with marker >= 0 a delta of 1 at that parameter.
-// The two signatures are opposite, so no random seed is nearest to both.
+// encodeBody returns the signature of a community, and with marker >= 0 a delta of 1 at that parameter.
+// The signatures of communities 0 and 1 are opposite, so no random seed is nearest to both.
 func encodeBody(community, marker int) []byte {
 	var builder tensor.Builder
 	signature := make([]float32, testSignatureSize)
-	signature[0] = float32(1 - 2*community)
+	signature[community/2] = float32(1 - 2*(community%2))
 	builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, signature, tensor.F32)
 	if marker >= 0 {
 		delta := make([]float32, testParameterCount)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
@@ -27,17 +28,15 @@ const (
 	maxSamplesPerRecord = 4096
 )
 
-// Write writes a backup of the cluster, which must have a task.
+// Write writes a backup of the cluster, which must have a task. It starts again only if the captured version
+// is superseded in the round trip that leases its blobs, which is before the first byte of output.
 func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) error {
 	for {
-		if err := attemptWrite(ctx, replica, store, output); !errors.Is(err, errSuperseded) {
+		if err := attemptWrite(ctx, replica, store, output); !errors.Is(err, blob.ErrCollected) {
 			return err
 		}
 	}
 }
-
-// errSuperseded means that the peers collected a blob of the captured version before this node fetched it. Nothing was written.
-var errSuperseded = errors.New("the captured version is superseded")
 
 func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
 	startTime := time.Now()
@@ -45,13 +44,13 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, atSeal.Close()) }()
-	defer store.Retain(view)()
-	if err := store.EnsureBlobs(ctx, view); errors.Is(err, blob.ErrNotFound) && replica.GetView().Catalog.Version > view.Catalog.Version+1 {
-		return errSuperseded
-	} else if err != nil {
+	closeSnapshot := sync.OnceValue(atSeal.Close)
+	defer func() { err = errors.Join(err, closeSnapshot()) }()
+	blobs, blobCount, err := store.OpenBlobs(ctx, view)
+	if err != nil {
 		return err
 	}
+	defer blobs.Close()
 	counters, err := ledger.ReadCounters(atSeal)
 	if err != nil {
 		return err
@@ -62,13 +61,14 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err != nil {
 		return err
 	}
-	if err := writeClients(writer, view, atSeal); err != nil {
+	// An open snapshot keeps every client record that is overwritten.
+	if err := errors.Join(writeClients(writer, view, atSeal), closeSnapshot()); err != nil {
 		return err
 	}
 	if err := writeHistory(writer, view, replica); err != nil {
 		return err
 	}
-	if err := writeBlobs(ctx, writer, view, store); err != nil {
+	if err := writeBlobs(ctx, writer, blobs, blobCount); err != nil {
 		return err
 	}
 	state := &ledgerpb.CreateTask{Task: addBackupTime(view.Control.Task, startTime), Catalog: view.Catalog, Counters: counters.Encode()}
@@ -142,14 +142,9 @@ func writeHistory(writer *frameWriter, view *ledger.View, replica *replicated.Le
 	return errors.Join(err, samplesErr, w.flushEntries(), snapshot.Close())
 }
 
-func writeBlobs(ctx context.Context, writer *frameWriter, view *ledger.View, store *catalog.Store) error {
-	isWritten := map[blob.Digest]bool{}
-	for _, digest := range catalog.ListDigests(view) {
-		if isWritten[digest] {
-			continue
-		}
-		isWritten[digest] = true
-		data, err := store.ReadBlob(ctx, digest[:])
+func writeBlobs(ctx context.Context, writer *frameWriter, blobs *blob.Reader, blobCount int) error {
+	for range blobCount {
+		data, err := blobs.ReadBlob(ctx)
 		if err != nil {
 			return err
 		}

@@ -87,6 +87,7 @@ type Store struct {
 	copySources, fragmentSources, storageNodes *placement.Selector
 	writer                                     *quorum.Writer
 	loads                                      singleflight.Group
+	leases                                     leaseTable
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
 	backgroundBytes  *semaphore.Weighted
 	repairLimiter    *rate.Limiter
@@ -114,6 +115,7 @@ func Open(options Options) (*Store, error) {
 		storageNodes:     placement.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
 		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 		checkRepairSpace: options.CheckRepairSpace,
+		leases:           leaseTable{leases: map[uint64]lease{}},
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -122,6 +124,7 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Handle(fetchMethod, adaptFetchHandler(s.handleFetch))
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)
 	options.Transport.Handle(fetchFragmentsMethod, adaptFetchHandler(s.handleFetchFragments))
+	options.Transport.Handle(leaseMethod, s.handleLease)
 	return s, nil
 }
 
@@ -243,11 +246,16 @@ func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, vote
 			if err != nil {
 				return err
 			}
-			syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(len(data), repairBytesPerSecond)).Delay())
+			s.paceFetch(ctx, len(data))
 			return s.records.Put(ctx, segment.Record{Key: segment.Key(d), Stamp: stamp, Body: data})
 		})
 	}
 	return repairs.Wait()
+}
+
+// paceFetch delays a repair or a Reader that has fetched byteCount bytes.
+func (s *Store) paceFetch(ctx context.Context, byteCount int) {
+	syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
 }
 
 // EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long fetch,
@@ -270,10 +278,11 @@ func (s *Store) EnsureLive(ctx context.Context, stamp uint64, digests []Digest, 
 	}
 }
 
-// Collect deletes, with their fragments, the blobs that are not in live and whose stamp is at most throughStamp. It does no I/O.
+// Collect deletes, with their fragments, the blobs that are neither in live nor leased to a Reader,
+// and whose stamp is at most throughStamp. It does no I/O.
 func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	liveKeys, livePrefixes := map[segment.Key]bool{}, map[digestPrefix]bool{}
-	for _, d := range live {
+	for d := range s.leases.beginCollection(throughStamp, live) {
 		liveKeys[segment.Key(d)], livePrefixes[digestPrefix(d[:])] = true, true
 	}
 	// A fragment that arrives after this listing, with a stamp that is already published, was not counted.

@@ -61,29 +61,5 @@ func (s *Store) CollectGarbage(version uint64, live []blob.Digest) {
 	if version > ledger.StampWindow {
 		s.payloads.Collect(version - ledger.StampWindow)
 	}
-	s.blobs.Collect(version, append(s.listRetainedDigests(), live...))
-}
-
-// Retain keeps this node from collecting the blobs of view until release is called.
-func (s *Store) Retain(view *ledger.View) (release func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.retained[view]++
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.retained[view]--; s.retained[view] == 0 {
-			delete(s.retained, view)
-		}
-	}
-}
-
-func (s *Store) listRetainedDigests() []blob.Digest {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var digests []blob.Digest
-	for view := range s.retained {
-		digests = append(digests, ListDigests(view)...)
-	}
-	return digests
+	s.blobs.Collect(version, live)
 }

@@ -134,11 +134,6 @@ func (s *Store) packServedModels(ctx context.Context, state *State) error {
 	return nil
 }
 
-// EnsureBlobs returns once every blob of view is whole on this node's disk.
-func (s *Store) EnsureBlobs(ctx context.Context, view *ledger.View) error {
-	return s.blobs.Ensure(ctx, view.Catalog.Version, ListDigests(view), view.Control.Voters)
-}
-
 // EnsureLiveBlobs returns once every blob of the current catalog is whole on this node's disk, or is dropped by a later catalog.
 // It does not wait for the blobs of later catalogs, which epochs can write faster than this node fetches them.
 func (s *Store) EnsureLiveBlobs(ctx context.Context) error {

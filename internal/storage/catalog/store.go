@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -42,19 +41,14 @@ type Store struct {
 	loading *semaphore.Weighted
 
 	bodies *bodyCache
-
-	mutex sync.Mutex
-	// retained counts, for each view, the reasons why its blobs must not be collected.
-	retained map[*ledger.View]int
 }
 
 // NewStore returns a store. The caller runs Maintain.
 func NewStore(replica *replicated.Ledger, blobs *blob.Store, payloads *payload.Store, logger *slog.Logger) *Store {
 	return &Store{
 		ledger: replica, blobs: blobs, payloads: payloads, logger: logger,
-		loading:  semaphore.NewWeighted(1),
-		bodies:   newBodyCache(),
-		retained: map[*ledger.View]int{},
+		loading: semaphore.NewWeighted(1),
+		bodies:  newBodyCache(),
 	}
 }
 
@@ -151,6 +145,26 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 // ReadBlob returns a blob from this node or a peer. The caller must not modify it.
 func (s *Store) ReadBlob(ctx context.Context, digest []byte) ([]byte, error) {
 	return s.blobs.Get(ctx, blob.Digest(digest), s.ledger.GetView().Control.Voters)
+}
+
+// OpenBlobs returns a reader of the distinct blobs of view, and their number. The caller closes the reader.
+// The checkpoints come last: they stay live for hours, so they seldom hold disk space for a slow caller.
+func (s *Store) OpenBlobs(ctx context.Context, view *ledger.View) (*blob.Reader, int, error) {
+	isCheckpoint := map[blob.Digest]bool{}
+	for _, digest := range ListDigests(view) {
+		isCheckpoint[digest] = false
+	}
+	for _, seed := range view.Catalog.Seeds {
+		for _, checkpoint := range seed.Checkpoints {
+			isCheckpoint[blob.Digest(checkpoint.ServedModel)] = true
+		}
+	}
+	digests := map[bool][]blob.Digest{}
+	for digest, kind := range isCheckpoint {
+		digests[kind] = append(digests[kind], digest)
+	}
+	reader, err := s.blobs.NewReader(ctx, view.Catalog.Version, append(digests[false], digests[true]...), view.Control.Voters)
+	return reader, len(isCheckpoint), err
 }
 
 // ReadVector returns a copy of the values of a vector blob.
