@@ -211,3 +211,17 @@ Both checks now admit these cases, and the planted bugs are still found. Afterwa
 | 708 | `served_marks` | A defect. An unchecked successor of a trained group counted as untrained, so a near group's model replaced the merged one |
 | 708 | `reads` | A comparison's alternative tied with the model that a trial had just released, and won by a rounding error in the mean of 11 reports. I traced that in the 2 failures of 708 later schedules, one with seed 1 |
 | 14700 | `communities` | Unknown. The smallest dialect's share of its group's updates fell from 10 of 12 to 8 of 15 |
+
+## A crash of the race detector
+
+The tests of `storage/payload` crashed inside ThreadSanitizer in 2 of 10 runs, with a failed internal check, and once with a segmentation fault.
+Go 1.26 runs a timer that has already expired on the goroutine that reads it, and all timers of a `testing/synctest` bubble share one race context (`unlockAndRun` in `runtime/time.go`).
+Two such reads at once corrupt it. An instrumented runtime counted them over all simulated tests:
+
+| Source | Reads | Change |
+|---|---|---|
+| The payload sender's pause of 0 | 27,225 | It sets no timer |
+| The segment store's ticker, after a slow disk operation | 80 | Its interval starts after the work |
+| Raft's ticker on a stalled node | 10 | None |
+
+`GOMAXPROCS=1` would exclude the crash, but also the parallel schedules in which the detector finds races.

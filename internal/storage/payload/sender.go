@@ -96,9 +96,12 @@ func (s *sender) runFlushes(ctx context.Context) {
 		case <-s.hasWork:
 		}
 		s.flushQueues(ctx, &requests)
-		select {
-		case <-time.After(s.getPause()):
-		case <-s.isFull:
+		// Expired timers that fire concurrently under testing/synctest crash the race detector of Go 1.26.
+		if pause := s.getPause(); pause > 0 {
+			select {
+			case <-time.After(pause):
+			case <-s.isFull:
+			}
 		}
 	}
 }

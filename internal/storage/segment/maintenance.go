@@ -23,18 +23,16 @@ const (
 )
 
 func (s *Store) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	warningLimiter := rate.Sometimes{Interval: warningInterval}
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.hasReclaimable:
-		case <-ticker.C:
-			if err := s.CheckWritable(); err != nil && !errors.Is(err, ErrNoSpace) {
-				_ = s.Put(s.ctx) // The probe's outcome replaces writeError.
-			}
+		case <-time.After(maintenanceInterval):
+		}
+		if err := s.CheckWritable(); err != nil && !errors.Is(err, ErrNoSpace) {
+			_ = s.Put(s.ctx) // The probe's outcome replaces writeError.
 		}
 		if err := s.reclaimSegments(); err != nil && s.ctx.Err() == nil {
 			warningLimiter.Do(func() { s.options.Logger.Warn("reclaiming disk space failed and will be retried", "error", err) })
