@@ -61,6 +61,12 @@ paths:
           in: query
           description: The compact form has the same values without the frozen tensors. Its buckets are U16, and other tensors I8, F16, BF16 or F32.
           schema: {type: string, enum: [compact]}
+        - name: compression
+          in: query
+          description: |
+            Requires `form=compact`. The body then has gzip files of the byte planes of the parameters and the signature scales,
+            and the seed from which the client derives the buckets and signs. docs/encodings.md defines it.
+          schema: {type: string, enum: [planes]}
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -16,19 +17,33 @@ type sketch struct {
 	weights []float32
 }
 
+// immutableBody is a reply that never changes within a task.
+type immutableBody struct {
+	// The cache file fileName holds the body of path.
+	fileName, path string
+	// compressionQuery extends path in the request, and expand converts that reply to the body of path. Both are optional.
+	compressionQuery string
+	expand           func(reply []byte, schema *api.Task) ([]byte, error)
+}
+
+var (
+	referenceBody = immutableBody{referenceFileName, taskPath + "/reference?form=compact", "&compression=" + api.CompressionPlanes, task.ExpandReference}
+	frozenBody    = immutableBody{fileName: frozenFileName, path: taskPath + "/frozen"}
+)
+
 // loadReference sets the reference model, its frozen tensors and the sketches.
 func (c *Cluster) loadReference(ctx context.Context) error {
-	if err := c.loadImmutable(ctx, referenceFileName, taskPath+"/reference?form=compact", c.decodeReference); err != nil || c.reference.Frozen != nil {
+	if err := c.loadImmutable(ctx, referenceBody, c.decodeReference); err != nil || c.reference.Frozen != nil {
 		return err
 	}
-	return c.loadImmutable(ctx, frozenFileName, taskPath+"/frozen", func(file *tensor.File) (err error) {
+	return c.loadImmutable(ctx, frozenBody, func(file *tensor.File) (err error) {
 		c.reference.Frozen, err = selectFrozenTensors(file, c.task.Load().Tensors)
 		return err
 	})
 }
 
-// loadImmutable decodes the cache file, or else downloads path and stores it in that file.
-func (c *Cluster) loadImmutable(ctx context.Context, fileName, path string, decode func(*tensor.File) error) error {
+// loadImmutable decodes the cache file of source, or else downloads the body and stores it in that file.
+func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decode func(*tensor.File) error) error {
 	decodeBody := func(body []byte) error {
 		file, err := tensor.Parse(body)
 		if err == nil {
@@ -36,14 +51,20 @@ func (c *Cluster) loadImmutable(ctx context.Context, fileName, path string, deco
 		}
 		return describeInvalidModel(err)
 	}
-	if key, body := c.loadCacheFile(fileName); key == path {
+	if key, body := c.loadCacheFile(source.fileName); key == source.path {
 		return decodeBody(body)
 	}
-	return c.sender.download(ctx, request{path: path, token: c.token}, partialBody{}, maxReplyBytes, func(body []byte) error {
+	r := request{path: source.path + source.compressionQuery, token: c.token}
+	return c.sender.download(ctx, r, partialBody{}, maxReplyBytes, func(body []byte) (err error) {
+		if source.expand != nil {
+			if body, err = source.expand(body, c.task.Load()); err != nil {
+				return describeInvalidModel(err)
+			}
+		}
 		if err := decodeBody(body); err != nil {
 			return err
 		}
-		return c.saveCacheFile(fileName, path, body)
+		return c.saveCacheFile(source.fileName, source.path, body)
 	})
 }
 

@@ -86,7 +86,7 @@ func TestNginxCachesOnlyModels(t *testing.T) {
 	defer admin.Close()
 	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"weight": {2}}}))))
 
-	for _, path := range []string{checkIn.Get(api.HeaderModelURL), "/tasks/emoji/v1/task/reference", "/v1/task/reference", "/v1/task/reference?form=compact"} {
+	for _, path := range []string{checkIn.Get(api.HeaderModelURL), "/tasks/emoji/v1/task/reference", "/v1/task/reference", "/v1/task/reference?form=compact", "/v1/task/reference?form=compact&compression=planes"} {
 		request := "GET " + path
 		_, uncachedTail := p.expectReply(206, "MISS", deviceToken, request, "Range", "bytes=10-")
 		header, body := p.expectReply(200, "HIT", otherToken, request)

@@ -58,9 +58,11 @@ var suites = map[string]struct {
 	"packed_model": {nodeCount: 1, rowCount: 256, isSequential: true, scenarios: map[string]scenario{"differences": checkPackedDifferences}},
 	// No scenario uploads to this cluster, so its models never change.
 	"constant_model": {nodeCount: 1, rowCount: 1024, scenarios: map[string]scenario{
-		"malformed_model":   checkMalformedModel,
-		"failed_evaluation": checkFailedEvaluation,
-		"model_urls":        checkModelURLs,
+		"malformed_model":      checkMalformedModel,
+		"failed_evaluation":    checkFailedEvaluation,
+		"compressed_reference": checkCompressedReference,
+		"malformed_reference":  checkMalformedReference,
+		"model_urls":           checkModelURLs,
 	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},

@@ -123,7 +123,7 @@ func checkMalformedModel(t *testing.T, d *device) {
 
 // checkMalformedTask requires that a client neither uses nor stores an invalid task, reference or frozen tensor.
 func checkMalformedTask(t *testing.T, d *device) {
-	reference := d.cluster.task.EncodeReference(true)
+	reference := d.cluster.task.EncodeReference(api.ReferenceCompact)
 	buckets, _ := require.Value(tensor.Parse(reference)).FindTensor(api.BucketPrefix + "w")
 	buckets.Data[1] = math.MaxUint8
 	var frozen tensor.Builder

@@ -121,7 +121,7 @@ def test_base_is_stored_and_updated_by_difference(proxy, release_model, tmp_path
     release_model(0.5)
     release_model(0.01)
     check_in_after_restart(proxy.url, tmp_path / "state.db")
-    assert list_targets(proxy) == [("clients",), ("models",), ("task", "form")]
+    assert list_targets(proxy) == [("clients",), ("models",), ("task", "form", "compression")]
     release_model(0.01)
     updated = check_in_after_restart(proxy.url, tmp_path / "state.db")
     assert list_targets(proxy) == [("clients",), ("models", "base")]

@@ -8,6 +8,7 @@ import pytest
 import safetensors.numpy
 
 import acfl
+from acfl._compression import expand_reference
 from acfl._safetensors import decode_tensors
 
 
@@ -24,6 +25,14 @@ def task(read_vector):
 @pytest.fixture
 def reference(task, read_vector):
     return acfl.Reference(task, read_vector("reference.safetensors"))
+
+
+def test_compressed_reference_expands_to_vector(task, reference, read_vector):
+    body = expand_reference(task, read_vector("reference-compressed.safetensors"))
+    frozen, _ = decode_tensors(read_vector("frozen.safetensors"))
+    actual = acfl.Reference(task, body, frozen)
+    for field in ("parameters", "buckets", "weights"):
+        np.testing.assert_equal(getattr(actual, field), getattr(reference, field))
 
 
 def test_signature_matches_vector(reference, read_vector):

@@ -1,7 +1,6 @@
 package task
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -51,31 +50,6 @@ func (t *Task) AddFrozenTensors(body []byte) ([][]byte, error) {
 		builder.AddTensor(source)
 	}
 	return builder.EncodeParts(), nil
-}
-
-// EncodeReference returns the trainable tensors of the initial model, each with its I32 buckets and F32 weights.
-// If isCompact, each tensor instead has the smallest dtype that holds it exactly.
-func (t *Task) EncodeReference(isCompact bool) []byte {
-	var builder tensor.Builder
-	selectDType, bucketDType := func([]float32) tensor.DType { return tensor.F32 }, tensor.I32
-	if isCompact {
-		selectDType, bucketDType = tensor.SelectExactDType, tensor.U16
-	}
-	buckets, allWeights := t.getSketch()
-	for _, trainable := range t.trainable {
-		var data []byte
-		for _, bucket := range buckets[trainable.begin:trainable.end] {
-			// MaxSignatureSize keeps the high half of an I32 bucket zero.
-			if data = binary.LittleEndian.AppendUint16(data, uint16(bucket)); !isCompact {
-				data = append(data, 0, 0)
-			}
-		}
-		values, weights := t.InitialParameters[trainable.begin:trainable.end], allWeights[trainable.begin:trainable.end]
-		builder.AddFloats(trainable.name, trainable.shape, values, selectDType(values))
-		builder.AddTensor(tensor.Tensor{Name: api.BucketPrefix + trainable.name, DType: bucketDType, Shape: trainable.shape, Data: data})
-		builder.AddFloats(api.WeightPrefix+trainable.name, trainable.shape, weights, selectDType(weights))
-	}
-	return builder.Encode()
 }
 
 // addValues adds the tensor to a model that is served as modelDType.

@@ -1,10 +1,7 @@
 package task
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 
@@ -55,11 +52,7 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 		builder.AddPacked(trainable.name, blocks)
 	}
 	// The integers are independent, so a search for repeated strings would only cost time.
-	var compressed bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&compressed, gzip.HuffmanOnly)
-	_, err = writer.Write(builder.Encode())
-	err = cmp.Or(err, writer.Close())
-	return bytes.Clone(compressed.Bytes()), err
+	return compressBytes(builder.Encode(), gzip.HuffmanOnly), nil
 }
 
 // computeStepFactors returns, for each trainable tensor that is packed, a factor of at most 1 for each block.
@@ -101,10 +94,7 @@ func (t *Task) computeStepFactors() [][]float64 {
 
 // ParsePackedModel decompresses and parses a result of EncodePackedModel.
 func ParsePackedModel(body []byte) (*tensor.File, error) {
-	reader, err := gzip.NewReader(bytes.NewReader(body))
-	if err == nil {
-		body, err = io.ReadAll(io.LimitReader(reader, maxPackedModelBytes))
-	}
+	body, err := decompressBytes(body, maxPackedModelBytes)
 	if err != nil {
 		return nil, fmt.Errorf("decompress the model: %w", err)
 	}

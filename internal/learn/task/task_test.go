@@ -76,9 +76,10 @@ func TestOutputMatchesVectors(t *testing.T) {
 	task := require.Value(Parse(readVector("task.safetensors")))
 	addFrozen := func(body []byte) []byte { return slices.Concat(require.Value(task.AddFrozenTensors(body))...) }
 	outputs := map[string][]byte{
-		"reference.safetensors":         addFrozen(task.EncodeReference(false)),
-		"reference-compact.safetensors": task.EncodeReference(true),
-		"frozen.safetensors":            addFrozen(nil),
+		"reference.safetensors":            addFrozen(task.EncodeReference(api.ReferencePlain)),
+		"reference-compact.safetensors":    task.EncodeReference(api.ReferenceCompact),
+		"reference-compressed.safetensors": task.EncodeReference(api.ReferenceCompressed),
+		"frozen.safetensors":               addFrozen(nil),
 		"task.json": append(require.Value(json.MarshalIndent(api.Task{
 			TaskID: task.ID, Tensors: task.Tensors, ParameterCount: task.ParameterCount,
 			SignatureSize: task.SignatureSize, ClientConfig: task.ClientConfig,
@@ -139,7 +140,7 @@ func TestCompactReferenceHasTheSameValues(t *testing.T) {
 		builder.AddFloats(string(dtype), []int{2, packedRowLength}, drawRows(1, 2), dtype)
 	}
 	task := require.Value(Parse(builder.Encode()))
-	plain, compact := require.Value(tensor.Parse(task.EncodeReference(false))), require.Value(tensor.Parse(task.EncodeReference(true)))
+	plain, compact := require.Value(tensor.Parse(task.EncodeReference(api.ReferencePlain))), require.Value(tensor.Parse(task.EncodeReference(api.ReferenceCompact)))
 	for _, schema := range task.Tensors {
 		for name, dtype := range map[string]tensor.DType{schema.Name: tensor.DType(schema.Name), api.WeightPrefix + schema.Name: tensor.I8} {
 			actual, expected := require.Value(compact.GetFloats(name, schema.Shape)), require.Value(plain.GetFloats(name, schema.Shape))
@@ -206,7 +207,7 @@ func FuzzParse(f *testing.F) {
 			assertClientError(t, err)
 			return
 		}
-		if _, err := tensor.Parse(task.EncodeReference(true)); err != nil {
+		if _, err := tensor.Parse(task.EncodeReference(api.ReferenceCompact)); err != nil {
 			t.Errorf("the reference of an accepted task is invalid: %v", err)
 		}
 	})

@@ -71,7 +71,8 @@ type Coordinator struct {
 	// quorum ends when this node is next found to have no quorum, or to lag behind it.
 	quorum atomic.Pointer[context.Context]
 
-	reference, compactReference encodedReference
+	// references maps an api.ReferenceForm to the func() api.Model that encodes it at its first request.
+	references sync.Map
 }
 
 // New returns a coordinator. The caller runs Run.

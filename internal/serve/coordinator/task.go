@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -41,24 +43,24 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 	}, nil
 }
 
-// encodedReference is one form of the reference, encoded at its first request.
-type encodedReference struct {
-	encodeOnce sync.Once
-	body       []byte
-}
-
 // GetReference returns the reference model's trainable tensors, with the buckets and weights of the signature. It never changes.
-func (c *Coordinator) GetReference(ctx context.Context, isCompact bool) (api.Model, error) {
+func (c *Coordinator) GetReference(ctx context.Context, form api.ReferenceForm) (api.Model, error) {
 	state, err := c.getLocalState(ctx, 0)
 	if err != nil {
 		return api.Model{}, err
 	}
-	reference, name := &c.reference, state.Task.ID
-	if isCompact {
-		reference, name = &c.compactReference, name+"-compact"
-	}
-	reference.encodeOnce.Do(func() { reference.body = state.Task.EncodeReference(isCompact) })
-	return api.Model{ETag: `"` + name + `"`, Body: reference.body}, nil
+	getReference, _ := c.references.LoadOrStore(form, sync.OnceValue(func() api.Model {
+		body, name := state.Task.EncodeReference(form), state.Task.ID
+		if form != api.ReferencePlain {
+			name += "-" + string(form)
+		}
+		if form == api.ReferenceCompressed {
+			// Another release of the compressor can write other bytes, to which a range must not be appended.
+			name += fmt.Sprintf("-%.8x", sha256.Sum256(body))
+		}
+		return api.Model{ETag: `"` + name + `"`, Body: body}
+	}))
+	return getReference.(func() api.Model)(), nil
 }
 
 // AddFrozenTensors is task.Task.AddFrozenTensors for the coordinator's task.

@@ -69,17 +69,30 @@ func (e *exchange) parseFrozenHeader() (hasFrozen bool, _ error) {
 	return text == "", nil
 }
 
-func (s *Server) getReference(e *exchange) error {
-	form := e.request.URL.Query().Get("form")
-	if form != "" && form != "compact" {
-		return api.NewProblem(api.CodeInvalidRequest, "form must be compact or absent, got %.40q", form)
+// parseReferenceForm reads two parameters, because a node of release 0.2.0 refuses an unknown form but ignores compression.
+func (e *exchange) parseReferenceForm() (api.ReferenceForm, error) {
+	form, compression := api.ReferenceForm(e.request.URL.Query().Get("form")), e.request.URL.Query().Get("compression")
+	switch {
+	case form != api.ReferencePlain && form != api.ReferenceCompact:
+		return "", api.NewProblem(api.CodeInvalidRequest, "form must be compact or absent, got %.40q", form)
+	case compression == "":
+		return form, nil
+	case compression != api.CompressionPlanes || form != api.ReferenceCompact:
+		return "", api.NewProblem(api.CodeInvalidRequest, "compression must be absent, or planes with form=compact, got %.40q", compression)
 	}
-	isCompact := form != ""
-	model, err := e.coordinator.GetReference(e.ctx, isCompact)
+	return api.ReferenceCompressed, nil
+}
+
+func (s *Server) getReference(e *exchange) error {
+	form, err := e.parseReferenceForm()
 	if err != nil {
 		return err
 	}
-	return s.serveModel(e, model, !isCompact, immutableCacheControl)
+	model, err := e.coordinator.GetReference(e.ctx, form)
+	if err != nil {
+		return err
+	}
+	return s.serveModel(e, model, form == api.ReferencePlain, immutableCacheControl)
 }
 
 func (s *Server) getFrozenTensors(e *exchange) error {

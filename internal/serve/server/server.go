@@ -57,7 +57,7 @@ type TaskSet interface {
 // Coordinator is the part of a TaskSet that serves one task.
 type Coordinator interface {
 	GetTask(ctx context.Context) (api.Task, error)
-	GetReference(ctx context.Context, isCompact bool) (api.Model, error)
+	GetReference(ctx context.Context, form api.ReferenceForm) (api.Model, error)
 	// AddFrozenTensors completes the body of a model, which holds only trainable tensors.
 	AddFrozenTensors(ctx context.Context, body []byte) (parts [][]byte, err error)
 

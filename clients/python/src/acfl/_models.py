@@ -1,8 +1,5 @@
 """Decoding of downloaded models, and the base that packed ones are relative to."""
 
-import gzip
-import io
-import zlib
 from dataclasses import dataclass
 from urllib.parse import quote
 
@@ -10,6 +7,7 @@ import httpx
 
 from acfl._cache import Cache
 from acfl._cluster import Cluster
+from acfl._compression import decompress_bytes
 from acfl._download import Download
 from acfl._encoding import Encoding, Parameters
 from acfl._packing import is_packed, unpack_values
@@ -113,13 +111,7 @@ class ModelReader:
 
     def _decompress_model(self, body: bytes) -> tuple[dict[str, Array], str]:
         """Return the wire tensors of a packed model, and the name of its base or ""."""
-        try:
-            with gzip.open(io.BytesIO(body)) as file:
-                body = file.read(self._max_model_bytes + 1)
-        except (OSError, EOFError, zlib.error) as error:
-            raise ValueError(f"cannot decompress the model: {error}") from error
-        if len(body) > self._max_model_bytes:
-            raise ValueError(f"the decompressed model exceeds {self._max_model_bytes} bytes")
+        body = decompress_bytes(body, self._max_model_bytes, "the model")
         tensors, metadata = decode_tensors(body)
         return tensors, metadata.get("base", "")
 

@@ -35,7 +35,7 @@ def unpack_values(
 ) -> NDArray[np.float32]:
     """Return the flattened tensor name. base is added to the blocks that are marked for it."""
     limits, data = (
-        _get_bytes(prefix + name, tensors) for prefix in (_LIMITS_PREFIX, _PACKED_PREFIX)
+        get_bytes(prefix + name, tensors) for prefix in (_LIMITS_PREFIX, _PACKED_PREFIX)
     )
     scales = decode_values(SCALE_PREFIX + name, tensors).reshape(-1)
     block_length = math.ceil(length / max(len(limits), 1))
@@ -64,7 +64,7 @@ def unpack_values(
         data, scales = data[byte_count:], scales[len(indices) :]
     values = blocks.reshape(-1)[:length]
     if base is not None:
-        adds_base = _get_bytes(_ADDS_BASE_PREFIX + name, tensors).reshape(len(limits)) != 0
+        adds_base = get_bytes(_ADDS_BASE_PREFIX + name, tensors).reshape(len(limits)) != 0
         values += base * np.repeat(adds_base, block_length)[:length]
     return values
 
@@ -153,7 +153,7 @@ class _Blocks:
         return encoded.reshape(-1)[: _count_bytes(indices, self._length, block_length, digit_count)]
 
 
-def _get_bytes(name: str, tensors: Parameters) -> Array:
+def get_bytes(name: str, tensors: Parameters) -> Array:
     if tensors[name].dtype != np.uint8:
         raise ValueError(f"tensor {name!r} has dtype {tensors[name].dtype}, expected U8")
     return tensors[name].reshape(-1)

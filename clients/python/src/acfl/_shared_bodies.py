@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from acfl._cache import Cache
+from acfl._compression import expand_reference
 from acfl._connection import Connection
 from acfl._download import Download
 from acfl._encoding import Parameters
@@ -14,7 +15,10 @@ from acfl._task import Task
 
 _Result = TypeVar("_Result")
 
-_PATHS = {"reference": "/v1/task/reference?form=compact", "frozen": "/v1/task/frozen"}
+_PATHS = {
+    "reference": "/v1/task/reference?form=compact&compression=planes",
+    "frozen": "/v1/task/frozen",
+}
 # A node's limit on the size of a task.
 _MAX_BODY_BYTES = (1024 + 128) << 20
 # A round copies its model about 12 times, to isolate the learner. Larger frozen tensors are shared.
@@ -34,27 +38,30 @@ class SharedBodies:
 
     def get_reference(self, cache: Cache | None) -> Reference:
         frozen = self.get_frozen_tensors(cache)
-        return self._get_decoded(
-            "reference", cache, lambda body: Reference(self._get_task(), body, frozen)
-        )
+
+        def create_entry(body: bytes) -> tuple[bytes, Reference]:
+            body = expand_reference(self._get_task(), body)
+            return body, Reference(self._get_task(), body, frozen)
+
+        return self._get_decoded("reference", cache, create_entry)
 
     def get_frozen_tensors(self, cache: Cache | None) -> Parameters:
         schemas = [schema for schema in self._get_task().tensors if not schema.trainable]
 
-        def decode_body(body: bytes) -> Parameters:
+        def create_entry(body: bytes) -> tuple[bytes, Parameters]:
             tensors, _ = decode_tensors(body)
             if len(body) > _MAX_COPIED_FROZEN_BYTES:
                 share_arrays(tensors.values())
-            return {schema.name: schema.validate_shape(tensors[schema.name]) for schema in schemas}
+            return body, {
+                schema.name: schema.validate_shape(tensors[schema.name]) for schema in schemas
+            }
 
-        return self._get_decoded("frozen", cache, decode_body) if schemas else {}
+        return self._get_decoded("frozen", cache, create_entry) if schemas else {}
 
     def _get_decoded(
-        self, name: str, cache: Cache | None, decode_body: Callable[[bytes], _Result]
+        self, name: str, cache: Cache | None, create_entry: Callable[[bytes], tuple[bytes, _Result]]
     ) -> _Result:
-        def create_entry(body: bytes) -> tuple[bytes, _Result]:
-            return body, decode_body(body)
-
+        """create_entry converts a reply or a stored body to the body to store, and its content."""
         if name not in self._entries:
             stored = None if cache is None else cache.load_body(name)
             self._entries[name] = (

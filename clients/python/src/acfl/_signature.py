@@ -13,8 +13,8 @@ from acfl._task import Task
 
 Signature = NDArray[np.float32]
 
-_BUCKET_PREFIX = "__bucket__."
-_WEIGHT_PREFIX = "__weight__."
+BUCKET_PREFIX = "__bucket__."
+WEIGHT_PREFIX = "__weight__."
 # bincount widens both arguments to 64 bits. In blocks of this length the copies stay in the cache.
 _BLOCK_LENGTH = 1 << 15
 # A multiple of the mean variance. Rarely used parameters add more noise than signal to the sketch.
@@ -42,10 +42,10 @@ class Reference:
         self.statistic_names = [schema.name for schema in task.tensors if schema.statistic]
         self.parameters = task.decode_model({**tensors, **(frozen or {})})
         self.buckets: Parameters = {
-            name: tensors[_BUCKET_PREFIX + name].astype(np.int32, copy=False) for name in names
+            name: tensors[BUCKET_PREFIX + name].astype(np.int32, copy=False) for name in names
         }
         self.weights: Parameters = {
-            name: decode_values(_WEIGHT_PREFIX + name, tensors) for name in names
+            name: decode_values(WEIGHT_PREFIX + name, tensors) for name in names
         }
         for schema in task.tensors:
             if schema.trainable:

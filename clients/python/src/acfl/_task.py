@@ -87,13 +87,14 @@ class Task:
 
     def select_default_encoding(self) -> Encoding:
         """Return "packed" for a large model. A small one is cheap in the more precise "i8"."""
-        return "packed" if self._count_parameters() >= _MIN_PACKED_PARAMETER_COUNT else "i8"
+        return "packed" if self.count_parameters() >= _MIN_PACKED_PARAMETER_COUNT else "i8"
 
     def compute_max_model_bytes(self) -> int:
         """Return a bound on a model's size in any encoding, before or after decompression."""
-        return 4 * self._count_parameters() + _MAX_HEADER_BYTES_PER_TENSOR * len(self.tensors)
+        return 4 * self.count_parameters() + _MAX_HEADER_BYTES_PER_TENSOR * len(self.tensors)
 
-    def _count_parameters(self) -> int:
+    def count_parameters(self) -> int:
+        """Return the number of trainable values."""
         return sum(math.prod(schema.shape) for schema in self.tensors if schema.trainable)
 
     def decode_model(self, tensors: Parameters) -> Parameters:

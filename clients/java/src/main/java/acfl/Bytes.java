@@ -1,11 +1,13 @@
 package acfl;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.zip.GZIPInputStream;
 
 /** Buffer and stream operations that Android API level 26 lacks. */
 final class Bytes {
@@ -41,10 +43,23 @@ final class Bytes {
     return view.slice().order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static InputStream openStream(ByteBuffer source) {
+  static byte[] copyBuffer(ByteBuffer source) {
     byte[] bytes = new byte[source.remaining()];
     source.duplicate().get(bytes);
-    return new ByteArrayInputStream(bytes);
+    return bytes;
+  }
+
+  static InputStream openStream(ByteBuffer source) {
+    return new ByteArrayInputStream(copyBuffer(source));
+  }
+
+  /** Returns the content of a gzip file, which must have at most maxLength bytes. */
+  static byte[] decompressBuffer(ByteBuffer source, long maxLength) throws IOException {
+    var output = new ByteArrayOutputStream();
+    try (var input = new GZIPInputStream(openStream(source))) {
+      copyChunks(input::read, maxLength, (chunk, length) -> output.write(chunk, 0, length));
+    }
+    return output.toByteArray();
   }
 
   /** Copies source to its end, and returns the byte count. */

@@ -1,6 +1,5 @@
 package acfl;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,7 +7,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 
 /** Decodes models, and keeps the base that packed ones are relative to. */
 record ModelDecoder(
@@ -107,13 +105,7 @@ record ModelDecoder(
   }
 
   private TensorFile decompressModel(ByteBuffer body) throws IOException {
-    var output = new ByteArrayOutputStream();
-    try (var input = new GZIPInputStream(Bytes.openStream(body))) {
-      Bytes.copyChunks(
-          input::read,
-          task.computeMaxModelBytes(),
-          (chunk, length) -> output.write(chunk, 0, length));
-    }
-    return TensorFile.parseBody(ByteBuffer.wrap(output.toByteArray()));
+    byte[] content = Bytes.decompressBuffer(body, task.computeMaxModelBytes());
+    return TensorFile.parseBody(ByteBuffer.wrap(content));
   }
 }

@@ -7,8 +7,8 @@ import java.util.Map;
 
 /** A task's immutable data: the initial model, the frozen tensors and the signature's sketch. */
 public final class Reference {
-  private static final String BUCKET_PREFIX = "__bucket__.";
-  private static final String WEIGHT_PREFIX = "__weight__.";
+  static final String BUCKET_PREFIX = "__bucket__.";
+  static final String WEIGHT_PREFIX = "__weight__.";
 
   private final Task task;
   // Tensors are decoded on demand, because a mapped file does not count against the heap limit.

@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
 
@@ -11,6 +12,9 @@ import java.util.Map;
 final class TaskCache {
   private static final String TASK_FILE = "task";
   private static final String TASK_PATH = "/v1/task";
+  private static final String REFERENCE_FILE = "reference";
+  private static final String REFERENCE_PATH =
+      TASK_PATH + "/reference?form=compact&compression=planes";
 
   private final StateDirectory directory;
   private final Sender sender;
@@ -75,13 +79,33 @@ final class TaskCache {
                 source.id(),
                 mayDownload ? TASK_PATH + "/frozen" : null,
                 body -> Reference.parseFrozenTensors(source, body));
-    reference =
-        loadBody(
-            "reference",
-            source.id(),
-            mayDownload ? TASK_PATH + "/reference?form=compact" : null,
-            body -> new Reference(source, body, frozen));
+    try {
+      reference =
+          loadBody(REFERENCE_FILE, source.id(), null, body -> new Reference(source, body, frozen));
+    } catch (InvalidDataException cacheMiss) {
+      if (!mayDownload) {
+        throw cacheMiss;
+      }
+      reference = new Reference(source, downloadReference(source), frozen);
+    }
     task = source;
+  }
+
+  /** Stores the expanded reference once it is validated, and returns the mapped body. */
+  private ByteBuffer downloadReference(Task source) throws IOException {
+    Download.Decoder<byte[]> decoder =
+        body -> {
+          byte[] expanded = CompressedReference.expandBody(source, body);
+          new Reference(source, ByteBuffer.wrap(expanded), Collections.emptyMap());
+          return expanded;
+        };
+    StoredFile file = directory.getFile(REFERENCE_FILE);
+    byte[] expanded;
+    try (var download = new Download(file, source.id(), StoredFile.MAX_BODY_BYTES)) {
+      expanded = download.completeBody(sender, REFERENCE_PATH, decoder);
+    }
+    file.writeContent(source.id(), expanded);
+    return file.readContent().body();
   }
 
   /** Decodes the stored body with this key, or else downloads path unless that is null. */

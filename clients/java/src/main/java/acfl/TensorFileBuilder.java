@@ -41,12 +41,17 @@ final class TensorFileBuilder {
   }
 
   void addTensor(String name, String dtype, List<Long> shape, byte[] bytes) {
+    declareTensor(name, dtype, shape, data.size(), data.size() + bytes.length);
+    data.write(bytes, 0, bytes.length);
+  }
+
+  /** Adds only the header's entry of a tensor. */
+  void declareTensor(String name, String dtype, List<Long> shape, long begin, long end) {
     entries.add(
         String.format(
             Locale.ROOT,
             "%s:{\"dtype\":\"%s\",\"shape\":%s,\"data_offsets\":[%d,%d]}",
-            Json.quoteString(name), dtype, shape, data.size(), data.size() + bytes.length));
-    data.write(bytes, 0, bytes.length);
+            Json.quoteString(name), dtype, shape, begin, end));
   }
 
   void addF32(String name, List<Long> shape, float[] values) {
@@ -90,15 +95,18 @@ final class TensorFileBuilder {
   }
 
   byte[] encodeBody() {
+    return allocateBody(data.size()).put(data.toByteArray()).array();
+  }
+
+  /** Returns a buffer with the header, whose remaining dataLength bytes the caller fills. */
+  ByteBuffer allocateBody(int dataLength) {
     String fields = entries.length() == 0 ? "" : "," + entries;
     byte[] header =
         ("{\"" + TensorFile.METADATA_KEY + "\":{" + metadata + "}" + fields + "}")
             .getBytes(StandardCharsets.UTF_8);
-    return Bytes.allocateBuffer(Long.BYTES + header.length + data.size())
+    return Bytes.allocateBuffer(Long.BYTES + header.length + dataLength)
         .putLong(header.length)
-        .put(header)
-        .put(data.toByteArray())
-        .array();
+        .put(header);
   }
 
   private static float computeI8Scale(float[] values, int begin, int end) {

@@ -38,6 +38,13 @@ public final class VectorTest {
     }
     float[] expected = parseVector("signature").decodeFloats("__signature__", task.signatureSize());
     assertArrayEquals(expected, reference.computeSignature(gradient), 1e-5f);
+    ByteBuffer compressed = readVector("reference-compressed.safetensors");
+    byte[] body = CompressedReference.expandBody(task, compressed);
+    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of());
+    assertArrayEquals(reference.computeSignature(gradient), expanded.computeSignature(gradient), 0);
+    for (TensorSchema schema : task.listTrainableTensors()) {
+      assertArrayEquals(reference.decodeValues(schema), expanded.decodeValues(schema), 0);
+    }
   }
 
   @Test

@@ -1,0 +1,132 @@
+package task
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// planeCount is the number of bytes in a float32. Plane i holds byte i of every value, so that the exponents,
+// and the digits that many signature scales share, are compressed apart from the random low digits.
+const planeCount = 4
+
+// EncodeReference returns the trainable tensors of the initial model, with the sketch that defines signatures.
+func (t *Task) EncodeReference(form api.ReferenceForm) []byte {
+	var builder tensor.Builder
+	if form == api.ReferenceCompressed {
+		builder.AddBytes(api.SketchSeedTensor, compressBytes(t.digest[:], gzip.NoCompression))
+		addPlanes(&builder, api.ParameterPlanePrefix, t.InitialParameters)
+		addPlanes(&builder, api.ScalePlanePrefix, t.signatureScales)
+		return builder.Encode()
+	}
+	selectDType, bucketDType := func([]float32) tensor.DType { return tensor.F32 }, tensor.I32
+	if form == api.ReferenceCompact {
+		selectDType, bucketDType = tensor.SelectExactDType, tensor.U16
+	}
+	buckets, allWeights := t.getSketch()
+	for _, trainable := range t.trainable {
+		var data []byte
+		for _, bucket := range buckets[trainable.begin:trainable.end] {
+			// MaxSignatureSize keeps the high half of an I32 bucket zero.
+			if data = binary.LittleEndian.AppendUint16(data, uint16(bucket)); bucketDType == tensor.I32 {
+				data = append(data, 0, 0)
+			}
+		}
+		values, weights := t.InitialParameters[trainable.begin:trainable.end], allWeights[trainable.begin:trainable.end]
+		builder.AddFloats(trainable.name, trainable.shape, values, selectDType(values))
+		builder.AddTensor(tensor.Tensor{Name: api.BucketPrefix + trainable.name, DType: bucketDType, Shape: trainable.shape, Data: data})
+		builder.AddFloats(api.WeightPrefix+trainable.name, trainable.shape, weights, selectDType(weights))
+	}
+	return builder.Encode()
+}
+
+func addPlanes(builder *tensor.Builder, prefix string, values []float32) {
+	plane := make([]byte, len(values))
+	for planeIndex := range planeCount {
+		for i, value := range values {
+			plane[i] = byte(math.Float32bits(value) >> (8 * planeIndex))
+		}
+		// Matches shorten a plane with long runs, but lengthen one of independent bytes.
+		compressed := compressBytes(plane, gzip.HuffmanOnly)
+		if withMatches := compressBytes(plane, gzip.DefaultCompression); len(withMatches) < len(compressed) {
+			compressed = withMatches
+		}
+		builder.AddBytes(prefix+strconv.Itoa(planeIndex), compressed)
+	}
+}
+
+// ExpandReference converts the api.ReferenceCompressed of the task schema to its api.ReferenceCompact. It returns another form unchanged.
+func ExpandReference(body []byte, schema *api.Task) ([]byte, error) {
+	file, err := tensor.Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	if _, isCompressed := file.FindTensor(api.SketchSeedTensor); !isCompressed {
+		return body, nil
+	}
+	if schema.SignatureSize < 1 || schema.SignatureSize > MaxSignatureSize {
+		return nil, fmt.Errorf("signature_size %d is outside [1, %d]", schema.SignatureSize, MaxSignatureSize)
+	}
+	t := &Task{SignatureSize: schema.SignatureSize}
+	for _, source := range schema.Tensors {
+		if source.Trainable {
+			begin, length := t.ParameterCount, tensor.CountElements(source.Shape)
+			if length < 1 || length > MaxParameterCount-begin {
+				return nil, fmt.Errorf("tensor %q has shape %v, expected 1 to %d parameters in all", source.Name, source.Shape, MaxParameterCount)
+			}
+			t.ParameterCount += length
+			t.trainable = append(t.trainable, trainableTensor{name: source.Name, shape: source.Shape, begin: begin, end: t.ParameterCount})
+		}
+	}
+	seed, err := decompressTensor(file, api.SketchSeedTensor, sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	if t.InitialParameters, err = decodePlanes(file, api.ParameterPlanePrefix, t.ParameterCount); err != nil {
+		return nil, err
+	}
+	if t.signatureScales, err = decodePlanes(file, api.ScalePlanePrefix, t.ParameterCount); err != nil {
+		return nil, err
+	}
+	t.digest, t.getSketch = [sha256.Size]byte(seed), t.computeSketch
+	return t.EncodeReference(api.ReferenceCompact), nil
+}
+
+func decodePlanes(file *tensor.File, prefix string, length int) ([]float32, error) {
+	values := make([]float32, length)
+	for planeIndex := range planeCount {
+		plane, err := decompressTensor(file, prefix+strconv.Itoa(planeIndex), length)
+		if err != nil {
+			return nil, err
+		}
+		for i, digit := range plane {
+			values[i] = math.Float32frombits(math.Float32bits(values[i]) | uint32(digit)<<(8*planeIndex))
+		}
+	}
+	if !tensor.IsFinite(values) {
+		return nil, fmt.Errorf("the tensors %q hold a value that is not finite", prefix+"*")
+	}
+	return values, nil
+}
+
+func decompressTensor(file *tensor.File, name string, length int) ([]byte, error) {
+	data, err := file.GetBytes(name)
+	if err != nil {
+		return nil, err
+	}
+	// The additional byte makes the reader reach the checksum.
+	if data, err = decompressBytes(data, length+1); err != nil {
+		return nil, fmt.Errorf("decompress tensor %q: %w", name, err)
+	}
+	if len(data) != length {
+		return nil, fmt.Errorf("tensor %q does not decompress to %d bytes", name, length)
+	}
+	return data, nil
+}
