@@ -129,7 +129,10 @@ def _run_acfl(arguments: argparse.Namespace) -> None:
 def _measure_encodings(arguments: argparse.Namespace) -> None:
     for experiment in _list_experiments(arguments):
         measure_encodings(
-            replace(experiment, encodings=tuple(arguments.encodings)), arguments.executable
+            replace(experiment, encodings=tuple(arguments.encodings)),
+            arguments.executable,
+            arguments.hours,
+            arguments.workers,
         )
 
 
@@ -190,6 +193,7 @@ def _build_parser() -> argparse.ArgumentParser:
     )
     subparsers.choices["acfl"].add_argument("--nodes", type=int, default=3)
     subparsers.choices["acfl"].add_argument("--name", default="acfl", help="name in the reports")
+    subparsers.choices["encodings"].add_argument("--hours", type=int, default=6, help="task time")
     for name in ("acfl", "encodings"):
         subparsers.choices[name].add_argument(
             "--encodings",
@@ -205,7 +209,7 @@ def run_command(command_line: Sequence[str]) -> None:
     """Run one subcommand."""
     parser = _build_parser()
     arguments = parser.parse_args(command_line)
-    for name in ("days", "clients", "client_rate", "workers", "nodes", "vocabulary_size"):
+    for name in ("days", "hours", "clients", "client_rate", "workers", "nodes", "vocabulary_size"):
         if (value := getattr(arguments, name, None)) is not None and not 0 < value < math.inf:
             parser.error(f"--{name.replace('_', '-')} is {value}, expected a positive number")
     try:

@@ -1,22 +1,15 @@
 """A local cluster with the benchmark's task."""
 
 import json
-import re
 import subprocess
-from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-
-import httpx
 
 import acfl
 import acfl.torch
 from neural_benchmark.dataset import Dataset
 from neural_benchmark.model import compute_losses, split_batches
 
-_BODY_BYTES = re.compile(
-    r'acfl_http_body_bytes_total{body="(\w+)",route="(check_in|upload|get_model)"} (\S+)'
-)
 _PUBLIC_BATCH_SIZE = 20
 _PUBLIC_BATCH_COUNT = 128
 
@@ -36,15 +29,6 @@ def run_cluster(executable: str, node_count: int, dataset: Dataset) -> Iterator[
         finally:
             process.terminate()
             process.communicate()
-
-
-def read_body_bytes(http: httpx.Client, endpoints: Iterable[str]) -> Counter[str]:
-    """Return the nodes' counts of the bytes of check-ins, with keys such as "upload request"."""
-    byte_counts: Counter[str] = Counter()
-    for endpoint in endpoints:
-        for body, route, value in _BODY_BYTES.findall(http.get(f"{endpoint}/metrics").text):
-            byte_counts[f"{route} {body}"] += int(float(value))
-    return byte_counts
 
 
 def _read_endpoints(process: "subprocess.Popen[str]") -> list[str]:

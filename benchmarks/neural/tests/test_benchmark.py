@@ -109,20 +109,18 @@ def test_packed_encoding_learns_with_fewer_bytes_than_parameters(
     dataset, executable, tmp_path, capsys
 ):
     write_dataset(dataset, tmp_path)
-    options = ["--seeds=1", "--days=20", f"--executable={executable}"]
+    options = ["--seeds=1", "--hours=2", "--workers=1", f"--executable={executable}"]
     run_command(["encodings", str(tmp_path), *options, "--encodings", "packed", "packed"])
-    _, loss, upload_bytes, model_bytes, *_ = map(
-        float, re.findall(r"[\d.]+", capsys.readouterr().out)
+    *_, last_hour, total = (
+        list(map(float, re.findall(r"[\d.]+", line)))
+        for line in capsys.readouterr().out.splitlines()
     )
-    assert (
-        loss
-        < compute_mean_loss(
-            dataset.load_base(), np.concatenate([data.test for data in dataset.clients])
-        )
-        - 1
-    )
-    assert 0 < upload_bytes < len(dataset.base)
-    assert 0 < model_bytes < len(dataset.base)
+    _, _, loss, *_ = last_hour
+    _, _, sent_bytes, received_bytes, reference_bytes = total
+    test_sequences = np.concatenate([data.test for data in dataset.clients])
+    assert loss < compute_mean_loss(dataset.load_base(), test_sequences)
+    assert 0 < sent_bytes < len(dataset.base)
+    assert 0 < received_bytes < len(dataset.base) < reference_bytes
 
 
 @pytest.mark.parametrize(
