@@ -14,6 +14,11 @@ import (
 // These start the names of a former candidate, and of a former served model that lagged behind the candidate.
 const snapshotPrefix, laggingSnapshotPrefix = "snapshot_", "lagging_"
 
+// IsSnapshot reports whether the vector with that name serves only as the base of stale updates, so that a node may store it rounded.
+func IsSnapshot(name string) bool {
+	return strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, laggingSnapshotPrefix)
+}
+
 // modelHistory holds the kept versions of a model that clients train from. A stale update's base is interpolated from them.
 type modelHistory struct {
 	currentName, snapshotPrefix string

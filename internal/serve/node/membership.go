@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/storage/blob"
 )
 
 var methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
@@ -16,7 +17,7 @@ func (n *Node) prepareToVote(ctx context.Context) error {
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}
-	return n.runOnAllTasks(ctx, (*runningTask).ensureBlobs)
+	return n.ensureBlobs(ctx, blob.GoalOwnShare)
 }
 
 // publishEarlierPayloads returns once every payload that was replicated before the call is published or fenced.
@@ -33,14 +34,14 @@ func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
 	return nil
 }
 
-// ensureBlobs returns once this node holds every live blob that was published before the call.
-func (t *runningTask) ensureBlobs(ctx context.Context) error {
-	return t.catalog.EnsureLiveBlobs(ctx)
+// ensureBlobs returns once this node meets goal for every live blob that was published before the call.
+func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
+	return n.runOnAllTasks(ctx, func(t *runningTask, ctx context.Context) error { return t.catalog.EnsureLiveBlobs(ctx, goal) })
 }
 
 // prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership:
-// all earlier payloads are published, and a majority of the present voters hold every blob.
-// Any such majority overlaps every majority after one more change.
+// all earlier payloads are published, and every blob survives the loss of half the present voters.
+// So it survives that of any minority after one more change.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
@@ -76,5 +77,5 @@ func (n *Node) callMajority(ctx context.Context, method transport.Method) error 
 }
 
 func (n *Node) handleEnsureBlobs(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
-	return nil, n.runOnAllTasks(ctx, (*runningTask).ensureBlobs)
+	return nil, n.ensureBlobs(ctx, blob.GoalMargin)
 }

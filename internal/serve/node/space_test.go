@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
@@ -191,8 +192,8 @@ func TestRepairLeavesTheSpaceForPublicationFree(t *testing.T) {
 		reserve := c.getCoordinator(full).Capacity.Reserve
 		c.setFreeBytes(full, reserve.GetLedgerBytes()/2)
 		c.areBlobsFailing[full].Store(false)
-		require.ErrorContains(c, c.nodes[full].defaultTask.ensureBlobs(c.ctx), "the payload store must leave")
+		require.ErrorContains(c, c.nodes[full].ensureBlobs(c.ctx, blob.GoalMargin), "the payload store must leave")
 		c.setFreeBytes(full, 2*reserve.GetPublicationBytes())
-		require.NoError(c, c.nodes[full].defaultTask.ensureBlobs(c.ctx))
+		require.NoError(c, c.nodes[full].ensureBlobs(c.ctx, blob.GoalMargin))
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
@@ -68,6 +69,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
 		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
 		CheckRepairSpace: payloads.CheckWritable,
+		IsServing:        func() bool { return n.ledger.Replica.GetHealth().State == consensus.StateServing },
 		Transport:        peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {

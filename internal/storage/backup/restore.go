@@ -48,8 +48,9 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 			return proposeImport(ctx, replica, namespace, entries)
 		}
 		// No node collects blobs before there is a task, and from then on these are in the catalog.
+		// Each node then fetches those that it needs whole.
 		var batch catalog.Batch
-		batch.Add(record.GetBlob())
+		batch.AddArchived(record.GetBlob())
 		return store.Replicate(ctx, &batch, 0, control.Voters)
 	})
 	if err != nil {

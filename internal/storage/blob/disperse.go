@@ -36,10 +36,10 @@ func computeRecordKey(f erasure.Fragment) segment.Key {
 	return key
 }
 
-// Disperse is Replicate for blobs that other nodes seldom read. This node keeps them whole, and every other
-// voter gets one Reed-Solomon fragment. It returns once they survive the loss of any minority of voters.
-func (s *Store) Disperse(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64) error {
-	return s.writeBlobs(ctx, stamp, blobs, voters, erasure.MaxDataShards)
+// parseRecordKey is the inverse of computeRecordKey for a fragment of d.
+func parseRecordKey(d Digest, key segment.Key) (dataShardCount, shardIndex int) {
+	const offset = len(digestPrefix{})
+	return int(key[offset] ^ d[offset]), int(key[offset+2] ^ d[offset+2])
 }
 
 func (t *transfer) encodeFragments(stamp uint64, blobs map[Digest][]byte) error {
@@ -100,10 +100,8 @@ func (s *Store) rebuildBlob(ctx context.Context, d Digest, nodes []uint64) ([]by
 // SelectAbsent returns those of digests of which this node stores neither a readable copy nor a readable fragment.
 func (s *Store) SelectAbsent(digests []Digest) []Digest {
 	isStored := map[digestPrefix]bool{}
-	for _, key := range s.records.ListKeys() {
-		if s.records.Retain(key, 0) {
-			isStored[digestPrefix(key[:])] = true
-		}
+	for _, key := range s.listReadableKeys() {
+		isStored[digestPrefix(key[:])] = true
 	}
 	return slices.DeleteFunc(slices.Clone(digests), func(d Digest) bool { return isStored[digestPrefix(d[:])] })
 }

@@ -48,7 +48,7 @@ func TestDispersedBlobSurvivesAnyMinorityLoss(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 					defer cancel()
 					data := storetest.GenerateBytes(1, 10_001)
-					require.NoError(t, c.Nodes[1].Store.Disperse(ctx, 1, indexBlobs(data), c.Voters))
+					require.NoError(t, c.Nodes[1].Store.Write(ctx, 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
 					c.expectSurvivalOfLosses(data, len(c.Voters)/2)
 				})
 			})
@@ -61,13 +61,13 @@ func TestBlobOfDegradedClusterRegainsItsMarginWhenNodesReturn(t *testing.T) {
 		data := storetest.GenerateBytes(1, 6400)
 		digests := []Digest{ComputeDigest(data)}
 		c.CrashNodes(6, 7, 8)
-		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(data), c.Voters))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
 		if size := len(require.Value(c.Nodes[2].Store.handleFetchFragments(digests[0]))); size != erasure.HeaderBytes+len(data)/2 {
 			t.Fatalf("node 2 stores a fragment of %d bytes, expected half of the blob", size)
 		}
 		c.expectSurvivalOfLosses(data, 3)
 		store := c.Nodes[8].Store
-		require.NoError(t, store.Ensure(t.Context(), 1, store.SelectAbsent(digests), c.Voters))
+		require.NoError(t, store.Ensure(t.Context(), 1, store.SelectAbsent(digests), c.Voters, GoalOwnShare))
 		c.expectSurvivalOfLosses(data, 4)
 	})
 }
@@ -76,7 +76,7 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 	runWithCluster(t, 12, func(t *testing.T, c testCluster) {
 		blobs := generateBlobs(0, 2, 64_000)
 		live, garbage := ComputeDigest(blobs[0]), ComputeDigest(blobs[1])
-		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(blobs...), c.Voters))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(blobs...), c.Voters, PlacementLocalCopy))
 		time.Sleep(time.Second)
 		for _, id := range c.Voters[1:] {
 			store := c.Nodes[id].Store
@@ -88,7 +88,7 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 				t.Errorf("node %d stores %d bytes, expected a fifth of the blob", id, size)
 			}
 		}
-		require.NoError(t, c.Nodes[2].Store.Ensure(t.Context(), 1, []Digest{live}, c.Voters[1:]))
+		require.NoError(t, c.Nodes[2].Store.Ensure(t.Context(), 1, []Digest{live}, c.Voters[1:], GoalCopy))
 		c.expectDurable(2, blobs[:1])
 	})
 }
@@ -96,9 +96,9 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 func TestIncompleteSecondEncodingReplacesNoFragment(t *testing.T) {
 	runWithCluster(t, 7, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 1000)
-		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(data), c.Voters))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
 		// Of these voters only 1, 6 and 7 exist, and 6 and 7 get other shard indexes than before.
-		if c.Nodes[1].Store.Disperse(t.Context(), 2, indexBlobs(data), []uint64{1, 6, 7, 8, 9, 10}) == nil {
+		if c.Nodes[1].Store.Write(t.Context(), 2, indexBlobs(data), []uint64{1, 6, 7, 8, 9, 10}, PlacementLocalCopy) == nil {
 			t.Error("fragments on 3 of 6 voters count as durable")
 		}
 		c.expectSurvivalOfLosses(data, len(c.Voters)/2)
@@ -108,7 +108,7 @@ func TestIncompleteSecondEncodingReplacesNoFragment(t *testing.T) {
 func TestBlobIsRebuiltWhileItsOnlyCopyIsOnAStalledDisk(t *testing.T) {
 	runWithCluster(t, 5, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 1000)
-		require.NoError(t, c.Nodes[1].Store.Disperse(t.Context(), 1, indexBlobs(data), c.Voters))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
 		stallDisk(c, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*rebuildDelay)
 		defer cancel()

@@ -12,7 +12,7 @@ import (
 
 func (c testCluster) disperseBlobs(blobs [][]byte) (digests []Digest) {
 	c.t.Helper()
-	require.NoError(c.t, c.Nodes[1].Store.Disperse(c.t.Context(), 1, indexBlobs(blobs...), c.Voters))
+	require.NoError(c.t, c.Nodes[1].Store.Write(c.t.Context(), 1, indexBlobs(blobs...), c.Voters, PlacementLocalCopy))
 	time.Sleep(time.Second)
 	for _, data := range blobs {
 		digests = append(digests, ComputeDigest(data))

@@ -72,15 +72,6 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 	return nil, s.records.Put(ctx, records...)
 }
 
-// Replicate sends blobs, whose keys are their digests, to every voter. It returns once a majority has synced
-// all of them with a stamp of at least stamp. The store keeps blobs, which the caller must not modify afterwards.
-func (s *Store) Replicate(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64) error {
-	for digest, data := range blobs {
-		s.cache.Add(digest, data)
-	}
-	return s.writeBlobs(ctx, stamp, blobs, voters, 1)
-}
-
 func (t *transfer) encodeCopies(stamp uint64, blobs map[Digest][]byte) {
 	requests := encodeStoreRequests(stamp, blobs)
 	t.sendToPeer = func(ctx context.Context, voter uint64) error {

@@ -15,13 +15,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/internal/base/bytecache"
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/storage/quorum"
@@ -34,10 +32,7 @@ const (
 	// segmentBytes gives a large blob a file of its own, which is removed without compaction once the blob is collected.
 	segmentBytes = 1 << 20
 	// maxGarbageFraction bounds disk use at 4/3 of the live bytes, plus recent writes.
-	maxGarbageFraction   = 0.25
-	maxConcurrentRepairs = 4
-	// repairBytesPerSecond keeps the nodes of a returning zone from saturating the links of those that carry its clients.
-	repairBytesPerSecond = 32 << 20
+	maxGarbageFraction = 0.25
 	// loadTimeout bounds a load that is shared by callers with different contexts.
 	loadTimeout = 30 * time.Second
 	// rebuildDelay bounds the wait for the only copy of a dispersed blob, whose node may have a stalled disk.
@@ -76,6 +71,8 @@ type Options struct {
 	GetReservedBytes func() int64
 	// CheckRepairSpace, if set, keeps Ensure from storing a blob while it returns an error.
 	CheckRepairSpace func() error
+	// IsServing, if set, returns false while this node may lack blobs that a write has counted on it.
+	IsServing func() bool
 }
 
 // Store is safe for concurrent use.
@@ -92,6 +89,7 @@ type Store struct {
 	backgroundBytes  *semaphore.Weighted
 	repairLimiter    *rate.Limiter
 	checkRepairSpace func() error
+	isServing        func() bool
 	ctx              context.Context
 	cancel           context.CancelFunc
 }
@@ -115,6 +113,7 @@ func Open(options Options) (*Store, error) {
 		storageNodes:     placement.NewSelector(options.Transport, options.NodeID, storeFragmentsMethod),
 		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 		checkRepairSpace: options.CheckRepairSpace,
+		isServing:        options.IsServing,
 		leases:           leaseTable{leases: map[uint64]lease{}},
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
 	}
@@ -125,6 +124,7 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)
 	options.Transport.Handle(fetchFragmentsMethod, adaptFetchHandler(s.handleFetchFragments))
 	options.Transport.Handle(leaseMethod, s.handleLease)
+	options.Transport.Handle(inventoryMethod, s.handleInventory)
 	return s, nil
 }
 
@@ -162,11 +162,15 @@ func (s *Store) Get(ctx context.Context, d Digest, voters []uint64) ([]byte, err
 	}
 }
 
+func (s *Store) listPeers(voters []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return node == s.nodeID })
+}
+
 // fetchBlob looks for a copy of d, and also for its fragments once that has failed or taken rebuildDelay.
 func (s *Store) fetchBlob(d Digest, voters []uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return node == s.nodeID })
+	peers := s.listPeers(voters)
 	delay, endDelay := context.WithTimeout(ctx, rebuildDelay)
 	var rebuilding sync.WaitGroup
 	var rebuilt []byte
@@ -221,61 +225,6 @@ func (s *Store) handleFetch(d Digest) ([]byte, error) {
 		return nil, nil
 	}
 	return data, err
-}
-
-// Ensure returns nil once all of digests are durable on this node. It fetches
-// those that are absent or known to be corrupt, and does no I/O for the others.
-// A blob that cannot be found does not prevent the repair of the rest.
-func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, voters []uint64) error {
-	var repairs errgroup.Group
-	repairs.SetLimit(maxConcurrentRepairs)
-	for _, d := range digests {
-		if s.records.Retain(segment.Key(d), stamp) {
-			continue
-		}
-		repairs.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if s.checkRepairSpace != nil {
-				if err := s.checkRepairSpace(); err != nil {
-					return err
-				}
-			}
-			data, err := s.Get(ctx, d, voters)
-			if err != nil {
-				return err
-			}
-			s.paceFetch(ctx, len(data))
-			return s.records.Put(ctx, segment.Record{Key: segment.Key(d), Stamp: stamp, Body: data})
-		})
-	}
-	return repairs.Wait()
-}
-
-// paceFetch delays a repair or a Reader that has fetched byteCount bytes.
-func (s *Store) paceFetch(ctx context.Context, byteCount int) {
-	syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
-}
-
-// EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long fetch,
-// so after ErrNotFound it continues with the digests that listLive still returns.
-func (s *Store) EnsureLive(ctx context.Context, stamp uint64, digests []Digest, voters []uint64, listLive func() ([]Digest, error)) error {
-	for {
-		ensureErr := s.Ensure(ctx, stamp, digests, voters)
-		if !errors.Is(ensureErr, ErrNotFound) {
-			return ensureErr
-		}
-		live, err := listLive()
-		if err != nil {
-			return err
-		}
-		remaining := slices.DeleteFunc(slices.Clone(digests), func(d Digest) bool { return !slices.Contains(live, d) })
-		if len(remaining) == len(digests) {
-			return ensureErr
-		}
-		digests = remaining
-	}
 }
 
 // Collect deletes, with their fragments, the blobs that are neither in live nor leased to a Reader,

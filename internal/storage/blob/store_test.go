@@ -45,7 +45,7 @@ func indexBlobs(blobs ...[]byte) map[Digest][]byte {
 
 func (c testCluster) replicateBlobs(stamp uint64, blobs [][]byte) []Digest {
 	c.t.Helper()
-	require.NoError(c.t, c.Nodes[1].Store.Replicate(c.t.Context(), stamp, indexBlobs(blobs...), c.Voters))
+	require.NoError(c.t, c.Nodes[1].Store.Write(c.t.Context(), stamp, indexBlobs(blobs...), c.Voters, PlacementCopies))
 	var digests []Digest
 	for _, data := range blobs {
 		digests = append(digests, ComputeDigest(data))
@@ -84,7 +84,7 @@ func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 		c.Nodes[1].Disk.FailOperations(errorfs.OpFileSyncData)
 		c.replicateBlobs(1, generateBlobs(0, 2, 100))
 		c.Nodes[2].Disk.FailOperations(errorfs.OpFileSyncData)
-		if err := c.Nodes[1].Store.Replicate(t.Context(), 1, indexBlobs(generateBlobs(2, 2, 100)...), c.Voters); err == nil {
+		if err := c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(generateBlobs(2, 2, 100)...), c.Voters, PlacementCopies); err == nil {
 			t.Fatal("1 of 3 nodes acknowledged blobs")
 		}
 	})
@@ -101,14 +101,14 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 		c.Nodes[2].Disk.FlipBit(t, blobs[7], 5)
 		for _, id := range []uint64{1, 5} {
 			store := c.Nodes[id].Store
-			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), 1, digests, c.Voters)))
+			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), 1, digests, c.Voters, GoalCopy)))
 			c.expectDurable(id, blobs)
 		}
 		c.Nodes[5].Disk.FailOperations(errorfs.OpOpen, errorfs.OpCreate, errorfs.OpFileWrite)
-		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, digests, nil); err != nil {
+		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, digests, nil, GoalCopy); err != nil {
 			t.Fatalf("Ensure of stored blobs did I/O: %v", err)
 		}
-		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, []Digest{{1}}, c.Voters); !errors.Is(err, ErrNotFound) {
+		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, []Digest{{1}}, c.Voters, GoalCopy); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Ensure of an unknown digest returned %v", err)
 		}
 	})
@@ -125,7 +125,7 @@ func TestEnsureLiveSkipsOnlyTheBlobsThatAreNoLongerLive(t *testing.T) {
 			c.Nodes[id].Store.Collect(1, digests[:2])
 		}
 		ensureLive := func(live ...Digest) error {
-			return c.Nodes[3].Store.EnsureLive(t.Context(), 1, digests, c.Voters, func() ([]Digest, error) { return live, nil })
+			return c.Nodes[3].Store.EnsureLive(t.Context(), 1, digests, c.Voters, GoalCopy, func() ([]Digest, error) { return live, nil })
 		}
 		laterDigest := Digest{1}
 		require.NoError(t, ensureLive(digests[0], digests[1], laterDigest))
@@ -141,12 +141,12 @@ func TestCollectRespectsLiveSetAndRaisedStamps(t *testing.T) {
 		c.replicateBlobs(5, blobs[1:2])
 		c.expectDurable(1, blobs)
 		store := c.Nodes[1].Store
-		require.NoError(t, store.Ensure(t.Context(), 5, digests[2:3], nil))
+		require.NoError(t, store.Ensure(t.Context(), 5, digests[2:3], nil, GoalCopy))
 		store.Collect(4, digests[:1])
 		if _, err := store.Get(t.Context(), digests[3], c.Voters); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Get of a collected blob returned %v", err)
 		}
-		require.NoError(t, store.Ensure(t.Context(), 0, digests[:3], nil))
+		require.NoError(t, store.Ensure(t.Context(), 0, digests[:3], nil, GoalCopy))
 	})
 }
 

@@ -3,8 +3,10 @@ package catalog
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 const (
@@ -14,26 +16,41 @@ const (
 	minArchivingVoterCount = 5
 )
 
-// ArchiveFormerModels returns group, the result of stepping the group id of state, with a dispersed copy in place of each model that clients could
-// download in state and that only the owner will read from now on. A group keeps up to a dozen of them, each whole on every node otherwise.
+// ArchiveFormerModels returns group, the result of stepping the group id of state, with a dispersed copy in place of models
+// that no longer have to be on every node. A group keeps about twenty of them, each whole on every node otherwise.
 // The copy has another digest, so the whole ones are collected by the usual rule, and only after the fragments are durable.
 func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, id uint64, group *engine.Group) (*engine.Group, error) {
 	if group == nil || 4*state.Layout.ParameterCount < minArchivedModelBytes || len(state.View.Control.Voters) < minArchivingVoterCount {
 		return group, nil
 	}
 	archived := *group
-	archived.Vectors = maps.Clone(group.Vectors)
-	wasDownloadable, isDownloadable := indexDownloadableDigests(state.Groups[id]), indexDownloadableDigests(group)
-	for name, vector := range group.Vectors {
-		if stored, _ := vector.(blobVector); wasDownloadable[string(stored.digest)] && !isDownloadable[string(stored.digest)] {
-			values, err := stored.ReadValues(ctx)
-			if err != nil {
-				return nil, err
-			}
-			archived.Vectors[name] = blobVector{store: stored.store, digest: b.addBlob(encodeVector(archivedVectorHeader, values))}
-		}
+	archived.Vectors, archived.Checkpoints = maps.Clone(group.Vectors), slices.Clone(group.Checkpoints)
+	if err := b.archiveVectors(ctx, state, state.Groups[id], &archived); err != nil || !isCheckpointTurn(state, id) {
+		return &archived, err
 	}
-	return &archived, nil
+	return &archived, b.archiveCheckpoint(ctx, archived.Checkpoints)
+}
+
+// archiveVectors replaces the vectors of group that clients could download in previous, and that only the owner will read from now on.
+func (b *Batch) archiveVectors(ctx context.Context, state *State, previous, group *engine.Group) error {
+	wasDownloadable, isDownloadable := indexDownloadableDigests(previous), indexDownloadableDigests(group)
+	for name, vector := range group.Vectors {
+		stored, _ := vector.(blobVector)
+		if !wasDownloadable[string(stored.digest)] || isDownloadable[string(stored.digest)] {
+			continue
+		}
+		values, err := stored.ReadValues(ctx)
+		if err != nil {
+			return err
+		}
+		if engine.IsSnapshot(name) {
+			stored.digest = b.addBlob(encodeRoundedModel(values, state.Task.InitialParameters, state.Layout.Geometry))
+		} else {
+			stored.digest = b.addBlob(encodeVector(archivedVectorHeader, values))
+		}
+		group.Vectors[name] = stored
+	}
+	return nil
 }
 
 func indexDownloadableDigests(group *engine.Group) map[string]bool {
@@ -44,4 +61,40 @@ func indexDownloadableDigests(group *engine.Group) map[string]bool {
 		}
 	}
 	return digests
+}
+
+// isCheckpointTurn selects the groups in rotation, because their checkpoints all age in the same minute.
+func isCheckpointTurn(state *State, id uint64) bool {
+	groups := state.Pool.ListGroups()
+	index := slices.IndexFunc(groups, func(seed *grouping.Seed) bool { return seed.ID == id })
+	return (uint64(index)+state.GetVersion())%engine.EpochsPerArchivedCheckpoint == 0
+}
+
+// archiveCheckpoint replaces at most one of checkpoints. It skips the latest periodic one, from which every node encodes differences.
+func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Checkpoint) (err error) {
+	isPeriodic := func(checkpoint *engine.Checkpoint) bool { return checkpoint.Fold == nil }
+	for index, checkpoint := range checkpoints {
+		isBase := isPeriodic(checkpoint) && !slices.ContainsFunc(checkpoints[index+1:], isPeriodic)
+		if stored, isStored := checkpoint.ServedModel.(blobVector); isBase || !isStored || stored.originalDigest != nil {
+			continue
+		}
+		archived := *checkpoint
+		if archived.ServedModel, err = b.archiveModel(ctx, archived.ServedModel); err == nil && archived.Fold != nil {
+			archived.Fold = new(*archived.Fold)
+			archived.Fold.ServedModel, err = b.archiveModel(ctx, archived.Fold.ServedModel)
+		}
+		checkpoints[index] = &archived
+		return err
+	}
+	return nil
+}
+
+// archiveModel returns an exact copy of a stored model, of which no node stores more than a fragment.
+func (b *Batch) archiveModel(ctx context.Context, model engine.Vector) (engine.Vector, error) {
+	values, err := model.ReadValues(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stored := model.(blobVector)
+	return blobVector{store: stored.store, digest: b.AddArchived(encodeVector(archivedVectorHeader, values)), originalDigest: stored.digest}, nil
 }

@@ -9,9 +9,8 @@ import (
 
 // Batch collects new blobs until they are replicated.
 type Batch struct {
-	blobs map[blob.Digest][]byte
-	// isCommon is set for the blobs that every node stores whole. The others are dispersed.
-	isCommon map[blob.Digest]bool
+	blobs      map[blob.Digest][]byte
+	placements map[blob.Digest]blob.Placement
 	// vectorDigests lets the names and groups that share a slice share the cost of encoding and hashing it.
 	vectorDigests map[sliceIdentity][]byte
 }
@@ -22,18 +21,21 @@ type sliceIdentity struct {
 }
 
 // Add adds a blob that every node will read, and returns its digest.
-func (b *Batch) Add(data []byte) []byte {
-	digest := b.addBlob(data)
-	b.markCommon(digest)
-	return digest
+func (b *Batch) Add(data []byte) []byte { return b.addPlacedBlob(data, blob.PlacementCopies) }
+
+// AddArchived adds a blob of which every node stores only a fragment, and returns its digest.
+func (b *Batch) AddArchived(data []byte) []byte {
+	return b.addPlacedBlob(data, blob.PlacementFragments)
 }
 
-func (b *Batch) addBlob(data []byte) []byte {
+func (b *Batch) addBlob(data []byte) []byte { return b.addPlacedBlob(data, blob.PlacementLocalCopy) }
+
+func (b *Batch) addPlacedBlob(data []byte, placement blob.Placement) []byte {
 	digest := blob.ComputeDigest(data)
 	if b.blobs == nil {
-		b.blobs, b.isCommon = map[blob.Digest][]byte{}, map[blob.Digest]bool{}
+		b.blobs, b.placements = map[blob.Digest][]byte{}, map[blob.Digest]blob.Placement{}
 	}
-	b.blobs[digest] = data
+	b.blobs[digest], b.placements[digest] = data, max(placement, b.placements[digest])
 	return digest[:]
 }
 
@@ -57,13 +59,13 @@ func (b *Batch) addVector(values []float32) ([]byte, error) {
 }
 
 // markCommon records that every node will read the blob with that digest.
-func (b *Batch) markCommon(digest []byte) { b.isCommon[blob.Digest(digest)] = true }
+func (b *Batch) markCommon(digest []byte) { b.placements[blob.Digest(digest)] = blob.PlacementCopies }
 
-// split returns the common blobs or the others, in sets of at most maxBytes each, or of one larger blob.
-func (b *Batch) split(isCommon bool, maxBytes int) (parts []map[blob.Digest][]byte) {
+// split returns the blobs with that placement, in sets of at most maxBytes each, or of one larger blob.
+func (b *Batch) split(placement blob.Placement, maxBytes int) (parts []map[blob.Digest][]byte) {
 	byteCount := 0
 	for digest, data := range b.blobs {
-		if b.isCommon[digest] != isCommon {
+		if b.placements[digest] != placement {
 			continue
 		}
 		if byteCount += len(data); len(parts) == 0 || byteCount > maxBytes {

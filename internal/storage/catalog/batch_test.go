@@ -15,7 +15,7 @@ func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
 		batch.Add(make([]byte, size))
 	}
 	union, blobCount := map[blob.Digest][]byte{}, 0
-	for _, part := range batch.split(true, maxBytes) {
+	for _, part := range batch.split(blob.PlacementCopies, maxBytes) {
 		byteCount := 0
 		for digest, data := range part {
 			union[digest] = data

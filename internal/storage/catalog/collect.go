@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -9,8 +10,13 @@ import (
 	"github.com/acfl/acfl/internal/storage/payload"
 )
 
-// retainedVersionCount keeps the blobs of the last versions, for requests and peers that still read them.
-const retainedVersionCount = 3
+const (
+	// retainedVersionCount keeps the common blobs of the last versions, for clients and peers that still read them.
+	retainedVersionCount = 3
+	// The dispersed blobs that a version replaces are most of what an epoch writes, and only a request in progress
+	// can still read them. They are kept for dispersedRetention, or until the next version if that is sooner.
+	dispersedRetention = 5 * time.Second
+)
 
 // GetPayloadKey returns the key under which the body of update is stored.
 func GetPayloadKey(update *ledgerpb.Update) payload.Key {
@@ -19,21 +25,35 @@ func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 
 // collectAfterPublications runs until ctx ends. It does no I/O, so that no slow disk or peer delays the freeing of space.
 func (s *Store) collectAfterPublications(ctx context.Context) {
-	previous := &ledger.View{}
+	previous, retentionEnd := &ledger.View{}, time.Time{}
 	// recent has one view of each retained version. The newest is last.
 	var recent []*ledger.View
-	for {
-		view, err := s.ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control != previous.Control })
+	for ctx.Err() == nil {
+		view, err := s.waitForControlChange(ctx, previous, retentionEnd)
 		if err != nil {
-			return
+			if retentionEnd = (time.Time{}); ctx.Err() == nil {
+				s.collectRecentGarbage(recent, 1)
+			}
+			continue
 		}
-		if version := view.Catalog.Version; previous.Catalog == nil || version > previous.Catalog.Version {
+		if previous.Catalog == nil || view.Catalog.Version > previous.Catalog.Version {
 			s.deletePayloads(previous.SealedUpdates)
 			recent = append(recent[max(0, len(recent)+1-retainedVersionCount):], &ledger.View{Control: view.Control, Catalog: view.Catalog})
-			s.CollectGarbage(version, listRecentDigests(recent))
+			s.collectRecentGarbage(recent, 2)
+			retentionEnd = time.Now().Add(dispersedRetention)
 		}
 		previous = view
 	}
+}
+
+// waitForControlChange fails at deadline, unless that is zero.
+func (s *Store) waitForControlChange(ctx context.Context, previous *ledger.View, deadline time.Time) (*ledger.View, error) {
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	return s.ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control != previous.Control })
 }
 
 func (s *Store) deletePayloads(published []*ledgerpb.Update) {
@@ -44,15 +64,16 @@ func (s *Store) deletePayloads(published []*ledgerpb.Update) {
 	s.payloads.Delete(keys)
 }
 
-// listRecentDigests keeps the dispersed blobs of two versions only. No client reads them, and they are most of what an epoch writes.
-func listRecentDigests(recent []*ledger.View) (digests []blob.Digest) {
+// collectRecentGarbage keeps the common blobs of recent, and the dispersed blobs of its last dispersedVersionCount views.
+func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCount int) {
+	var live []blob.Digest
 	for index, view := range recent {
 		common, dispersed := listDigests(view)
-		if digests = append(digests, common...); index >= len(recent)-2 {
-			digests = append(digests, dispersed...)
+		if live = append(live, common...); index >= len(recent)-dispersedVersionCount {
+			live = append(live, dispersed...)
 		}
 	}
-	return digests
+	s.CollectGarbage(recent[len(recent)-1].Catalog.Version, live)
 }
 
 // CollectGarbage deletes the payloads and blobs that are not needed once version is published. live must have every blob of

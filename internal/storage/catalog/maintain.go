@@ -27,6 +27,8 @@ const (
 	// A repair adds only margin, so after a burst it leaves the links to requests. A zone that returns lacks gigabytes.
 	repairBytesPerSecond = 8 << 20
 	repairBurstBytes     = 64 << 20
+	// The blobs of a batch share one inventory of the peers.
+	repairBatchBytes = 16 << 20
 )
 
 // Maintain follows the ledger until ctx ends. For each new version it decodes the catalog,
@@ -62,27 +64,30 @@ func (s *Store) repairBlobs(ctx context.Context) {
 	var previous []blob.Digest
 	for view, err := s.ledger.WaitForVersion(ctx, 0); err == nil; view, err = s.ledger.WaitForVersion(ctx, view.Catalog.Version+1) {
 		_, dispersed := listDigests(view)
-		for _, digest := range s.blobs.SelectAbsent(dispersed) {
-			if ctx.Err() != nil || s.ledger.GetView().Catalog != view.Catalog || s.payloads.CheckWritable() != nil {
-				break
-			}
-			if slices.Contains(previous, digest) {
-				if err := s.repairBlob(ctx, view, digest, limiter); err != nil {
-					s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
-				}
-			}
+		absent := slices.DeleteFunc(s.blobs.SelectAbsent(dispersed), func(digest blob.Digest) bool { return !slices.Contains(previous, digest) })
+		for len(absent) > 0 && ctx.Err() == nil && s.ledger.GetView().Catalog == view.Catalog && s.payloads.CheckWritable() == nil {
+			absent = s.repairBatch(ctx, view, absent, limiter)
 		}
 		previous = dispersed
 	}
 }
 
-func (s *Store) repairBlob(ctx context.Context, view *ledger.View, digest blob.Digest, limiter *rate.Limiter) error {
-	data, err := s.blobs.Get(ctx, digest, view.Control.Voters)
-	if err != nil {
-		return err
+// repairBatch repairs the first repairBatchBytes of digests, which it reads into the cache, and returns the others.
+func (s *Store) repairBatch(ctx context.Context, view *ledger.View, digests []blob.Digest, limiter *rate.Limiter) []blob.Digest {
+	var fetched []blob.Digest
+	var failure error
+	for byteCount := 0; len(digests) > 0 && byteCount < repairBatchBytes && failure == nil; digests = digests[1:] {
+		data, err := s.blobs.Get(ctx, digests[0], view.Control.Voters)
+		if err == nil {
+			fetched, byteCount = append(fetched, digests[0]), byteCount+len(data)
+			err = limiter.WaitN(ctx, min(len(data), repairBurstBytes))
+		}
+		failure = err
 	}
-	err = s.blobs.Ensure(ctx, view.Catalog.Version, []blob.Digest{digest}, view.Control.Voters)
-	return errors.Join(err, limiter.WaitN(ctx, min(len(data), repairBurstBytes)))
+	if err := errors.Join(failure, s.blobs.Ensure(ctx, view.Catalog.Version, fetched, view.Control.Voters, limitGoal(view, blob.GoalOwnShare))); err != nil {
+		s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
+	}
+	return digests
 }
 
 // waitAfterFailure logs the failure only if the version is current. A node that is
@@ -107,7 +112,7 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	packErr := s.packServedModels(ctx, state)
 	common, _ := listDigests(view)
 	// A full disk has its own alarm, and the node can serve the blobs of its peers.
-	if err = s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters); errors.Is(err, segment.ErrNoSpace) {
+	if err = s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters, blob.GoalCopy); errors.Is(err, segment.ErrNoSpace) {
 		err = nil
 	}
 	return cmp.Or(packErr, err)
@@ -134,20 +139,33 @@ func (s *Store) packServedModels(ctx context.Context, state *State) error {
 	return nil
 }
 
-// EnsureLiveBlobs returns once every blob of the current catalog is whole on this node's disk, or is dropped by a later catalog.
-// It does not wait for the blobs of later catalogs, which epochs can write faster than this node fetches them.
-func (s *Store) EnsureLiveBlobs(ctx context.Context) error {
+// EnsureLiveBlobs returns once each blob of the current catalog is dropped by a later one, or on this node's disk: whole if every node
+// reads it, and otherwise as goal requires. It does not wait for the blobs of later catalogs, which epochs can write faster than this node fetches them.
+func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 	view, err := s.ledger.ReadView(ctx)
 	if err != nil {
 		return err
 	}
-	return s.blobs.EnsureLive(ctx, view.Catalog.Version, ListDigests(view), view.Control.Voters, func() ([]blob.Digest, error) {
+	listLive := func() ([]blob.Digest, error) {
 		latest, err := s.ledger.ReadView(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return ListDigests(latest), nil
-	})
+	}
+	common, dispersed := listDigests(view)
+	if err := s.blobs.EnsureLive(ctx, view.Catalog.Version, dispersed, view.Control.Voters, limitGoal(view, goal), listLive); err != nil {
+		return err
+	}
+	return s.blobs.EnsureLive(ctx, view.Catalog.Version, common, view.Control.Voters, blob.GoalCopy, listLive)
+}
+
+// limitGoal requires whole copies while nodes of release 0.2.0, which cannot decode a repaired fragment, may share the cluster.
+func limitGoal(view *ledger.View, goal blob.Goal) blob.Goal {
+	if !view.IsFormatActive(ledger.Format3) {
+		return blob.GoalCopy
+	}
+	return goal
 }
 
 func (s *Store) scrubPeriodically(ctx context.Context) {
@@ -166,26 +184,37 @@ func ListDigests(view *ledger.View) []blob.Digest {
 	return slices.Concat(listDigests(view))
 }
 
-// listDigests separates the blobs that every node reads from those that normally only a group's owner does.
+// listDigests separates the blobs that every node reads from those that are stored as fragments.
 func listDigests(view *ledger.View) (common, dispersed []blob.Digest) {
 	common = appendDigests(common, listDefinitionParts(view.Control.Task)...)
 	for _, seed := range view.Catalog.Seeds {
 		common, dispersed = appendDigests(common, seed.Centroid, seed.ServedModel), appendDigests(dispersed, seed.WorkingModel)
+		downloadableNames := listDownloadableNames(seed)
 		for _, vector := range seed.Vectors {
-			if engine.IsDownloadable(vector.Name) {
+			if slices.Contains(downloadableNames, vector.Name) {
 				common = appendDigests(common, vector.Digest)
 			} else {
 				dispersed = appendDigests(dispersed, vector.Digest)
 			}
 		}
 		for _, checkpoint := range seed.Checkpoints {
-			common = appendDigests(common, checkpoint.ServedModel)
-			for _, saved := range []*ledgerpb.Seed{checkpoint.Merged, checkpoint.Successor} {
-				common = appendDigests(common, saved.GetCentroid(), saved.GetWorkingModel(), saved.GetServedModel())
+			common = appendDigests(common, checkpoint.Merged.GetCentroid(), checkpoint.Merged.GetWorkingModel(), checkpoint.Successor.GetCentroid())
+			if checkpoint.OriginalModel == nil {
+				common = appendDigests(common, checkpoint.ServedModel, checkpoint.Merged.GetServedModel())
+			} else {
+				dispersed = appendDigests(dispersed, checkpoint.ServedModel, checkpoint.Merged.GetServedModel())
 			}
 		}
 	}
 	return common, dispersed
+}
+
+func listDownloadableNames(seed *ledgerpb.Seed) []string {
+	group := engine.Group{Vectors: map[string]engine.Vector{}}
+	for _, vector := range seed.Vectors {
+		group.Vectors[vector.Name] = nil
+	}
+	return group.ListDownloadableNames()
 }
 
 // appendDigests skips the candidates that are empty.

@@ -43,7 +43,7 @@ func (s *Store) getDifferenceFromCheckpoint(ctx context.Context, state *State, g
 		if checkpoint.Merged != nil {
 			continue
 		}
-		base := newModelSource(state, blobVector{store: s, digest: checkpoint.ServedModel}, api.EncodingPacked)
+		base := newModelSource(state, blobVector{store: s, digest: checkpoint.ServedModel, originalDigest: checkpoint.OriginalModel}, api.EncodingPacked)
 		baseBody, err := s.getBaseBody(ctx, state, base)
 		if err != nil || 8*float64(len(baseBody)) < minBaseBitsPerParameter*float64(state.Task.ParameterCount) {
 			return api.Model{}, err
@@ -147,7 +147,7 @@ func identifyVector(vector engine.Vector) []byte {
 	case engine.Point:
 		digest = blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
 	default:
-		return vector.(blobVector).digest
+		return vector.(blobVector).getIdentity()
 	}
 	return digest[:]
 }

@@ -20,10 +20,20 @@ import (
 type blobVector struct {
 	store  *Store
 	digest []byte
+	// originalDigest is set in an archived checkpoint, whose digest has changed.
+	originalDigest []byte
 }
 
 func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
 	return v.store.ReadVector(ctx, v.digest)
+}
+
+// getIdentity returns the digest by which clients name the model.
+func (v blobVector) getIdentity() []byte {
+	if v.originalDigest != nil {
+		return v.originalDigest
+	}
+	return v.digest
 }
 
 // DecodeSeeds returns the seeds and the groups of records. It reads no blob but their centroids.
@@ -70,7 +80,8 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	}
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
-			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedModel: blobVector{store: s, digest: stored.ServedModel},
+			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds),
+			ServedModel: blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel},
 		}
 		if stored.Merged != nil {
 			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), ServedModel: blobVector{store: s, digest: stored.Merged.ServedModel}}
@@ -153,6 +164,9 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 		stored := &ledgerpb.Checkpoint{
 			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)),
 			ServedModel: e.addCommonVector("checkpoint", checkpoint.ServedModel),
+		}
+		if model, isStored := checkpoint.ServedModel.(blobVector); isStored {
+			stored.OriginalModel = model.originalDigest
 		}
 		if fold := checkpoint.Fold; fold != nil {
 			stored.Merged = e.encodeSavedSeed(fold.Seed)

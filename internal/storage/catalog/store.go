@@ -3,7 +3,9 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -173,18 +175,25 @@ func (s *Store) ReadVector(ctx context.Context, digest []byte) ([]float32, error
 	if err != nil {
 		return nil, err
 	}
-	return decodeVector(data)
+	blocks, isRounded := bytes.CutPrefix(data, roundedModelHeader)
+	if !isRounded {
+		return decodeVector(data)
+	}
+	state := s.GetLoaded()
+	if state == nil {
+		return nil, errors.New("a rounded model cannot be read before its task")
+	}
+	return decodeRoundedModel(blocks, state.Task.InitialParameters)
 }
 
 // Replicate makes the blobs of batch survive the loss of any minority of voters, for the catalog of that version.
 func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, voters []uint64) error {
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(parallelReplicationCount)
-	for _, part := range batch.split(true, maxReplicationBytes) {
-		transfers.Go(func() error { return s.blobs.Replicate(ctx, version, part, voters) })
-	}
-	for _, part := range batch.split(false, maxReplicationBytes) {
-		transfers.Go(func() error { return s.blobs.Disperse(ctx, version, part, voters) })
+	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementLocalCopy, blob.PlacementFragments} {
+		for _, part := range batch.split(placement, maxReplicationBytes) {
+			transfers.Go(func() error { return s.blobs.Write(ctx, version, part, voters, placement) })
+		}
 	}
 	if err := transfers.Wait(); err != nil {
 		return fmt.Errorf("replicate blobs of version %d: %w", version, err)

@@ -1,7 +1,7 @@
 package erasure
 
 // Assembler collects the fragments of one piece of data, which may have been encoded several times.
-// Fragments are decoded together only if their Encoding values are equal.
+// Fragments are decoded together only if their Encoding values are equal apart from ShardCount, on which no shard depends.
 type Assembler struct {
 	// IsExpected reports whether data, decoded from fragments with that ID, is the requested data and intact.
 	IsExpected func(id ID, data []byte) bool
@@ -36,16 +36,23 @@ func (a *Assembler) addFragment(f Fragment) {
 	if a.shards == nil {
 		a.shards = map[Encoding]map[int][]byte{}
 	}
-	if a.shards[f.Encoding] == nil {
-		a.shards[f.Encoding] = map[int][]byte{}
+	key := f.Encoding
+	key.ShardCount = 0
+	if a.shards[key] == nil {
+		a.shards[key] = map[int][]byte{}
 	}
-	shards := a.shards[f.Encoding]
+	shards := a.shards[key]
 	if shards[f.ShardIndex] = f.Encoded[HeaderBytes:]; a.isComplete || len(shards) < f.DataShardCount {
 		return
+	}
+	for index := range shards {
+		if index >= f.ShardCount {
+			f.ShardCount = MaxShards
+		}
 	}
 	if data, err := f.decodeShards(shards, f.DataBytes); err == nil && a.IsExpected(f.ID, data) {
 		a.Data, a.isComplete = data, true
 	} else {
-		delete(a.shards, f.Encoding) // The wrong shard is unknown, so start again with other storage nodes.
+		delete(a.shards, key) // The wrong shard is unknown, so start again with other storage nodes.
 	}
 }

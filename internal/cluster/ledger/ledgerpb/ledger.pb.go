@@ -2498,7 +2498,9 @@ type Checkpoint struct {
 	// The seed that was merged in just after this checkpoint, if any.
 	Merged *Seed `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
 	// The ID, state and centroid of the checkpoint's own seed before that merge. Release 0.1.x did not store it.
-	Successor     *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
+	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2564,6 +2566,13 @@ func (x *Checkpoint) GetMerged() *Seed {
 func (x *Checkpoint) GetSuccessor() *Seed {
 	if x != nil {
 		return x.Successor
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetOriginalModel() []byte {
+	if x != nil {
+		return x.OriginalModel
 	}
 	return nil
 }
@@ -3042,14 +3051,15 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\"9\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xdb\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x82\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\x16task_time_milliseconds\x18\x02 \x01(\x04R\x14taskTimeMilliseconds\x12!\n" +
 	"\fserved_model\x18\x03 \x01(\fR\vservedModel\x12)\n" +
 	"\x06merged\x18\x04 \x01(\v2\x11.acfl.ledger.SeedR\x06merged\x12/\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\"\xcf\x02\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12%\n" +
+	"\x0eoriginal_model\x18\x06 \x01(\fR\roriginalModel\"\xcf\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
