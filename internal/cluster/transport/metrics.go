@@ -7,6 +7,11 @@ import (
 
 type metrics struct {
 	sentBytes, receivedBytes, droppedMessages, peerFailures prometheus.Counter
+	methodBytes                                             *prometheus.CounterVec
+}
+
+func (m *metrics) addMethodBytes(method Method, byteCount int) {
+	m.methodBytes.WithLabelValues(method.Name).Add(float64(byteCount))
 }
 
 func newMetrics(t *Transport) metrics {
@@ -28,5 +33,8 @@ func newMetrics(t *Transport) metrics {
 		receivedBytes:   newCounter("received_bytes_total", "Frame bytes received from peers."),
 		droppedMessages: newCounter("dropped_messages_total", "One-way messages dropped for an unreachable peer or a full queue."),
 		peerFailures:    newCounter("peer_failures_total", "Transitions of a peer from reachable to unreachable."),
+		methodBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "acfl_transport_method_bytes_total", Help: "Body bytes of this node's messages and requests to peers, and of their replies.",
+		}, []string{"method"}),
 	}
 }

@@ -274,6 +274,7 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	unqualified := m
 	m = t.scope.qualifyMethod(m)
 	if err := checkBodySize(SumLengths(parts)); err != nil {
 		return nil, fmt.Errorf("call %s: %w", m.Name, err)
@@ -285,7 +286,9 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	if lane == nil {
 		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, ErrUnreachable)
 	}
-	return lane.callMethod(ctx, m, parts)
+	reply, err := lane.callMethod(ctx, m, parts)
+	t.metrics.addMethodBytes(unqualified, SumLengths(parts)+len(reply))
+	return reply, err
 }
 
 // Send queues a one-way message without blocking, and returns false if it was
@@ -300,6 +303,7 @@ func (t *Transport) Send(to uint64, m Method, message []byte) bool {
 		t.metrics.droppedMessages.Inc()
 		return false
 	}
+	t.metrics.addMethodBytes(m, len(message))
 	return true
 }
 
