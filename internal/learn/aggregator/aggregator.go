@@ -68,3 +68,17 @@ type Delta interface {
 	// VisitValues calls visit for disjoint runs of the delta, outside which it is zero. visit must neither keep nor modify values.
 	VisitValues(visit func(offset int, values []float32))
 }
+
+// SparseDelta is a Delta that can prefetch the parts of a sum which its runs are added to.
+type SparseDelta interface {
+	VisitValuesWithPrefetch(sum []float32, visit func(offset int, values []float32))
+}
+
+// visitDelta is Delta.VisitValues for a visit that adds to sum.
+func visitDelta(delta Delta, sum []float32, visit func(offset int, values []float32)) {
+	if sparse, isSparse := delta.(SparseDelta); isSparse {
+		sparse.VisitValuesWithPrefetch(sum, visit)
+	} else {
+		delta.VisitValues(visit)
+	}
+}

@@ -159,7 +159,7 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	deltaSum, squares := sums.AllocateVector(DeltaSum, b.geometry.Length), bufferpool.GetFloats(rowCount)
 	defer bufferpool.PutFloats(squares)
 	clear(squares)
-	delta.VisitValues(func(offset int, values []float32) {
+	visitDelta(delta, deltaSum, func(offset int, values []float32) {
 		tensor.Axpy(coefficient, values, deltaSum[offset:][:len(values)])
 		b.geometry.AddSquares(squares, offset, values)
 	})

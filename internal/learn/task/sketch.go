@@ -32,7 +32,12 @@ func (t *Task) SketchUpdate(update *Update) []float32 {
 				addTerms(sketch, buffer[:length], terms[termIndex:])
 			})
 		case *tensor.Packed:
-			delta.VisitSelectedValues(overlapsSample, func(begin int, values []float32) {
+			prefetchSample := func(begin, end int) bool {
+				sampled := terms[countSampled(begin):countSampled(end)]
+				tensor.Prefetch(sampled)
+				return len(sampled) > 0
+			}
+			delta.VisitSelectedValues(prefetchSample, func(begin int, values []float32) {
 				visitSample(begin, begin+len(values), func(offset, length, termIndex int) {
 					addTerms(sketch, values[offset-begin:][:length], terms[termIndex:])
 				})
@@ -60,8 +65,9 @@ func (t *Task) sketchSample(addTensor func(tensorIndex int, sketch []float32, te
 	return sketch
 }
 
-func overlapsSample(begin, end int) bool {
-	return begin%sampleStride < sampleLength || begin/sampleStride < (end-1)/sampleStride
+// countSampled returns the number of sampled values before index.
+func countSampled(index int) int {
+	return index/sampleStride*sampleLength + min(index%sampleStride, sampleLength)
 }
 
 // visitSample calls visit for each run of sampled values between two indexes of a tensor.

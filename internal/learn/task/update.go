@@ -37,16 +37,30 @@ type deltaView interface {
 
 // VisitValues calls visit for decoded runs of the delta, outside which it is zero. It leaves out the running statistics.
 func (u *Update) VisitValues(visit func(offset int, values []float32)) {
+	u.VisitValuesWithPrefetch(nil, visit)
+}
+
+// VisitValuesWithPrefetch is VisitValues that prefetches the part of sum which corresponds to each run of a packed tensor.
+// sum is nil, or has ParameterCount elements.
+func (u *Update) VisitValuesWithPrefetch(sum []float32, visit func(offset int, values []float32)) {
 	for index, target := range u.tensors {
-		if !target.isStatistic {
-			u.deltas[index].VisitValues(func(offset int, values []float32) { visit(target.begin+offset, values) })
+		visitRun := func(offset int, values []float32) { visit(target.begin+offset, values) }
+		switch packed, isPacked := u.deltas[index].(*tensor.Packed); {
+		case target.isStatistic:
+		case isPacked && sum != nil:
+			packed.VisitSelectedValues(func(begin, end int) bool {
+				tensor.Prefetch(sum[target.begin:][begin:end])
+				return true
+			}, visitRun)
+		default:
+			u.deltas[index].VisitValues(visitRun)
 		}
 	}
 }
 
 // AddTo adds coefficient times the values of VisitValues to sum, which must have ParameterCount elements.
 func (u *Update) AddTo(sum []float32, coefficient float32) {
-	u.VisitValues(func(offset int, values []float32) { tensor.Axpy(coefficient, values, sum[offset:][:len(values)]) })
+	u.VisitValuesWithPrefetch(sum, func(offset int, values []float32) { tensor.Axpy(coefficient, values, sum[offset:][:len(values)]) })
 }
 
 // AddStatisticsTo adds the deltas of the running statistics to sum, consecutively.

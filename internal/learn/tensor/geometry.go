@@ -103,10 +103,15 @@ func (g *Geometry) AddSquares(sums []float32, offset int, values []float32) {
 			return
 		}
 		begin, limit := max(offset, rows.Begin), min(end, rows.End)
-		for row := (begin - rows.Begin) / rows.rowLength; begin < limit; row++ {
-			part := values[begin-offset : min(limit, rows.Begin+(row+1)*rows.rowLength)-offset]
-			sums[rows.firstRow+row] += Dot(part, part)
-			begin += len(part)
+		// At most three parts: the end of a row, whole rows, and the start of a row.
+		for row := (begin - rows.Begin) / rows.rowLength; begin < limit; {
+			rowCount := 1
+			if begin == rows.Begin+row*rows.rowLength {
+				rowCount = max(1, (limit-begin)/rows.rowLength)
+			}
+			part := values[begin-offset : min(limit, rows.Begin+(row+rowCount)*rows.rowLength)-offset]
+			addRowSquares(sums[rows.firstRow+row:][:rowCount], part)
+			begin, row = begin+len(part), row+rowCount
 		}
 	}
 }

@@ -22,3 +22,14 @@ func TestSquaresDoNotDependOnTheRunLength(t *testing.T) {
 		}
 	}
 }
+
+func TestRowSquaresMatchThePortableKernel(t *testing.T) {
+	for rowLength := 1; rowLength < 40; rowLength++ {
+		values, actual, expected := generateValues(1, 3*rowLength), []float32{1, 2, 3}, []float32{1, 2, 3}
+		addRowSquares(actual, values)
+		addRowSquaresPortable(expected, values)
+		for row := range expected {
+			assertNear(t, "addRowSquares", actual[row], float64(expected[row]))
+		}
+	}
+}

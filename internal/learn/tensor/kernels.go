@@ -88,6 +88,11 @@ func Axpy(alpha float32, x, y []float32) {
 	axpy(alpha, x, y)
 }
 
+// Prefetch starts to load x into the CPU's cache. The CPU cannot predict the rows that a sparse delta touches.
+func Prefetch[Element any](x []Element) {
+	prefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(x))), len(x)*int(unsafe.Sizeof(x[0]))))
+}
+
 // Scale multiplies x by alpha in place.
 func Scale(alpha float32, x []float32) {
 	scale(alpha, x)

@@ -120,7 +120,7 @@ func lookUpDigits(destination []float32, data []byte, table *[256][paddedDigitCo
 	lookUpDigitsAVX2(&destination[0], &data[0], len(data), table, stride, alpha)
 }
 
-// The I8 kernels loop over the rows in assembly, since a call would cost more than a row of typical length.
+// The kernels of rows loop over them in assembly, since a call would cost more than a row of typical length.
 
 func findMaxMagnitudes(magnitudes, x []float32) {
 	rowLength := len(x) / len(magnitudes)
@@ -150,6 +150,18 @@ func decodeI8(destination []float32, data []byte, scales []float32) {
 	checkLengths(len(destination), len(data))
 	decodeI8AVX2(&destination[0], &data[0], rowLength, &scales[0], len(scales))
 }
+
+func addRowSquares(sums, x []float32) {
+	rowLength := len(x) / len(sums)
+	if countVectorized(rowLength) == 0 {
+		addRowSquaresPortable(sums, x)
+		return
+	}
+	addRowSquaresAVX2(&sums[0], &x[0], rowLength, len(sums))
+}
+
+//go:noescape
+func prefetchBytes(data []byte)
 
 // The assembly kernels take a count that is a positive multiple of laneCount, and need no alignment.
 
@@ -192,6 +204,9 @@ func decodeBF16AVX2(destination *float32, source *byte, count int)
 
 //go:noescape
 func findMaxMagnitudesAVX2(magnitudes, source *float32, rowLength, rowCount int)
+
+//go:noescape
+func addRowSquaresAVX2(sums, source *float32, rowLength, rowCount int)
 
 //go:noescape
 func encodeI8AVX2(destination *byte, source *float32, rowLength int, scales *float32, rowCount int)

@@ -390,3 +390,51 @@ loop:
 	JLT     loop
 	VZEROUPPER
 	RET
+
+// func addRowSquaresAVX2(sums, source *float32, rowLength, rowCount int)
+TEXT ·addRowSquaresAVX2(SB), NOSPLIT, $0-32
+	MOVQ sums+0(FP), R8
+	MOVQ source+8(FP), SI
+	MOVQ rowLength+16(FP), CX
+	MOVQ rowCount+24(FP), DX
+	MOVQ CX, BX
+	ANDQ $-8, BX
+
+row:
+	VMOVSS (R8), X0
+	XORQ   AX, AX
+
+loop:
+	VMOVUPS     (SI)(AX*4), Y1
+	VFMADD231PS Y1, Y1, Y0
+	ADDQ        $8, AX
+	CMPQ        AX, BX
+	JLT         loop
+	FOLD(VADDPS, Y0, X0)
+
+tail:
+	CMPQ        AX, CX
+	JGE         store
+	VMOVSS      (SI)(AX*4), X1
+	VFMADD231SS X1, X1, X0
+	INCQ        AX
+	JMP         tail
+
+store:
+	VMOVSS X0, (R8)
+	LEAQ   (SI)(CX*4), SI
+	NEXT_ROW
+
+// func prefetchBytes(data []byte)
+TEXT ·prefetchBytes(SB), NOSPLIT, $0-24
+	MOVQ data_base+0(FP), SI
+	MOVQ data_len+8(FP), CX
+	ADDQ SI, CX
+	ANDQ $-64, SI
+
+loop:
+	PREFETCHT0 (SI)
+	ADDQ       $64, SI
+	CMPQ       SI, CX
+	JLT        loop
+	RET

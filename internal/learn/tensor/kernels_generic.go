@@ -35,3 +35,7 @@ func decodeI8(destination []float32, data []byte, scales []float32) {
 func lookUpDigits(destination []float32, data []byte, table *[256][paddedDigitCount]float32, stride int, alpha float32) {
 	lookUpDigitsPortable(destination, data, table, stride, alpha)
 }
+
+func addRowSquares(sums, x []float32) { addRowSquaresPortable(sums, x) }
+
+func prefetchBytes([]byte) {}

@@ -137,3 +137,11 @@ func lookUpDigitsPortable(destination []float32, data []byte, table *[256][padde
 	}
 	scale(alpha, destination[:len(data)*stride])
 }
+
+func addRowSquaresPortable(sums, x []float32) {
+	rowLength := len(x) / len(sums)
+	for index := range sums {
+		row := x[index*rowLength:][:rowLength]
+		sums[index] += dotPortable(row, row)
+	}
+}
