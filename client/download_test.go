@@ -85,8 +85,7 @@ func TestLargeModelTransfers(t *testing.T) {
 		return device, require.Value(device.CheckIn(ctx, signature)), meter
 	}
 	trainerOptions, phoneOptions := client.Options{CacheDirectory: t.TempDir()}, client.Options{CacheDirectory: t.TempDir()}
-	uploadUpdates := func(updateCount int, deviation, advanceSeconds float64) {
-		require.Value(admin.Flush(ctx, api.FlushRequest{AdvanceSeconds: advanceSeconds}))
+	uploadUpdates := func(updateCount int, deviation float64) {
 		for range updateCount {
 			device, assignment, meter := startDevice(trainerOptions, 0)
 			delta := client.Parameters{"w": tensor.DrawNormal(random, parameterCount, deviation)}
@@ -102,17 +101,17 @@ func TestLargeModelTransfers(t *testing.T) {
 	if actual := first.Frozen["base"]; actual.DType != frozen.DType || !bytes.Equal(actual.Data, frozen.Data) || meter.countBytes("/frozen") > frozenBytes+200 {
 		t.Fatalf("the resumed download of the frozen tensor is wrong, or took %d bytes", meter.countBytes("/frozen"))
 	}
-	uploadUpdates(8, 0.05, 0)
+	uploadUpdates(8, 0.05)
 	// Momentum continues that step for a few releases.
-	uploadUpdates(8, 0.001, 0)
-	uploadUpdates(8, 0.001, 0)
-	uploadUpdates(8, 0.001, 3600)
+	uploadUpdates(8, 0.001)
+	uploadUpdates(8, 0.001)
+	uploadUpdates(8, 0.001)
 	_, _, meter = startDevice(phoneOptions, 0)
 	wholeBytes := meter.countBytes(api.ModelsPath)
-	if meter.countBytes("/v1/task/") > 0 || meter.countBytes("/checkins") > wholeBytes*2/3 {
-		t.Errorf("transferred %v, expected a whole base, a smaller difference and no reference", meter.bytesByURL)
+	if meter.countBytes("/v1/task/") > 0 || meter.countBytes("/checkins") > wholeBytes/10 {
+		t.Errorf("transferred %v, expected a whole base, no packed values in the check-in and no reference", meter.bytesByURL)
 	}
-	uploadUpdates(8, 0.001, 3600)
+	uploadUpdates(8, 0.001)
 	_, expected, meter := startDevice(phoneOptions, 0)
 	if byteCount := meter.countBytes("?base="); byteCount == 0 || meter.countBytes(api.ModelsPath) > wholeBytes*2/3 {
 		t.Errorf("transferred %v, expected a difference of bases that is smaller than %d bytes", meter.bytesByURL, wholeBytes)
@@ -164,7 +163,7 @@ func TestLargeModelTransfers(t *testing.T) {
 		}
 		var served, working api.Model
 		for served.ETag == working.ETag {
-			uploadUpdates(1, 0.001, 0)
+			uploadUpdates(1, 0.001)
 			served, working = require.Value(admin.ExportModel(ctx, expected.Group)), require.Value(admin.ExportWorkingModel(ctx, expected.Group))
 		}
 		for etag, status := range map[string]int{served.ETag: http.StatusOK, working.ETag: http.StatusNotFound} {

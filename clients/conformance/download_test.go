@@ -56,7 +56,7 @@ func checkInterruptedDownload(t *testing.T, d *device) {
 	d.requireServedModel(t)
 }
 
-// checkPackedDifferences trains for some hours of task time, until the client has updated its base by a difference.
+// checkPackedDifferences trains until the client has updated its base by a difference.
 func checkPackedDifferences(t *testing.T, d *device) {
 	d.encoding = api.EncodingPacked
 	hasBaseQuery := func(a attempt) bool {
@@ -69,7 +69,7 @@ func checkPackedDifferences(t *testing.T, d *device) {
 			require.Value(peer.Upload(t.Context(), assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1}))
 			d.cluster.receiptCount.Add(1)
 		}
-		require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{AdvanceSeconds: 3600}))
+		require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{}))
 		d.requireServedModel(t)
 		return slices.ContainsFunc(d.listAttempts(http.MethodGet), hasBaseQuery)
 	})

@@ -46,12 +46,11 @@ def initial_model(cluster):
 
 
 @pytest.fixture
-def release_model(cluster, node_url, initial_model):
-    """A function that lets an hour of task time pass, and then releases a model."""
+def release_model(cluster, initial_model):
+    """A function that releases a model."""
     random = np.random.default_rng(1)
 
     def release(deviation):
-        httpx.post(node_url + "/v1/flush", json={"advance_s": 3600}, timeout=60).raise_for_status()
         for _ in range(8):
             client = acfl.Client(cluster, f"device-{random.integers(1 << 60)}", None)
             assignment = client.check_in(SIGNATURE)
@@ -134,23 +133,21 @@ def test_base_is_stored_and_updated_by_difference(proxy, release_model, tmp_path
 
 
 def test_interrupted_model_resumes_and_expired_url_repeats_check_in(proxy, release_model, tmp_path):
-    def send_first_kilobyte(request):
+    def send_prefix(request):
         reply = proxy.forward_request(request)
-        return httpx.Response(
-            reply.status_code, headers=reply.headers, content=reply.content[:1000]
-        )
+        return httpx.Response(reply.status_code, headers=reply.headers, content=reply.content[:100])
 
     def request_unknown_model(request):
-        return proxy.forward_request(httpx.Request("GET", f"{request.url}0"))
+        return proxy.forward_request(httpx.Request("GET", request.url.join("unknown")))
 
     release_model(0.5)
     expected = check_in_after_restart(proxy.url, tmp_path / "state.db")
     for last_fault, statuses in (
-        (send_first_kilobyte, [200, 206, 206]),
+        (send_prefix, [200, 206, 206]),
         (request_unknown_model, [200, 404, 200]),
     ):
         proxy.statuses.clear()
-        proxy.faults = [proxy.forward_request, send_first_kilobyte, last_fault]
+        proxy.faults = [proxy.forward_request, send_prefix, last_fault]
         np.testing.assert_equal(check_in_after_restart(proxy.url, tmp_path / "state.db"), expected)
         assert proxy.statuses[1:] == statuses
 

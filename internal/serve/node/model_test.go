@@ -48,9 +48,9 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 	})
 }
 
-func TestBaseOutlivesItsCheckpointUntilARestart(t *testing.T) {
+func TestServedModelRemainsABaseUntilARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const parameterCount, hourCount = 20_000, 8
+		const parameterCount, hourCount = 200_000, 8
 		c, random := startCluster(t), rand.New(rand.NewPCG(1, 1))
 		node := c.getCoordinator(1)
 		schema, _, err := node.CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{
@@ -63,6 +63,9 @@ func TestBaseOutlivesItsCheckpointUntilARestart(t *testing.T) {
 		getBaseName := func(model api.Model) string {
 			return require.Value(task.ParsePackedModel(model.Body)).Metadata[api.MetadataBase]
 		}
+		if name := getBaseName(checkIn("phone").Model); name != "" {
+			t.Errorf("the initial model has the base %q, expected none, since its whole body is small", name)
+		}
 		var baseNames []string
 		for hour, deviation := 0, 1.0; hour < hourCount; hour, deviation = hour+1, 1e-3 {
 			require.Value(node.Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 3600}))
@@ -73,11 +76,14 @@ func TestBaseOutlivesItsCheckpointUntilARestart(t *testing.T) {
 				})
 			}
 			c.flushEpoch(1)
-			baseNames = append(baseNames, getBaseName(checkIn("phone").Model))
+			served := checkIn("phone").Model
+			if baseNames = append(baseNames, getBaseName(served)); served.Location != api.FormatModelURL(baseNames[hour], baseNames[hour]) || len(served.Body) > 1000 {
+				t.Fatalf("the check-in has %d bytes of %q, expected the model's empty difference from itself", len(served.Body), served.Location)
+			}
 		}
 		oldest, latest := baseNames[2], baseNames[hourCount-1]
-		if baseNames[0] != "" || oldest == "" || oldest == latest || getBaseName(require.Value(node.GetNamedModel(c.ctx, latest, oldest))) != oldest {
-			t.Fatalf("the bases are %q, expected none in the first hour, and a difference between the third and the last", baseNames)
+		if oldest == latest || getBaseName(require.Value(node.GetNamedModel(c.ctx, latest, oldest))) != oldest {
+			t.Fatalf("the bases are %q, expected a difference between the third and the last", baseNames)
 		}
 		c.stopNode(1)
 		c.startNode(1)

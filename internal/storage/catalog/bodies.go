@@ -15,7 +15,7 @@ import (
 const (
 	maxServedBodyBytes = 1 << 30
 	maxRecentBodyBytes = 256 << 20
-	// maxBaseBodyBytes holds a day of hourly bases for 50 groups of 1.4 million parameters.
+	// maxBaseBodyBytes holds about 25 releases for each of 50 groups of 1.4 million parameters.
 	maxBaseBodyBytes = 768 << 20
 	// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
 	maxDifferenceParametersPerSecond = 32 << 20
@@ -45,7 +45,7 @@ type bodyCache struct {
 	served *bytecache.Cache[bodyKey]
 	// recent keeps packed bodies after their release is replaced, for interrupted downloads and updates of a base.
 	recent *bytecache.Cache[bodyKey]
-	// bases keeps the models that clients hold as their base, beyond the life of the checkpoints.
+	// bases keeps the whole bodies of the models that were served, which clients hold as their base.
 	bases            *bytecache.Cache[bodyKey]
 	encodings        singleflight.Group
 	differenceBudget *rate.Limiter

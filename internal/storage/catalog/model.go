@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/acfl/acfl/api"
@@ -14,50 +13,33 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
-const (
-	// maxDifferenceShare is the largest size of a difference, relative to its base, at which it is served.
-	// About 4 in 10 check-ins also have to update their base, so a larger one would cost more than the whole model.
-	maxDifferenceShare = 0.6
-	// minBaseBitsPerParameter excludes a base that is almost the reference, before a difference from it is encoded.
-	minBaseBitsPerParameter = 0.25
-)
+// minSavedBytes is the least saving that justifies a client's second request for a packed model.
+const minSavedBytes = 16 << 10
 
 // GetServedModel returns the trainable tensors that clients of group, a group of state, receive.
-func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerpb.Seed, encoding api.Encoding) (model api.Model, err error) {
-	served := newModelSource(state, blobVector{store: s, digest: group.ServedModel}, encoding)
-	if encoding == api.EncodingPacked {
-		model, err = s.getDifferenceFromCheckpoint(ctx, state, group, served)
-	}
-	if err == nil && model.Body == nil {
-		model, err = s.getWholeModel(ctx, state, served)
-	}
+func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerpb.Seed, encoding api.Encoding) (api.Model, error) {
+	model, err := s.getServedBody(ctx, state, newModelSource(state, blobVector{store: s, digest: group.ServedModel}, encoding))
 	model.Group, model.Version = group.Id, state.GetVersion()
 	return model, err
 }
 
-// getDifferenceFromCheckpoint returns served relative to the group's latest hourly checkpoint, or the zero Model if
-// that would save too little. A client was last here hundreds of releases ago, so a difference from its own model
-// would take an encoding for each request. All clients share this one, and replace their base at most once an hour.
-func (s *Store) getDifferenceFromCheckpoint(ctx context.Context, state *State, group *ledgerpb.Seed, served modelSource) (api.Model, error) {
-	for _, checkpoint := range slices.Backward(group.Checkpoints) {
-		if checkpoint.Merged != nil {
-			continue
-		}
-		base := newModelSource(state, blobVector{store: s, digest: checkpoint.ServedModel, originalDigest: checkpoint.OriginalModel}, api.EncodingPacked)
-		baseBody, err := s.getBaseBody(ctx, state, base)
-		if err != nil || 8*float64(len(baseBody)) < minBaseBitsPerParameter*float64(state.Task.ParameterCount) {
-			return api.Model{}, err
-		}
-		s.bodies.bases.Add(bodyKey{name: base.name}, baseBody)
-		model, err := s.bodies.getModel(ctx, bodyKey{served.name, base.name}, func(ctx context.Context) ([]byte, error) {
-			return s.encodeModel(ctx, state, served, base.name, baseBody)
-		})
-		if err != nil || float64(len(model.Body)) > maxDifferenceShare*float64(len(baseBody)) {
-			return api.Model{}, err
-		}
-		return model, nil
+// getServedBody returns a large packed model as the difference from itself, which holds only the tensors that are not packed.
+// A client must then replace its base by served. So it downloads the difference from the last model that it received,
+// or nothing if that is served, while all check-ins still share one body. See journal/client-bytes.md.
+func (s *Store) getServedBody(ctx context.Context, state *State, served modelSource) (api.Model, error) {
+	whole, err := s.getWholeModel(ctx, state, served)
+	if err != nil || !whole.IsPacked || len(whole.Body)/2 < minSavedBytes {
+		return whole, err
 	}
-	return api.Model{}, nil
+	s.bodies.bases.Add(bodyKey{name: served.name}, whole.Body)
+	difference, err := s.bodies.getModel(ctx, bodyKey{served.name, served.name}, func(ctx context.Context) ([]byte, error) {
+		return s.encodeModel(ctx, state, served, served.name, whole.Body)
+	})
+	// The second request saves about half of the packed tensors, and repeats the others.
+	if repeatedBytes := len(difference.Body); (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
+		return whole, err
+	}
+	return difference, err
 }
 
 // GetNamedModel returns the body of an immutable model URL. If this node cannot provide the difference from

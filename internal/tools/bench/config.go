@@ -54,6 +54,8 @@ type Config struct {
 	IsNodeChoiceRandom bool `json:"random_nodes"`
 	// IsUnchecked keeps the clients out of the release check.
 	IsUnchecked bool `json:"unchecked"`
+	// KeepsBases lets each client download a packed model as the difference from its last one, instead of whole.
+	KeepsBases bool `json:"keep_bases"`
 
 	// MaxInFlight bounds the check-ins of one shard, and with them its memory.
 	MaxInFlight int `json:"max_in_flight"`

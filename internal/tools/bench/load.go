@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -27,6 +28,8 @@ type clientState struct {
 	isBusy       atomic.Bool
 	lastSequence uint64
 	versionFloor uint64
+	// baseName is the zero value unless Config.KeepsBases is set and the client has checked in.
+	baseName unique.Handle[string]
 }
 
 // generateLoad returns once every check-in has ended, or has been cancelled by the drain timeout.
@@ -95,6 +98,9 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	ctx, closeConnections := s.transport.scopeConnections(ctx)
 	defer closeConnections()
 	scope := ctx.Value(scopeKey{}).(*connectionScope)
+	if state.baseName != (unique.Handle[string]{}) {
+		scope.baseName = state.baseName.Value()
+	}
 	signature, _ := s.workload.drawSignature(globalIndex)
 
 	downloadContext, cancel := context.WithTimeout(ctx, downloadTimeout)
@@ -121,7 +127,9 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 	if state.lastSequence != 0 && assignment.LastSequence != state.lastSequence {
 		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", id, assignment.LastSequence, state.lastSequence)
 	}
-	state.versionFloor = assignment.Version
+	if state.versionFloor = assignment.Version; s.Config.KeepsBases {
+		state.baseName = unique.Make(scope.baseName)
+	}
 	// A delta needs no base model, and an upload that is being retried must not retain one.
 	assignment = &client.Assignment{GroupModel: client.GroupModel{Version: assignment.Version}, Ticket: assignment.Ticket, LastSequence: assignment.LastSequence}
 

@@ -37,6 +37,8 @@ type connectionScope struct {
 	evaluationStart time.Time
 	// trainingURL names the candidate, whose download is the first step of an evaluation.
 	trainingURL string
+	// baseName names the base of packed models that the client holds, if any.
+	baseName string
 }
 
 func (s *connectionScope) startEvaluation() {
@@ -78,6 +80,7 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 		if urls := reply.Header.Get(api.HeaderEvaluationURLs); urls != "" {
 			scope.requestedModelCount = len(strings.Fields(urls))
 		}
+		return t.transferBase(scope, request, reply)
 	}
 	return reply, err
 }

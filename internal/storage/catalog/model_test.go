@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
+	for _, test := range []struct {
+		packedLength, unpackedTensorCount int
+		hasBase                           bool
+	}{{200_000, 1, true}, {20_000, 0, false}, {200_000, 8, false}} {
+		parameters := client.Parameters{"w": make([]float32, test.packedLength)}
+		for index := range test.unpackedTensorCount {
+			parameters[fmt.Sprint("bias", index)] = make([]float32, 4000)
+		}
+		state := &State{Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
+		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
+		served := modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
+		model := require.Value((&Store{bodies: newBodyCache()}).getServedBody(t.Context(), state, served))
+		if hasBase := model.BaseName == served.name; hasBase != test.hasBase {
+			t.Errorf("%+v: the base is %q", test, model.BaseName)
+		}
+	}
+}
