@@ -13,6 +13,8 @@ const (
 	communityWindowSize = 50 * communityCount
 	// minCommunityUpdates is the fewest updates in a window from which a community is judged.
 	minCommunityUpdates = 8
+	// minCommunityClients is the fewest distinct clients with which a community gains a group. The reviewer retires a group with fewer.
+	minCommunityClients = 4
 	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
 	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower
 	// threshold absorbs sampling noise, and the smaller of any two merged communities still falls below it.
@@ -100,16 +102,44 @@ func (p windowPair) isForeignMerge(event api.Event) bool {
 		p.previous.computeShare(p.community, event.Successor) <= lostShare
 }
 
+// isUnreviewedMixture reports whether the community stays in a group that the reviewer has had no occasion to test.
+// Until its first event, an initial seed has no boundaries, and can hold a dialect with a few of the parent's clients.
+// One busy client among those moves the dialect's share from ownedShare to below keptShare, without any reassignment.
+func (p windowPair) isUnreviewedMixture(events []api.Event) bool {
+	if slices.ContainsFunc(events, func(event api.Event) bool {
+		return event.Source != operatorSource && event.Version < p.current.firstEpoch
+	}) {
+		return false
+	}
+	_, totalCount := p.current.countUpdates(p.community, 0)
+	for group, counts := range p.current.counts {
+		if float64(counts[p.community]) >= ownedShare*totalCount && p.previous.computeShare(p.community, group) >= keptShare {
+			return !p.hasEvent(events, func(event api.Event) bool { return event.Type == api.EventMerge && event.Successor == group })
+		}
+	}
+	return false
+}
+
 // checkCommunities verifies that a community with a group of its own keeps one, unless the operator merges it.
 // While seeds still compete, a community may hold one briefly and then move. So a group that
 // was held for less than settledEpochCount epochs counts as lost only if the reviewer merged it away.
 func checkCommunities(history *History, result *CheckResult) {
 	updates := history.listAcknowledged()
-	slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Index, b.Receipts[0].Index) })
+	slices.SortFunc(updates, func(a, b *Update) int {
+		return cmp.Or(cmp.Compare(a.Receipts[0].Epoch, b.Receipts[0].Epoch), cmp.Compare(a.Receipts[0].Index, b.Receipts[0].Index))
+	})
 	// ownedSince is the epoch from which a community has had a group, or 0.
 	var ownedSince [communityCount]uint64
 	var previous window
+	var clientCounts [communityCount]int
+	hasReported := map[int]bool{}
 	for chunk := range slices.Chunk(updates, communityWindowSize) {
+		for _, update := range chunk {
+			if !hasReported[update.Client] {
+				hasReported[update.Client] = true
+				clientCounts[update.Community]++
+			}
+		}
 		current := newWindow(chunk)
 		for community := range communityCount {
 			pair := windowPair{previous, current, community}
@@ -120,11 +150,13 @@ func checkCommunities(history *History, result *CheckResult) {
 				ownedSince[community] = 0
 			case totalCount < minCommunityUpdates:
 			case ownedSince[community] == 0:
-				if ownCount >= ownedShare*totalCount {
+				if ownCount >= ownedShare*totalCount && clientCounts[community] >= minCommunityClients {
 					ownedSince[community] = current.firstEpoch
 				}
 			case keptCount > lostShare*totalCount:
 				result.ObservationCount++
+			case pair.isUnreviewedMixture(history.Events):
+				ownedSince[community] = 0
 			default:
 				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {
 					result.addViolation("community %d lost its group; its groups' updates by community were %s, then %s",

@@ -170,16 +170,43 @@ func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
 	}
 }
 
+func TestDilutedGroupIsLostUnlessItIsUnreviewed(t *testing.T) {
+	const group = communityCount
+	for name, test := range map[string]struct {
+		event       api.Event
+		isViolation bool
+	}{
+		"before the first review": {api.Event{Type: api.EventRetire, Version: testEpochCount, Group: 99, Successor: 1}, false},
+		"after the first review":  {api.Event{Type: api.EventRetire, Version: testEpochCount - 1, Group: 99, Successor: 1}, true},
+		"by the first review":     {api.Event{Type: api.EventMerge, Version: testEpochCount, Group: 99, Successor: group}, true},
+	} {
+		builder := newHistoryBuilder()
+		builder.chooseGroup = func(community int, epoch uint64) uint64 {
+			if community == 0 && epoch == testEpochCount {
+				return group
+			}
+			return computeTestGroup(max(community, 1), epoch) // Community 0 has no group to lose.
+		}
+		history := builder.buildHistory()
+		history.Events = append(history.Events, test.event)
+		if failed := listFailedChecks(history); slices.Contains(failed, CheckCommunities) != test.isViolation {
+			t.Errorf("%s: failed checks are %v; a violation of %s is expected: %t", name, failed, CheckCommunities, test.isViolation)
+		}
+	}
+}
+
 func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 	const community, group = communityCount - 1, communityCount
 	for _, test := range []struct {
 		name                  string
 		firstSharedEpoch      uint64
+		clientCount           int
 		isMerged, isViolation bool
 	}{
-		{"a settled community moves", testEpochCount, false, true},
-		{"an unsettled community moves", 3, false, false},
-		{"an unsettled community is merged away", 3, true, true},
+		{"a settled community moves", testEpochCount, minCommunityClients, false, true},
+		{"a community too small for a group moves", testEpochCount, minCommunityClients - 1, false, false},
+		{"an unsettled community moves", 3, minCommunityClients, false, false},
+		{"an unsettled community is merged away", 3, minCommunityClients, true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			builder := newHistoryBuilder()
@@ -190,6 +217,9 @@ func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 				return computeTestGroup(candidate, epoch)
 			}
 			history := builder.buildHistory()
+			for _, update := range history.Updates {
+				update.Client %= communityCount * test.clientCount
+			}
 			if test.isMerged {
 				history.Events = append(history.Events, api.Event{Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1})
 			}
