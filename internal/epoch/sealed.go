@@ -61,7 +61,7 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 	if state.GetVersion() >= number {
 		return nil, fmt.Errorf("epoch %d is already published", number)
 	}
-	sealed, err := planEpoch(view, state)
+	sealed, err := planEpoch(ctx, view, state)
 	if err == nil {
 		r.sealed = sealed
 		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
@@ -81,7 +81,7 @@ func (r *Runner) computeLoadFactor() float64 {
 	return min(float64(max(len(voters), 1))/float64(max(reachableCount, 1)), 2)
 }
 
-func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
+func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 	sealed := &sealedEpoch{
 		number:  view.Control.Sealed.Epoch,
 		view:    view,
@@ -109,7 +109,7 @@ func planEpoch(view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 	}
 	sealed.plan = state.PlanEpoch(sealed.updates, decodeReports(view), catalog.ConvertToSeconds(view.GetSealedTaskTime()))
 	sealed.changedBytes = sealed.plan.EstimateChangedBytes()
-	return sealed, nil
+	return sealed, sealed.plan.LoadRowScales(ctx)
 }
 
 func decodeReports(view *ledger.View) []check.Report {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/learn/privacy"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // OpenSum and ClosedSum name the sums of the open window, and of the window that awaits its release. They are stored,
@@ -24,19 +25,21 @@ const (
 
 // Private is the Aggregator of a task with differential privacy. It sums the updates of each window, and releases each sum once, with noise.
 //
-// No update affects the contribution of another, or the time of a release. The sums are integers, since the rounding of a
+// No unreleased update affects the contribution of another, or the time of a release. The sums are integers, since the rounding of a
 // floating-point sum would let one update move it by more than its norm. Two windows never share a sum: a client can be
 // in both, and two updates under one noise cost twice as much privacy as under two.
 type Private struct {
-	Mechanism      *privacy.Mechanism
-	ParameterCount int
+	Mechanism *privacy.Mechanism
+	Geometry  *tensor.Geometry
+	// RowScales, unless nil, change the direction of each delta of a batch, and not its norm.
+	RowScales []float32
 }
 
 // ListVectorNames implements Aggregator.
 func (Private) ListVectorNames() []string { return []string{OpenSum, ClosedSum} }
 
 // CountSumValues implements Aggregator.
-func (p Private) CountSumValues() int { return 2 * (p.ParameterCount + 1) }
+func (p Private) CountSumValues() int { return 2 * (p.Geometry.Length + 1) }
 
 // IsReleasable implements Aggregator. A closed window is releasable even if it is empty.
 func (Private) IsReleasable(state *State) bool { return state.ClosedWindow != nil }
@@ -57,13 +60,13 @@ func (s *State) RemoveWindows() {
 
 // Release implements Aggregator. It releases only ClosedSum. The Aggregate has DeltaSum and Mass, both over the deviation of the noise.
 func (p Private) Release(state *State, vectors Sums) *Aggregate {
-	sums, closed := make([]int64, p.ParameterCount+1), limbs{vectors[ClosedSum], windowLowBitCount}
+	sums, closed := make([]int64, p.Geometry.Length+1), limbs{vectors[ClosedSum], windowLowBitCount}
 	for index := range closed.countIntegers() {
 		sums[index] = closed.getInteger(index)
 	}
 	p.Mechanism.AddNoise(sums)
 	deviation := float64(p.Mechanism.NoiseDeviation)
-	aggregate := &Aggregate{DeltaSum: make([]float32, p.ParameterCount), Mass: float64(sums[p.ParameterCount]) / (massShare * deviation)}
+	aggregate := &Aggregate{DeltaSum: make([]float32, p.Geometry.Length), Mass: float64(sums[p.Geometry.Length]) / (massShare * deviation)}
 	for index := range aggregate.DeltaSum {
 		aggregate.DeltaSum[index] = float32(float64(sums[index]) * p.Mechanism.Options.ClipNorm / deviation)
 	}
@@ -84,6 +87,7 @@ func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *Sta
 	successor.ReleasedUpdateCount += folded.ReleasedUpdateCount
 	successor.RemovedUpdateCount += folded.RemovedUpdateCount
 	successor.MeanMass += folded.MeanMass
+	successor.NoiseEnergy = math.Pow(math.Sqrt(successor.NoiseEnergy)+math.Sqrt(folded.NoiseEnergy), 2)
 	if closed := successor.ClosedWindow; folded.ClosedWindow != nil {
 		successor.ClosedWindow = &ClosedWindow{UpdateCount: closed.GetUpdateCount() + folded.ClosedWindow.UpdateCount, Parent: closed.GetParent()}
 	}
@@ -118,17 +122,23 @@ func (*privateBatch) NeedsPrediction() bool { return false }
 func (*privateBatch) BuildEvidence(Sums) *Aggregate { return nil }
 
 func (b *privateBatch) AddDelta(sums Sums, index int, delta Delta) {
-	values := bufferpool.GetFloats(b.rule.ParameterCount)
+	values := bufferpool.GetFloats(b.rule.Geometry.Length)
 	defer bufferpool.PutFloats(values)
 	clear(values)
 	delta.VisitValues(func(offset int, run []float32) { copy(values[offset:], run) })
 	// Update.Norm was summed in float32, and can be too low.
-	var squaredNorm float64
-	for _, value := range values {
-		squaredNorm += float64(value) * float64(value)
+	norm := computeExactNorm(values)
+	clippedNorm := min(norm/b.rule.Mechanism.Options.ClipNorm, 1)
+	if b.rule.RowScales != nil {
+		for rowIndex, row := range b.rule.Geometry.ListRows() {
+			if scale := b.rule.RowScales[rowIndex]; scale < 1 {
+				tensor.Scale(scale, values[row.Begin:row.End])
+			}
+		}
+		norm = computeExactNorm(values)
 	}
 	maxNorm := privacy.MaxContributionNorm * math.Sqrt(b.updates[index].Balance)
-	factor := deltaShare * maxNorm * b.computeDiscount(b.updates[index]) / max(math.Sqrt(squaredNorm), b.rule.Mechanism.Options.ClipNorm)
+	factor := deltaShare * maxNorm * b.computeDiscount(b.updates[index]) * clippedNorm / max(norm, math.SmallestNonzeroFloat32)
 	sum := limbs{sums.AllocateVector(OpenSum, b.rule.CountSumValues()), epochLowBitCount}
 	// The conversions round toward zero, so they never increase the norm.
 	for position, value := range values {
@@ -136,6 +146,14 @@ func (b *privateBatch) AddDelta(sums Sums, index int, delta Delta) {
 	}
 	sum.addInteger(len(values), int64(massShare*maxNorm))
 	sums.AllocateVector(summedFlags, len(b.updates))[index]++
+}
+
+func computeExactNorm(values []float32) float64 {
+	var squaredNorm float64
+	for _, value := range values {
+		squaredNorm += float64(value) * float64(value)
+	}
+	return math.Sqrt(squaredNorm)
 }
 
 // computeDiscount returns a factor in (0, 1] for the delta of update.

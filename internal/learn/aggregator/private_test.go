@@ -17,13 +17,18 @@ type privateDelta []float32
 func (d privateDelta) VisitValues(visit func(int, []float32)) { visit(0, d) }
 
 func newPrivateRule(parameterCount int, clipNorm float64) Private {
-	return Private{Mechanism: &privacy.Mechanism{Options: api.PrivacyOptions{ClipNorm: clipNorm}}, ParameterCount: parameterCount}
+	geometry := &tensor.Geometry{Length: parameterCount}
+	geometry.AddTensor(0, []int{parameterCount}, make([]float32, parameterCount))
+	return Private{Mechanism: &privacy.Mechanism{Options: api.PrivacyOptions{ClipNorm: clipNorm}}, Geometry: geometry}
 }
 
 func TestPrivateContributionIsWithinItsNorm(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		delta, gap := rapid.SliceOfN(rapid.Float32Range(-1e6, 1e6), 1, 40).Draw(t, "delta"), rapid.Int64Range(1, privacy.MaxGap).Draw(t, "gap")
 		rule, sums := newPrivateRule(len(delta), rapid.Float64Range(1e-12, 1e6).Draw(t, "clipNorm")), Sums{}
+		if rowCount := rule.Geometry.CountRows(); rapid.Bool().Draw(t, "hasRowScales") {
+			rule.RowScales = rapid.SliceOfN(rapid.Float32Range(1e-6, 1), rowCount, rowCount).Draw(t, "rowScales")
+		}
 		rule.PlanBatch(NewState(), 0, []Update{{Balance: float64(gap) / privacy.MaxGap, ExampleCount: 1e9}}).AddDelta(sums, 0, privateDelta(delta))
 		var squaredNorm int64
 		for index := range len(delta) + 1 {

@@ -45,8 +45,11 @@ type State struct {
 	ReleaseCount uint64  `protobuf:"varint,32,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
 	// The version of the last release.
 	ReleaseVersion uint64 `protobuf:"varint,33,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These are the fields of privacy.Step.
+	Backoff       float64 `protobuf:"fixed64,34,opt,name=backoff,proto3" json:"backoff,omitempty"`
+	NoiseEnergy   float64 `protobuf:"fixed64,35,opt,name=noise_energy,json=noiseEnergy,proto3" json:"noise_energy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -159,6 +162,20 @@ func (x *State) GetReleaseCount() uint64 {
 func (x *State) GetReleaseVersion() uint64 {
 	if x != nil {
 		return x.ReleaseVersion
+	}
+	return 0
+}
+
+func (x *State) GetBackoff() float64 {
+	if x != nil {
+		return x.Backoff
+	}
+	return 0
+}
+
+func (x *State) GetNoiseEnergy() float64 {
+	if x != nil {
+		return x.NoiseEnergy
 	}
 	return 0
 }
@@ -608,7 +625,7 @@ var File_internal_learn_aggregator_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\xa5\x04\n" +
+	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\xe2\x04\n" +
 	"\x05State\x12/\n" +
 	"\x06buffer\x18\x03 \x01(\v2\x17.acfl.aggregator.BufferR\x06buffer\x12D\n" +
 	"\x0erecent_updates\x18\x04 \x03(\v2\x1d.acfl.aggregator.RecentUpdateR\rrecentUpdates\x12#\n" +
@@ -621,7 +638,9 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\rclosed_window\x18\x1e \x01(\v2\x1d.acfl.aggregator.ClosedWindowR\fclosedWindow\x12\x1b\n" +
 	"\tmean_mass\x18\x1f \x01(\x01R\bmeanMass\x12#\n" +
 	"\rrelease_count\x18  \x01(\x04R\freleaseCount\x12'\n" +
-	"\x0frelease_version\x18! \x01(\x04R\x0ereleaseVersion\"I\n" +
+	"\x0frelease_version\x18! \x01(\x04R\x0ereleaseVersion\x12\x18\n" +
+	"\abackoff\x18\" \x01(\x01R\abackoff\x12!\n" +
+	"\fnoise_energy\x18# \x01(\x01R\vnoiseEnergy\"I\n" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\"\xa5\x02\n" +

@@ -14,26 +14,30 @@ import (
 // newAggregator returns the task's rule for aggregation.
 func (s *State) newAggregator() aggregator.Aggregator {
 	if s.Privacy != nil {
-		return aggregator.Private{Mechanism: s.Privacy, ParameterCount: s.Layout.ParameterCount}
+		return aggregator.Private{Mechanism: s.Privacy, Geometry: s.Layout.Geometry}
 	}
 	config := s.Pool.GetConfig()
 	return aggregator.Robust{Geometry: s.Layout.Geometry, ClipMultiple: config.ClipMultiple, MinReleaseClients: config.MinReleaseClients}
 }
 
 func (e *Epoch) planBatches() {
-	rule, settings := e.previous.newAggregator(), e.previous.Pool.GetConfig().GetOptimizerSettings()
+	rule := e.previous.newAggregator()
 	e.batches, e.batchIndexes = map[uint64]aggregator.Batch{}, map[uint64][]int{}
 	for index, step := range e.plan.Steps {
 		e.batchIndexes[step.Group] = append(e.batchIndexes[step.Group], index)
 	}
 	for _, seed := range e.previous.Pool.ListGroups() {
-		indexes := e.batchIndexes[seed.ID]
-		updates := make([]aggregator.Update, len(indexes))
-		for position, index := range indexes {
-			updates[position] = e.describeUpdate(seed, &e.updates[index])
-		}
-		e.batches[seed.ID] = rule.PlanBatch(seed.GetState().Aggregator, seed.GetState().Optimizer.GetFreshDivisor(settings), updates)
+		e.planBatch(rule, seed)
 	}
+}
+
+func (e *Epoch) planBatch(rule aggregator.Aggregator, seed *grouping.Seed) {
+	indexes, settings := e.batchIndexes[seed.ID], e.previous.Pool.GetConfig().GetOptimizerSettings()
+	updates := make([]aggregator.Update, len(indexes))
+	for position, index := range indexes {
+		updates[position] = e.describeUpdate(seed, &e.updates[index])
+	}
+	e.batches[seed.ID] = rule.PlanBatch(seed.GetState().Aggregator, seed.GetState().Optimizer.GetFreshDivisor(settings), updates)
 }
 
 func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) aggregator.Update {

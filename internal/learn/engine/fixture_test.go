@@ -55,7 +55,9 @@ func (c *testTask) planEpoch(updates []testUpdate, reports ...check.Report) *Epo
 	for _, update := range updates {
 		records = append(records, update.Update)
 	}
-	return c.PlanEpoch(records, reports, c.TaskTime)
+	epoch := c.PlanEpoch(records, reports, c.TaskTime)
+	require.NoError(c.t, epoch.LoadRowScales(c.t.Context()))
+	return epoch
 }
 
 func (c *testTask) runEpoch(updates []testUpdate, reports ...check.Report) {

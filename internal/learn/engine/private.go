@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -18,8 +19,23 @@ import (
 // budget allows, and a parent before its children. A protected update may reach a model, a route or the time of a release
 // only through aggregator.Private.Release. So no condition here reads a count of updates, except to skip adding none.
 
-// These name the vectors of privacy.Step. They are stored, so they must never change.
-const velocityVector, formerParentModel = "velocity", "former_parent"
+// These name the vectors of privacy.Step and privacy.UpdateRowEnergies. They are stored, so they must never change.
+const velocityVector, formerParentModel, rowEnergies = "velocity", "former_parent", "row_energies"
+
+// LoadRowScales completes the plan of a private task, with one small vector of each group that has updates. Call it once, before the Epoch is shared.
+func (e *Epoch) LoadRowScales(ctx context.Context) error {
+	for id := range e.batchIndexes {
+		if vector := e.previous.Groups[id].Vectors[rowEnergies]; vector != nil {
+			energies, err := vector.ReadValues(ctx)
+			if err != nil {
+				return fmt.Errorf("read the row energies of group %d: %w", id, err)
+			}
+			geometry := e.previous.Layout.Geometry
+			e.planBatch(aggregator.Private{Mechanism: e.previous.Privacy, Geometry: geometry, RowScales: privacy.ComputeRowScales(geometry, energies)}, e.previous.Pool.GetSeed(id))
+		}
+	}
+	return nil
+}
 
 // closesWindow reports whether the epoch is the last of its window. Its updates belong to the window of the previous version.
 func (e *Epoch) closesWindow() bool {
@@ -99,17 +115,21 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	step := privacy.Step{
 		Model:    reader.readVector(group.Vectors[ServedModel]),
 		Velocity: reader.readVector(group.Vectors[velocityVector], make(Values, e.previous.Layout.ParameterCount)),
+		Backoff:  state.Backoff, NoiseEnergy: state.NoiseEnergy,
 	}
 	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
 		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Vectors[ServedModel]), reader.readVector(group.Vectors[formerParentModel])
 	}
 	closedSum, releasedSum := reader.readVector(group.Vectors[aggregator.ClosedSum]), reader.readVector(group.Vectors[ReleasedSum])
+	energies := reader.readVector(group.Vectors[rowEnergies], make(Values, e.previous.Layout.Geometry.CountRows()))
 	if reader.err != nil {
 		return
 	}
 	aggregate := e.previous.newAggregator().Release(state, Sums{aggregator.ClosedSum: closedSum})
 	step.DeltaSum, step.Mass, step.MeanMass = aggregate.DeltaSum, aggregate.Mass, state.MeanMass
 	step.UpdateModel()
+	privacy.UpdateRowEnergies(e.previous.Layout.Geometry, energies, step.DeltaSum, e.previous.Privacy.Options.ClipNorm)
+	state.Backoff, state.NoiseEnergy, group.Vectors[rowEnergies] = step.Backoff, step.NoiseEnergy, Values(energies)
 	aggregator.AddWindowSum(closedSum, releasedSum)
 	delete(group.Vectors, aggregator.ClosedSum)
 	delete(group.Vectors, formerParentModel)

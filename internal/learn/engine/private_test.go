@@ -127,3 +127,31 @@ func TestNoisyMassMeasuresTheGroupsWithoutACohort(t *testing.T) {
 		t.Errorf("the merge into an empty group serves %v, expected about the trained %v", merged, trained)
 	}
 }
+
+func TestBusyRowsLeaveTheirNormToTheOthers(t *testing.T) {
+	const parameterCount, rareIndex = 1024, 1000
+	c, delta := newPrivateTask(t, 1e6, parameterCount, []float32{1, 0}), make(Values, parameterCount)
+	delta[0], delta[rareIndex] = 10, 1
+	c.addProtectedUpdates(1, 1, delta)
+	c.closeWindow()
+	c.runEpoch(nil)
+	first := require.Value(c.Groups[1].ReadWorkingModel(t.Context()))
+	c.addProtectedUpdates(1, 1, delta)
+	second := require.Value(c.Groups[1].ReadWorkingModel(t.Context()))
+	tensor.Axpy(-1, first, second)
+	if normRatio := tensor.Dot(second, second) / tensor.Dot(first, first); second[rareIndex] < 5*first[rareIndex] || math.Abs(float64(normRatio)-1) > 1e-3 {
+		t.Errorf("the rare row went from %v to %v, and the squared norm changed by a factor of %v", first[rareIndex], second[rareIndex], normRatio)
+	}
+}
+
+func TestPrivateStepKeepsItsStateBetweenReleases(t *testing.T) {
+	c := newPrivateTask(t, 1e6, 1, []float32{1, 0})
+	for _, sign := range []float32{1, -1, 1} {
+		c.addProtectedUpdates(1, 1, Values{sign})
+		c.closeWindow()
+		c.runEpoch(nil)
+	}
+	if state := c.Pool.GetSeed(1).GetState().Aggregator; state.Backoff < 1.5 || state.NoiseEnergy < 32 {
+		t.Errorf("the state is %v, expected the backoff of two overshoots and the noise of three windows", state)
+	}
+}

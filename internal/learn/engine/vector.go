@@ -64,6 +64,7 @@ var vectorPolicies = map[string]vectorPolicy{
 	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
 	secondMoments:         {isInherited: true, foldVectors: mixVectors},
 	velocityVector:        {foldVectors: mixVectors},
+	rowEnergies:           {isInherited: true, foldVectors: mixVectors},
 	formerParentModel:     {foldVectors: keepSuccessorVector},
 	statisticsSum:         {foldVectors: keepSuccessorVector},
 }

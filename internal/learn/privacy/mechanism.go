@@ -5,7 +5,7 @@
 //  1. A client has at most one update in a window. Its gap is the number of windows since its last one, at most MaxGap.
 //     So in any n consecutive windows its gaps add up to at most n + MaxGap - 1 (Schedule, which the ledger enforces).
 //  2. An update adds an integer vector of norm at most MaxContributionNorm * sqrt(gap / MaxGap) to the exact sum
-//     of one group and one window (aggregator.Private). No other update affects that vector or that group.
+//     of one group and one window (aggregator.Private). Other updates affect that vector and that group only through earlier releases.
 //  3. Every such sum, even an empty one, is published at most once, with discrete Gaussian noise (Mechanism.AddNoise).
 //     The update therefore costs gap times the rho of one window, in zero-concentrated differential privacy.
 //  4. All else that clients see is a function of the noisy sums and of the grouping cohort (engine/private.go).

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 var sampleCount = flag.Int("privacy.samples", 200_000, "sample count of each test of the noise")
@@ -95,10 +96,41 @@ func TestEachReleaseHasNewNoise(t *testing.T) {
 }
 
 func TestEmptyWindowOfALargeGroupAddsNoNoise(t *testing.T) {
-	for mass, expected := range map[float64]float64{8: 0, 1000: stepSize} {
+	for mass, expected := range map[float64]float64{8: 0, 1000: deltaGain + velocityGain} {
 		step := Step{DeltaSum: []float32{1000}, Mass: mass, MeanMass: 1000, Model: []float32{0}, Velocity: []float32{0}}
 		if step.UpdateModel(); math.Abs(float64(step.Model[0])-expected) > 0.001 {
 			t.Errorf("mass %v moves the model by %v, expected %v", mass, step.Model[0], expected)
 		}
+	}
+}
+
+// trainQuadratic returns the mean squared distance from the optimum, which is zero. A client's delta is curvature times the way there.
+func trainQuadratic(step *Step, mass, curvature float64, windowCount int) float64 {
+	random := rand.New(rand.NewPCG(1, uint64(windowCount)))
+	for range windowCount {
+		step.Mass, step.MeanMass, step.DeltaSum = mass, mass, tensor.DrawNormal(random, len(step.Model), 1)
+		tensor.Axpy(float32(-mass*curvature), step.Model, step.DeltaSum)
+		step.UpdateModel()
+	}
+	return float64(tensor.Dot(step.Model, step.Model)) / float64(len(step.Model))
+}
+
+func newQuadraticStep() *Step {
+	return &Step{Model: slices.Repeat([]float32{1}, 1024), Velocity: make([]float32, 1024)}
+}
+
+func TestStepBacksOffIfClientsReachTheOptimum(t *testing.T) {
+	if distance := trainQuadratic(newQuadraticStep(), 1e4, 1, 30); !(distance < 0.01) {
+		t.Errorf("the squared distance went from 1 to %v", distance)
+	}
+}
+
+func TestStepAnnealsUntilTheGroupGrows(t *testing.T) {
+	step := newQuadraticStep()
+	if early, late := trainQuadratic(step, 128, 0.005, 60), trainQuadratic(step, 128, 0.005, 200); late > early/4 {
+		t.Errorf("the squared distance went from %v to %v, expected a quarter at most", early, late)
+	}
+	if step.MeanMass *= 10; step.updateAnnealing(0) != 1 {
+		t.Error("a group of ten times the mass does not take a full step")
 	}
 }

@@ -8,7 +8,12 @@ import (
 
 // A mass is a sum of update weights, in deviations of the noise. journal/privacy.md has the measurements behind these constants.
 const (
-	stepSize, momentum = 2.4, 0.8
+	// A full step is deltaGain times the mean delta, plus velocityGain times the velocity. The first term damps the second.
+	deltaGain, velocityGain, momentum = 4, 3.5, 0.87
+	// backoffRecovery is the decrease of Step.Backoff in a window.
+	backoffRecovery, maxBackoff = 0.05, 3
+	// Once a model has the noise of annealingWindowCount windows at maxNoiseShare, the step falls linearly over as many again, to minAnnealingFactor.
+	annealingWindowCount, minAnnealingFactor = 60, 0.125
 	// noiseMass is twice the deviation of an empty window's mass. A sum counts only as far as its mass exceeds it.
 	noiseMass = 10
 	// maxNoiseShare bounds the norm of the noise in a mean delta, relative to the clip norm. A small group divides its sum by more than its mass.
@@ -29,22 +34,30 @@ type Step struct {
 	// DeltaSum and Mass are the window's noisy sums, and MeanMass is the mean of Mass over the recent windows.
 	DeltaSum       []float32
 	Mass, MeanMass float64
-	// Model and Velocity are changed in place.
+	// UpdateModel changes Model, Velocity, Backoff and NoiseEnergy.
 	Model, Velocity []float32
+	// Backoff is the logarithm of the factor by which overshoots have reduced the step.
+	Backoff float64
+	// NoiseEnergy is the sum over all steps of (MeanMass * noise share / maxNoiseShare)^2. Over MeanMass^2 it is a
+	// count of windows, which falls when the group grows, since the earlier sums then count for little.
+	NoiseEnergy float64
 	// ParentModel and FormerParentModel are the parent's model after and before its own step, or nil.
 	ParentModel, FormerParentModel []float32
 }
 
 // UpdateModel takes a step with momentum. A group with a parent also copies that group's change, so its own noisy sums
 // have to supply only the difference between the two.
-func (s Step) UpdateModel() {
+func (s *Step) UpdateModel() {
 	meanMass, minDivisor := max(s.MeanMass, 0), math.Sqrt(float64(len(s.Model)))/maxNoiseShare
 	// A large group has empty windows too: by day, in an outage, and after its task has ended.
 	excessMass := max(min(s.Mass, meanMass)-noiseMass, 0)
 	confidence := excessMass * excessMass / (excessMass*excessMass + noiseMass*noiseMass)
+	sumFactor := confidence / max(s.Mass, meanMass, minDivisor)
+	stepFactor := s.updateBackoff(confidence) * s.updateAnnealing(sumFactor*minDivisor)
 	tensor.Scale(momentum, s.Velocity)
-	tensor.Axpy(float32(confidence/max(s.Mass, meanMass, minDivisor)), s.DeltaSum, s.Velocity)
-	tensor.Axpy(stepSize, s.Velocity, s.Model)
+	tensor.Axpy(float32(sumFactor), s.DeltaSum, s.Velocity)
+	tensor.Axpy(float32(stepFactor*velocityGain), s.Velocity, s.Model)
+	tensor.Axpy(float32(stepFactor*deltaGain*sumFactor), s.DeltaSum, s.Model)
 	if s.ParentModel == nil {
 		return
 	}
@@ -53,4 +66,21 @@ func (s Step) UpdateModel() {
 	for index, parent := range s.ParentModel {
 		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
 	}
+}
+
+// updateBackoff returns a factor that falls while the sums point against the velocity, as they do if the step is too large for the model.
+func (s *Step) updateBackoff(confidence float64) float64 {
+	var overshoot float64
+	if dot := float64(tensor.Dot(s.DeltaSum, s.Velocity)); dot < 0 {
+		overshoot = min(-dot/math.Sqrt(float64(tensor.Dot(s.DeltaSum, s.DeltaSum))*float64(tensor.Dot(s.Velocity, s.Velocity))), 1)
+	}
+	s.Backoff = min(max(s.Backoff+confidence*(overshoot-backoffRecovery), 0), maxBackoff)
+	return math.Exp(-s.Backoff)
+}
+
+// updateAnnealing returns a factor that falls as noise accumulates, so that a trained model averages more windows.
+func (s *Step) updateAnnealing(relativeNoise float64) float64 {
+	squaredMass := math.Pow(max(s.MeanMass, noiseMass), 2)
+	s.NoiseEnergy += squaredMass * relativeNoise * relativeNoise
+	return min(max(2-s.NoiseEnergy/squaredMass/annealingWindowCount, minAnnealingFactor), 1)
 }

@@ -58,3 +58,8 @@ func (c Credentials) IssueClientToken(clientID string) (string, error) {
 	}
 	return c.Signer.IssueToken(clientID, toolTokenLifetime)
 }
+
+// IssueCohortToken is IssueClientToken for a client in the grouping cohort. It requires a Signer.
+func (c Credentials) IssueCohortToken(clientID string) (string, error) {
+	return c.Signer.IssueCohortToken(clientID, toolTokenLifetime)
+}

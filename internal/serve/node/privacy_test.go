@@ -21,7 +21,7 @@ import (
 
 const testWindowSeconds = 6 * 3600
 
-var isFullPrivacyTest = flag.Bool("privacy.full", false, "run the canary audit with 1,000 clients and 120 windows, and the fault test with 100 rounds")
+var isFullPrivacyTest = flag.Bool("privacy.full", false, "run the fault test with 100 rounds")
 
 func encodePrivateTask(parameterCount int, options *api.PrivacyOptions) []byte {
 	return require.Value(client.EncodeTask(client.TaskSpec{
@@ -66,8 +66,8 @@ func (c *testCluster) replaceFromBackup(backup []byte) *testCluster {
 	return restored
 }
 
-// sumObserver inverts the step of a group without a parent, as any client can.
-type sumObserver struct{ model, change []float32 }
+// sumObserver inverts the step of a group without a parent and without a backoff, as any client can.
+type sumObserver struct{ model, velocity []float32 }
 
 func newSumObserver(parameterCount int) *sumObserver {
 	return &sumObserver{make([]float32, parameterCount), make([]float32, parameterCount)}
@@ -75,10 +75,11 @@ func newSumObserver(parameterCount int) *sumObserver {
 
 // recoverSum takes each release in turn, and returns a positive multiple of its noisy sum: about the mean delta, in a large group.
 func (o *sumObserver) recoverSum(model []float32) []float32 {
+	const deltaGain, velocityGain, momentum = 4, 3.5, 0.87
 	sum := make([]float32, len(model))
 	for index := range sum {
-		change := model[index] - o.model[index]
-		sum[index], o.change[index] = (change-0.8*o.change[index])/2.4, change
+		sum[index] = (model[index] - o.model[index] - velocityGain*momentum*o.velocity[index]) / (deltaGain + velocityGain)
+		o.velocity[index] = momentum*o.velocity[index] + sum[index]
 	}
 	o.model = model
 	return sum
@@ -258,7 +259,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			raceUploads(marker)
 			var backup bytes.Buffer
 			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-			observerAtBackup := &sumObserver{observer.model, slices.Clone(observer.change)}
+			observerAtBackup := &sumObserver{observer.model, slices.Clone(observer.velocity)}
 			c.closeWindows(1)
 			c.restartLeaderDuringEpoch()
 			expectRelease(observer, marker)

@@ -204,6 +204,9 @@ func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, t
 	for _, seed := range b.state.Pool.ListSeeds() {
 		sums[seed.ID] = engine.Sums{}
 	}
+	if err := epoch.LoadRowScales(ctx); err != nil {
+		return err
+	}
 	b.addDeltas(epoch, updates, sums)
 	for index, update := range updates {
 		epoch.AddSignature(func(seed uint64) engine.Sums { return sums[seed] }, index, b.pending[index].Signature)
