@@ -1,5 +1,8 @@
-// Command privacy measures the models of a private task after 30 days, in process. Every client has its own generated
-// text and trains in every window. Run it once for each -method and compare the losses; docs/privacy.md has the results.
+// Command privacy measures the models of a private task after 30 days, against the same task without privacy and with one
+// global model. Every client has its own generated text, and trains in every window through the Go client library.
+// docs/privacy.md has the results.
+//
+//	go build -o bin/acfl ./cmd/acfl && go run ./benchmarks/privacy -acfl bin/acfl -results DIRECTORY -seed 1
 package main
 
 import (
@@ -7,15 +10,10 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"slices"
+	"strings"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/engine"
-	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/tools/simulate"
-	"github.com/acfl/acfl/internal/tools/simulate/inprocess"
 )
 
 const (
@@ -24,28 +22,45 @@ const (
 	scoredClientCount           = 500
 )
 
+// methodGlobal is private with one group, and methodPlain has no privacy.
+const methodPrivate, methodGlobal, methodPlain = "private", "global", "plain"
+
+var allMethods = []string{methodPrivate, methodGlobal, methodPlain}
+
 var (
-	method        = flag.String("method", "private", "private; global, which is private with one group; or plain, which has no privacy")
-	epsilon       = flag.Float64("epsilon", 3.3, "the task's privacy.epsilon")
-	largeCount    = flag.Int("clients", 20_000, "client count of a large community; a small one has a tenth")
-	windowCount   = flag.Int("windows", 120, "window count")
-	participation = flag.Float64("participation", 1, "probability that a client uploads in a window")
-	cohortStride  = flag.Int("cohort-stride", 50, "one client in this many is in the grouping cohort")
-	seed          = flag.Uint64("seed", 1, "seed of the workload")
+	methods            = flag.String("methods", strings.Join(allMethods, ","), "comma-separated methods to run")
+	resultDirectory    = flag.String("results", ".", "directory for the result of each method and seed")
+	executable         = flag.String("acfl", "acfl", "the acfl binary")
+	nodeCount          = flag.Int("nodes", 3, "count of node processes; 0 runs the engine in this process instead")
+	epsilon            = flag.Float64("epsilon", 3.3, "the task's privacy.epsilon")
+	largeCount         = flag.Int("clients", 20_000, "client count of a large community; a small one has a tenth")
+	windowCount        = flag.Int("windows", 120, "window count")
+	plainParticipation = flag.Float64("plain-participation", 0.04, "probability that a client uploads in a window without privacy")
+	cohortStride       = flag.Int("cohort-stride", 50, "one client in this many is in the grouping cohort")
+	seed               = flag.Uint64("seed", 1, "seed of the workload")
 )
 
 func main() {
 	flag.Parse()
-	if err := runBenchmark(context.Background()); err != nil {
+	for method := range strings.FieldsFuncSeq(*methods, func(r rune) bool { return r == ',' }) {
+		if err := runMethod(context.Background(), method); err != nil {
+			log.Fatalf("method %s: %v", method, err)
+		}
+	}
+	if err := printComparison(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runBenchmark(ctx context.Context) error {
-	if !slices.Contains([]string{"private", "global", "plain"}, *method) {
-		return fmt.Errorf("-method is %q, expected private, global or plain", *method)
+func runMethod(ctx context.Context, method string) error {
+	if !slices.Contains(allMethods, method) {
+		return fmt.Errorf("expected one of %q", allMethods)
 	}
-	w, communities, err := generateWorkload(rand.New(rand.NewPCG(*seed, 0)))
+	participation := 1.0
+	if method == methodPlain {
+		participation = *plainParticipation
+	}
+	w, communities, err := generateWorkload(participation)
 	if err != nil {
 		return err
 	}
@@ -53,52 +68,10 @@ func runBenchmark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := inprocess.Options{Config: grouping.DefaultConfig(), InitialParameters: w.InitialParameters, Layout: engine.GetLayout(population.Task), Seed: *seed}
-	if *method != "plain" {
-		options.Privacy = privacy.NewMechanism(api.PrivacyOptions{Epsilon: *epsilon, WindowSeconds: windowSeconds, ClipNorm: selectClipNorm(w)})
-		options.IsCohortMember = func(client int) bool { return client%*cohortStride == 0 }
+	population.OmitsUploadLosses = true
+	e := experiment{method: method, population: population, communities: communities}
+	if *nodeCount == 0 {
+		return e.runInProcess(ctx)
 	}
-	if *method == "global" {
-		options.Config.InitialSeeds, options.AssignGroup = 1, func(simulate.CheckIn) int { return 0 }
-	}
-	backend := inprocess.New(options)
-	if err := printLosses(ctx, population, backend, communities, 0); err != nil {
-		return err
-	}
-	run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{EpochSeconds: epochSeconds, UncheckedShare: 1, OnEpoch: func(progress simulate.Progress) error {
-		if int(progress.AtSeconds)%reportSeconds != 0 {
-			return nil
-		}
-		return printLosses(ctx, population, backend, communities, progress.AtSeconds)
-	}})
-	if err != nil {
-		return err
-	}
-	fmt.Printf("%d updates acknowledged, %d applied, %d groups\n", run.AcknowledgedCount, run.AppliedCount, run.LiveGroupCount)
-	return printLosses(ctx, population, backend, communities, w.ComputeDuration())
-}
-
-// printLosses prints each community's mean test loss under the models that its clients are served, and then under that of the large language.
-func printLosses(ctx context.Context, population *simulate.Population, backend simulate.Backend, communities []community, atSeconds float64) error {
-	fmt.Printf("day %4.1f", atSeconds/(24*3600))
-	var languageModel []float32
-	for _, c := range communities {
-		var servedLoss, languageLoss float64
-		clients := c.clients[:min(len(c.clients), scoredClientCount)]
-		for _, client := range clients {
-			assignment, err := backend.CheckIn(ctx, population.NewCheckIn(client, atSeconds))
-			if err != nil {
-				return err
-			}
-			if languageModel == nil {
-				languageModel = assignment.Parameters
-			}
-			test := population.Workload.Clients[client].Phases[0].Test
-			servedLoss, languageLoss = servedLoss+test.ComputeLoss(assignment.Parameters), languageLoss+test.ComputeLoss(languageModel)
-		}
-		fmt.Printf("  %s %.4f (%.4f)", c.name, servedLoss/float64(len(clients)), languageLoss/float64(len(clients)))
-	}
-	groups, err := backend.ListGroups(ctx)
-	fmt.Printf("  %d groups\n", len(groups.Groups))
-	return err
+	return e.runOnCluster(ctx)
 }

@@ -49,6 +49,9 @@ type ClusterOptions struct {
 	Predecessor string
 	// RetryLog, if set, gets the cause of a failed attempt, at most once in each retryLogInterval.
 	RetryLog io.Writer
+	// Privacy, if set, makes the task differentially private. IsCohortMember, if set, requires Credentials.Signer.
+	Privacy        *api.PrivacyOptions
+	IsCohortMember func(client int) bool
 }
 
 // ConnectCluster creates w's task in a cluster, which must have no task or the same one.
@@ -65,13 +68,13 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 		return nil, err
 	}
 	// The first call has the default timeout, so that a wrong endpoint is reported sooner.
-	startVersion, err := createTask(ctx, admin, w, options.Predecessor)
+	startVersion, err := createTask(ctx, admin, w, options)
 	admin.Close()
 	if err != nil {
 		return nil, fmt.Errorf("create task: %w", err)
 	}
 	b := &ClusterBackend{workload: w, flushes: []flush{{version: startVersion}}}
-	clientOptions.RetryTimeout, clientOptions.Token = outageTimeout, newTokenFunc(options.Credentials, w.Clients[0].ID)
+	clientOptions.RetryTimeout, clientOptions.Token = outageTimeout, newTokenFunc(options.Credentials.IssueClientToken, w.Clients[0].ID)
 	if b.cluster, err = client.Connect(ctx, clientOptions); err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
@@ -79,8 +82,12 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 		b.cluster.Close()
 		return nil, err
 	}
-	for _, c := range w.Clients {
-		handle, err := b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(options.Credentials, c.ID)})
+	for index, c := range w.Clients {
+		issueToken := options.Credentials.IssueClientToken
+		if options.IsCohortMember != nil && options.IsCohortMember(index) {
+			issueToken = options.Credentials.IssueCohortToken
+		}
+		handle, err := b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID)})
 		if err != nil {
 			b.Close()
 			return nil, err
@@ -91,15 +98,15 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 }
 
 // createTask returns a version that includes every update from before the replay.
-func createTask(ctx context.Context, admin *client.Admin, w *workload.Workload, predecessor string) (version uint64, err error) {
-	body, err := encodeTask(w)
+func createTask(ctx context.Context, admin *client.Admin, w *workload.Workload, options ClusterOptions) (version uint64, err error) {
+	body, err := encodeTask(w, options.Privacy)
 	if err != nil {
 		return 0, err
 	}
-	if predecessor == "" {
+	if options.Predecessor == "" {
 		_, err = admin.CreateTask(ctx, body)
 	} else {
-		_, err = admin.CreateSuccessor(ctx, body, predecessor)
+		_, err = admin.CreateSuccessor(ctx, body, options.Predecessor)
 	}
 	if err != nil {
 		return 0, err
@@ -108,8 +115,8 @@ func createTask(ctx context.Context, admin *client.Admin, w *workload.Workload, 
 	return reply.Version, err
 }
 
-func newTokenFunc(credentials auth.Credentials, clientID string) client.TokenFunc {
-	getToken := sync.OnceValues(func() (string, error) { return credentials.IssueClientToken(clientID) })
+func newTokenFunc(issueToken func(clientID string) (string, error), clientID string) client.TokenFunc {
+	getToken := sync.OnceValues(func() (string, error) { return issueToken(clientID) })
 	return func(context.Context) (string, error) { return getToken() }
 }
 
@@ -180,4 +187,9 @@ func (b *ClusterBackend) ListEvents(ctx context.Context) ([]api.Event, error) {
 		events[i].TaskTimeSeconds = b.flushes[min(index, len(b.flushes)-1)].atSeconds
 	}
 	return events, err
+}
+
+// GetStatus returns the status of one node.
+func (b *ClusterBackend) GetStatus(ctx context.Context) (api.Status, error) {
+	return b.admin.GetStatus(ctx)
 }
