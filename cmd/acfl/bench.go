@@ -87,6 +87,7 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&config.Connections), "connections", string(bench.ConnectionsPooled),
 		"pooled; new (a connection and a full TLS handshake for each check-in); or resumed (new, with TLS resumption)")
 	flags.BoolVar(&config.IsNodeChoiceRandom, "random-nodes", false, "send each check-in to a random node that accepts connections, and obey every Retry-After")
+	flags.Uint64Var(&config.PrivacyWindowSeconds, "privacy-window-s", 0, "make the task differentially private, with a window of this many `seconds`")
 	flags.BoolVar(&config.IsUnchecked, "unchecked", false, "clients take no part in the release check")
 	flags.BoolVar(&config.KeepsBases, "keep-bases", false, "a returning client downloads a packed model as the difference from its last one, as a phone does")
 	flags.IntVar(&config.MaxInFlight, "max-in-flight", 0, "check-ins in flight in one shard, beyond which arrivals are dropped (default: 4096, or 1 GiB of bodies)")

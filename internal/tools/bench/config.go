@@ -54,6 +54,8 @@ type Config struct {
 	IsNodeChoiceRandom bool `json:"random_nodes"`
 	// IsUnchecked keeps the clients out of the release check.
 	IsUnchecked bool `json:"unchecked"`
+	// PrivacyWindowSeconds, unless it is 0, makes the task differentially private. The clients then take turns, since each has one update in a window.
+	PrivacyWindowSeconds uint64 `json:"privacy_window_s,omitempty"`
 	// KeepsBases lets each client download a packed model as the difference from its last one, instead of whole.
 	KeepsBases bool `json:"keep_bases"`
 
@@ -91,6 +93,9 @@ func (c Config) Validate() error {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("%s %d is outside [%d, %d]", field.name, field.value, field.minimum, field.maximum)
 		}
+	}
+	if minCount := 2 * c.Rate * float64(c.PrivacyWindowSeconds); float64(c.ClientCount) < minCount {
+		return fmt.Errorf("client count %d is below the %.0f check-ins of two privacy windows", c.ClientCount, minCount)
 	}
 	if !slices.Contains([]ConnectionMode{ConnectionsPooled, ConnectionsNew, ConnectionsResumed}, c.Connections) {
 		return fmt.Errorf("unknown connection mode %q: expected pooled, new or resumed", c.Connections)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,12 +67,20 @@ func (s *shard) reserveClient() (index int, found bool) {
 		return 0, false
 	}
 	for range maxDrawCount {
-		if index = drawClient(len(s.clients)); s.clients[index].isBusy.CompareAndSwap(false, true) {
+		if index = s.selectClient(); s.clients[index].isBusy.CompareAndSwap(false, true) {
 			s.inFlightCount.Add(1)
 			return index, true
 		}
 	}
 	return 0, false
+}
+
+func (s *shard) selectClient() int {
+	if s.Config.PrivacyWindowSeconds == 0 {
+		return drawClient(len(s.clients))
+	}
+	s.lastClient = (s.lastClient + 1) % len(s.clients)
+	return s.lastClient
 }
 
 // abandonKey holds the context.CancelFunc of a check-in that has no model yet.
@@ -152,7 +161,12 @@ func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
 }
 
 func (s *shard) newClient(id string) (*client.Client, error) {
-	token, err := s.Credentials.IssueClientToken(id)
+	issueToken := s.Credentials.IssueClientToken
+	// A tenth of the clients are in the grouping cohort.
+	if s.Config.PrivacyWindowSeconds > 0 && s.Credentials.Signer != nil && strings.HasSuffix(id, "0") {
+		issueToken = s.Credentials.IssueCohortToken
+	}
+	token, err := issueToken(id)
 	if err != nil {
 		return nil, err
 	}

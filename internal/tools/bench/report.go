@@ -113,6 +113,8 @@ func (r *Report) checkTotals() string {
 		return "no update was acknowledged"
 	case r.AcknowledgedCount != r.AppliedCount:
 		return fmt.Sprintf("%d updates were acknowledged, but %d were applied", r.AcknowledgedCount, r.AppliedCount)
+	case m.Config.PrivacyWindowSeconds > 0: // Its receipts have no index.
+		return ""
 	}
 	var expected uint64
 	for index := m.AppliedBefore + 1; index <= m.AppliedAfter; index++ {

@@ -82,10 +82,15 @@ func (w *workload) encodeTask() ([]byte, error) {
 	const initialMultiple = 4
 	values := w.drawDelta(rand.New(rand.NewPCG(0, 0)))
 	tensor.Scale(initialMultiple, values)
+	var privacy *api.PrivacyOptions
+	if w.config.PrivacyWindowSeconds > 0 {
+		// The work does not depend on epsilon. With the largest one, the models change even in short windows.
+		privacy = &api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6, WindowSeconds: w.config.PrivacyWindowSeconds}
+	}
 	return client.EncodeTask(client.TaskSpec{
 		Parameters: w.splitParameters(values),
 		Shapes:     w.shapes,
-		Options:    api.TaskOptions{SignatureSize: w.config.SignatureSize, ClientConfig: json.RawMessage(`{"purpose":"acfl bench"}`)},
+		Options:    api.TaskOptions{SignatureSize: w.config.SignatureSize, ClientConfig: json.RawMessage(`{"purpose":"acfl bench"}`), Privacy: privacy},
 	})
 }
 

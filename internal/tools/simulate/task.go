@@ -41,5 +41,6 @@ func parseTask(w *workload.Workload) (*task.Task, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode task: %w", err)
 	}
-	return task.Parse(body)
+	created, _, err := task.ParseNew(body)
+	return created, err
 }

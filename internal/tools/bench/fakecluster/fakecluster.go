@@ -47,7 +47,9 @@ func New() *Cluster {
 	c.addRoute("GET /readyz", func(*http.Request, []byte, http.Header) (any, error) { return "ready", nil })
 	c.addRoute("PUT /v1/task", c.createTask)
 	c.addRoute("GET /v1/task", c.getTask)
-	c.addRoute("GET /v1/task/reference", func(*http.Request, []byte, http.Header) (any, error) { return c.task.EncodeReference(api.ReferenceCompact), nil })
+	c.addRoute("GET /v1/task/reference", func(*http.Request, []byte, http.Header) (any, error) {
+		return c.task.EncodeReference(api.ReferenceCompact), nil
+	})
 	c.addRoute("GET /v1/task/frozen", func(*http.Request, []byte, http.Header) (any, error) {
 		parts, err := c.task.AddFrozenTensors(nil)
 		return bytes.Join(parts, nil), err
