@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
@@ -24,6 +26,12 @@ const (
 	// concurrentChunkCount lets the transfers of one chunk overlap the arithmetic of another.
 	concurrentChunkCount = 3
 )
+
+// orderReleasesFirst lets the many blobs of a release overlap the partial sums of the other seeds.
+func (e *sealedEpoch) orderReleasesFirst(seeds []uint64) []uint64 {
+	isUnreleased := func(seed uint64) bool { return !e.plan.IsReleasePlanned(seed) }
+	return append(slices.DeleteFunc(slices.Clone(seeds), isUnreleased), slices.DeleteFunc(slices.Clone(seeds), e.plan.IsReleasePlanned)...)
+}
 
 // splitIntoChunks groups seeds by their changed bytes.
 func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
@@ -44,13 +52,19 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 	if err != nil {
 		return nil, err
 	}
-	chunks := sealed.splitIntoChunks(request.Seeds)
+	chunks := sealed.splitIntoChunks(sealed.orderReleasesFirst(request.Seeds))
+	pacer, slots := newFetchPacer(sealed, r.NodeID, request.Seeds, r.computeLoadFactor()), make(chan struct{}, concurrentChunkCount)
 	replies := make([]*epochpb.AdvanceSeedsReply, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentChunkCount)
 	for index, seeds := range chunks {
+		slots <- struct{}{}
+		var fetchTimes map[uint64]time.Time
+		if _, remainingSeeds := sealed.findSteps(seeds, request.Voters); r.Transport.IsPacing() {
+			fetchTimes = pacer.scheduleFetches(remainingSeeds, time.Now())
+		}
 		group.Go(func() (err error) {
-			replies[index], err = r.advanceChunk(ctx, sealed, request, seeds)
+			defer func() { <-slots }()
+			replies[index], err = r.advanceChunk(ctx, sealed, request, seeds, fetchTimes)
 			return err
 		})
 	}
@@ -99,10 +113,10 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 	maps.Copy(e.steps, steps)
 }
 
-func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (*epochpb.AdvanceSeedsReply, error) {
+func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (*epochpb.AdvanceSeedsReply, error) {
 	steps, remainingSeeds := sealed.findSteps(seeds, request.Voters)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds)
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes)
 		if err != nil {
 			return nil, err
 		}
@@ -125,8 +139,8 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 	return reply, nil
 }
 
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (map[uint64]seedStep, error) {
-	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (map[uint64]seedStep, error) {
+	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds, fetchTimes)
 	if err != nil {
 		return nil, err
 	}
@@ -148,11 +162,12 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 }
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch.
-func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64) (seedSums, error) {
+func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64, fetchTimes map[uint64]time.Time) (seedSums, error) {
 	sums := seedSums{}
 	group, ctx := errgroup.WithContext(ctx)
 	for ingress, worker := range workers {
 		group.Go(func() error {
+			syncutil.Sleep(ctx, time.Until(fetchTimes[ingress]))
 			var reply epochpb.GetPartialSumsReply
 			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, Ingress: ingress, Seeds: seeds}
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
@@ -182,13 +197,10 @@ func (s *seedSum) addPartialSum(sealed *sealedEpoch, partial *epochpb.PartialSum
 			return fmt.Errorf("add the partial sum %q: %w", name, err)
 		}
 	}
-	for index, body := range partial.Payloads {
+	for index, data := range partial.Payloads {
 		updateIndex := int(index)
-		if !sealed.hasBody(updateIndex, body) {
-			return fmt.Errorf("the forwarded payload of update %d does not match its digest", updateIndex)
-		}
-		if err := sealed.visitUpdate(updateIndex, body, func(update *task.Update) { s.addDelta(sealed, updateIndex, update) }); err != nil {
-			return err
+		if err := sealed.visitUpdate(updateIndex, data, func(update *task.Update) { s.addDelta(sealed, updateIndex, update) }); err != nil {
+			return fmt.Errorf("add the forwarded update %d: %w", updateIndex, err)
 		}
 	}
 	return nil
@@ -201,6 +213,9 @@ func (e *sealedEpoch) advanceSeed(ctx context.Context, id uint64, sums engine.Su
 		return nil, err
 	}
 	if group, err = batch.ArchiveFormerModels(ctx, e.state, id, group); err != nil {
+		return nil, err
+	}
+	if err := batch.DeriveServedModel(ctx, e.state.Groups[id], group); err != nil {
 		return nil, err
 	}
 	var centroidDigest []byte

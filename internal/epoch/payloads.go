@@ -3,6 +3,7 @@ package epoch
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -19,9 +20,11 @@ func ComputeBodyDigest(body []byte) []byte {
 	return digest[:]
 }
 
-// updateReader visits the given updates of the sealed epoch, and returns those whose payload is missing or corrupt.
-// visit must not modify body.
-type updateReader func(updateIndexes []int, visit func(updateIndex int, body []byte) error) (missing, corrupt []int, err error)
+var errCorruptPayload = errors.New("the payload does not match its digest")
+
+// updateReader visits the payloads of the given updates of the sealed epoch. It returns the updates whose payload is missing,
+// and those for which visit returned errCorruptPayload. visit must not modify data.
+type updateReader func(updateIndexes []int, visit func(updateIndex int, data []byte) error) (missing, corrupt []int, err error)
 
 func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updateReader {
 	return func(updateIndexes []int, visit func(int, []byte) error) (missing, corrupt []int, err error) {
@@ -29,13 +32,12 @@ func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updat
 		for keyIndex, updateIndex := range updateIndexes {
 			keys[keyIndex] = catalog.GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
 		}
-		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, body []byte) error {
-			updateIndex := updateIndexes[keyIndex]
-			if !sealed.hasBody(updateIndex, body) {
-				corrupt = append(corrupt, updateIndex)
-				return nil
+		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, data []byte) error {
+			err := visit(updateIndexes[keyIndex], data)
+			if errors.Is(err, errCorruptPayload) {
+				corrupt, err = append(corrupt, updateIndexes[keyIndex]), nil
 			}
-			return visit(updateIndex, body)
+			return err
 		})
 		for _, keyIndex := range missingKeys {
 			missing = append(missing, updateIndexes[keyIndex])
@@ -44,20 +46,28 @@ func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updat
 	}
 }
 
-// hasBody reports whether body is the one that the ledger accepted at updateIndex.
-func (e *sealedEpoch) hasBody(updateIndex int, body []byte) bool {
-	return updateIndex < len(e.updates) && bytes.Equal(ComputeBodyDigest(body), e.view.SealedUpdates[updateIndex].BodyDigest)
+// visitBody returns errCorruptPayload unless the payload data holds the body that the ledger accepted at updateIndex.
+// visit must not retain body.
+func (e *sealedEpoch) visitBody(updateIndex int, data []byte, visit func(body []byte) error) error {
+	return visitDecompressed(data, func(body []byte) error {
+		if updateIndex >= len(e.updates) || !bytes.Equal(ComputeBodyDigest(body), e.view.SealedUpdates[updateIndex].BodyDigest) {
+			return errCorruptPayload
+		}
+		return visit(body)
+	})
 }
 
-// visitUpdate parses body for visit, which must not retain update.
-func (e *sealedEpoch) visitUpdate(updateIndex int, body []byte, visit func(update *task.Update)) error {
-	update, err := e.state.Task.ParseAcceptedUpdate(body)
-	if err != nil {
-		return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
-	}
-	visit(update)
-	bufferpool.PutFloats(update.Signature)
-	return nil
+// visitUpdate is visitBody for the parsed body.
+func (e *sealedEpoch) visitUpdate(updateIndex int, data []byte, visit func(update *task.Update)) error {
+	return e.visitBody(updateIndex, data, func(body []byte) error {
+		update, err := e.state.Task.ParseAcceptedUpdate(body)
+		if err != nil {
+			return fmt.Errorf("parse accepted update %d: %w", updateIndex, err)
+		}
+		visit(update)
+		bufferpool.PutFloats(update.Signature)
+		return nil
+	})
 }
 
 type unreadablePayloadsError struct{ missingCount, corruptCount int }

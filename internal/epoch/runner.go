@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -54,8 +55,9 @@ type Options struct {
 // Runner is a node's part in the epochs: worker and owner always, driver while it leads.
 type Runner struct {
 	Options
-	duration     prometheus.Histogram
-	failureCount prometheus.Counter
+	duration       prometheus.Histogram
+	failureCount   prometheus.Counter
+	payloadEncoder *zstd.Encoder
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -71,10 +73,11 @@ type Runner struct {
 func NewRunner(options Options) *Runner {
 	metrics := promauto.With(options.Registerer)
 	runner := &Runner{
-		Options:    options,
-		arithmetic: semaphore.NewWeighted(1),
-		stepping:   semaphore.NewWeighted(1),
-		planning:   semaphore.NewWeighted(1),
+		Options:        options,
+		payloadEncoder: newPayloadEncoder(),
+		arithmetic:     semaphore.NewWeighted(1),
+		stepping:       semaphore.NewWeighted(1),
+		planning:       semaphore.NewWeighted(1),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name:    "acfl_epoch_duration_seconds",
 			Help:    "Time from seal to publication of the epochs that this node led.",

@@ -63,6 +63,7 @@ type sliceSum struct {
 	samples []*epochpb.Sample
 	// freeModelBytes is what further model sums may take.
 	freeModelBytes int
+	payloadBytes   int
 	updateCounts   map[uint64]int // by group
 }
 
@@ -110,8 +111,8 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
 	})
 	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
-	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, body []byte) error {
-		return sum.addUpdate(sealed, updateIndex, body, isSampled[updateIndex])
+	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, data []byte) error {
+		return sum.addUpdate(sealed, updateIndex, data, isSampled[updateIndex])
 	})
 	if err == nil && !isDiscardAllowed {
 		err = checkPayloads(missing, corrupt)
@@ -137,20 +138,21 @@ func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
 	return isSampled
 }
 
-func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, body []byte, isSampled bool) error {
+func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, isSampled bool) error {
 	group, modelBytes := sealed.updates[updateIndex].Group, sealed.plan.CountDeltaSumBytes()
-	sum := s.seeds.getSum(group)
-	isFirstUpdate := !sum.holdsDeltas && len(sum.deferredUpdates) == 0
-	if isFirstUpdate && modelBytes <= min(s.freeModelBytes, s.updateCounts[group]*len(body)) {
-		sum.holdsDeltas = true
-		s.freeModelBytes -= modelBytes
-	}
-	return sealed.visitUpdate(updateIndex, body, func(update *task.Update) {
+	return sealed.visitUpdate(updateIndex, data, func(update *task.Update) {
+		s.payloadBytes += len(data)
+		sum := s.seeds.getSum(group)
+		isFirstUpdate := !sum.holdsDeltas && len(sum.deferredUpdates) == 0
+		if isFirstUpdate && modelBytes <= min(s.freeModelBytes, s.updateCounts[group]*len(data)) {
+			sum.holdsDeltas = true
+			s.freeModelBytes -= modelBytes
+		}
 		if sum.holdsDeltas {
 			sum.addDelta(sealed, updateIndex, update)
 		} else {
 			sum.deferredUpdates = append(sum.deferredUpdates, updateIndex)
-			sum.deferredBytes += len(body)
+			sum.deferredBytes += len(data)
 		}
 		sealed.plan.AddSignature(s.seeds.getVectors, updateIndex, update.Signature)
 		if isSampled {
@@ -164,12 +166,14 @@ func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader
 	total := &seedSum{tally: proto.CloneOf(s.tally), vectors: maps.Clone(s.vectors)}
 	partial := &epochpb.PartialSum{Tally: total.tally, Vectors: map[string][]byte{}, Payloads: map[uint32][]byte{}}
 	if len(s.deferredUpdates) > 0 {
-		missing, corrupt, err := readUpdates(s.deferredUpdates, func(updateIndex int, body []byte) error {
+		missing, corrupt, err := readUpdates(s.deferredUpdates, func(updateIndex int, data []byte) error {
 			if s.deferredBytes < sealed.plan.CountDeltaSumBytes() {
-				partial.Payloads[uint32(updateIndex)] = body
-				return nil
+				return sealed.visitBody(updateIndex, data, func([]byte) error {
+					partial.Payloads[uint32(updateIndex)] = data
+					return nil
+				})
 			}
-			return sealed.visitUpdate(updateIndex, body, func(update *task.Update) { total.addDelta(sealed, updateIndex, update) })
+			return sealed.visitUpdate(updateIndex, data, func(update *task.Update) { total.addDelta(sealed, updateIndex, update) })
 		})
 		if err := cmp.Or(err, checkPayloads(missing, corrupt)); err != nil {
 			return nil, err

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	heavyBytesPerSecond = 32 << 20
+	heavyBytesPerSecond = 20 << 20
 	loadTimeConstant    = 500 * time.Millisecond
 )
 

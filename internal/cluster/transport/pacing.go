@@ -73,6 +73,13 @@ func (t *Transport) BeginBackgroundPeriod(slowdown float64) {
 	current.startTime, current.byteCount = time.Now(), 0
 }
 
+// IsPacing reports whether this node has recently made a Bulk call, so that Background transfers must leave it room.
+func (t *Transport) IsPacing() bool {
+	t.pacer.mutex.Lock()
+	defer t.pacer.mutex.Unlock()
+	return time.Since(t.pacer.lastForegroundTime) < foregroundTimeout
+}
+
 func (p *pacer) recordForegroundCall() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -33,3 +33,6 @@ func (e *Epoch) planReleases() {
 		}
 	}
 }
+
+// IsReleasePlanned reports whether the epoch may release the group id.
+func (e *Epoch) IsReleasePlanned(id uint64) bool { return e.isReleasePlanned[id] }

@@ -40,7 +40,7 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if request.Sequence <= verdict.Client.Sequence {
 		return c.buildReply(verdict, request)
 	}
-	needsEvaluation, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
+	traits, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
 	if refusal != nil || verdict.Decision != ledger.Accepted {
 		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted, and a window may have ended.
 		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
@@ -59,11 +59,16 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 			return api.Receipt{}, err
 		}
 	}
-	if verdict, err = c.commitUpload(ctx, request, update, observation); err != nil {
+	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
+	payload := request.Body
+	if traits.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
+		payload = c.Epochs.CompressBody(payload)
+	}
+	if verdict, err = c.commitUpload(ctx, request.Sequence, payload, update, observation); err != nil {
 		return api.Receipt{}, err
 	}
 	receipt, err := c.buildReply(verdict, request)
-	receipt.IsEvaluationRequested = needsEvaluation
+	receipt.IsEvaluationRequested = traits.needsEvaluation
 	return receipt, err
 }
 
@@ -85,38 +90,41 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 	return classifyUpload(view, client, update, sequence), err
 }
 
+// uploadTraits is what evaluateUpload finds apart from the ledger's record.
+type uploadTraits struct{ needsEvaluation, isPacked bool }
+
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
-func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (needsEvaluation bool, _ error) {
+func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (uploadTraits, error) {
 	signedTicket, locale, _ := strings.Cut(request.Ticket, ticketLocaleSeparator)
 	base, err := c.TicketKeys.Verify(signedTicket, state.Task.ID, request.ClientID)
 	if err == nil {
 		update.Locale, err = normalizeLocale(locale)
 	}
 	if err != nil {
-		return false, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
+		return uploadTraits{}, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}
 	if err := c.checkTicketAge(base.IssueTimeUnixSeconds); err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	if request.ExampleCount == 0 {
-		return false, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
+		return uploadTraits{}, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
 	}
 	parsed, err := state.Task.ParseUpdate(request.Body)
 	if err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
 	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	if err := c.checkNotEnded(state); err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	if err := checkPrivateBase(state, base); err != nil {
-		return false, err
+		return uploadTraits{}, err
 	}
 	update.CohortMember = state.Privacy != nil && request.IsCohortMember
 	sketch := state.Task.SketchUpdate(parsed)
@@ -134,7 +142,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
-	return state.NeedsEvaluation(&evaluated), nil
+	return uploadTraits{state.NeedsEvaluation(&evaluated), parsed.IsPacked}, nil
 }
 
 func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
@@ -144,17 +152,17 @@ func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
 	return nil
 }
 
-// commitUpload replicates the body and proposes Accept, with a new attempt each time that the ledger fences one.
-func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadRequest, update *ledgerpb.Update, observation *ledgerpb.Observation) (ledger.Verdict, error) {
+// commitUpload replicates the payload and proposes Accept, with a new attempt each time that the ledger fences one.
+func (c *Coordinator) commitUpload(ctx context.Context, sequence uint64, payload []byte, update *ledgerpb.Update, observation *ledgerpb.Observation) (ledger.Verdict, error) {
 	for {
 		view := c.Ledger.GetView()
 		update.Attempt, update.Stamp = c.attempts.generateAttemptID(), view.GetOpenEpoch()
-		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), request.Body, view.Control.Voters); err != nil {
+		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), payload, view.Control.Voters); err != nil {
 			c.Capacity.ChargeFailedUpload()
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{
-			Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Observation: observation, Window: view.GetOpenWindow(),
+			Update: update, Sequence: sequence, Generation: view.Control.Generation, Observation: observation, Window: view.GetOpenWindow(),
 		})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err

@@ -37,9 +37,9 @@ const (
 // A repair is one call of Ensure.
 type repair struct {
 	*Store
-	stamp        uint64
-	voters       []uint64
-	goal         Goal
+	stamp     uint64
+	voters    []uint64
+	goal      Goal
 	localKeys []segment.Key
 	inventory inventory
 }

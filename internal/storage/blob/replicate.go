@@ -51,38 +51,44 @@ func decodeStoreRequest(request []byte) (records []segment.Record, err error) {
 		}
 		end := itemHeaderBytes + int(binary.LittleEndian.Uint32(request[40:]))
 		record := segment.Record{Stamp: binary.LittleEndian.Uint64(request), Key: segment.Key(request[8:]), Body: request[itemHeaderBytes:end]}
-		if ComputeDigest(record.Body) != Digest(record.Key) {
-			return nil, fmt.Errorf("received blob does not match its digest %s", Digest(record.Key))
-		}
 		records, request = append(records, record), request[end:]
 	}
 	return records, nil
 }
 
-// handleStore writes a blob again even if it is present, which is what makes its raised stamp durable.
-func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
-	defer bufferpool.Put(request)
-	records, err := decodeStoreRequest(request)
-	if err != nil {
-		return nil, err
+// newStoreHandler returns a handler that writes a blob again even if it is present, which is what makes its raised stamp durable.
+// buildBlob returns the blob of an item, in memory of its own.
+func (s *Store) newStoreHandler(buildBlob func(ctx context.Context, item []byte) ([]byte, error)) transport.Handler {
+	return func(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+		defer bufferpool.Put(request)
+		records, err := decodeStoreRequest(request)
+		if err != nil {
+			return nil, err
+		}
+		for index := range records {
+			record := &records[index]
+			if record.Body, err = buildBlob(ctx, record.Body); err != nil {
+				return nil, err
+			}
+			if ComputeDigest(record.Body) != Digest(record.Key) {
+				return nil, fmt.Errorf("received blob does not match its digest %s", Digest(record.Key))
+			}
+			s.cache.Add(Digest(record.Key), record.Body)
+		}
+		return nil, s.records.Put(ctx, records...)
 	}
-	for _, record := range records {
-		s.cache.Add(Digest(record.Key), bytes.Clone(record.Body))
-	}
-	return nil, s.records.Put(ctx, records...)
 }
 
-func (t *transfer) encodeCopies(stamp uint64, blobs map[Digest][]byte) {
-	requests := encodeStoreRequests(stamp, blobs)
-	t.sendToPeer = func(ctx context.Context, voter uint64) error {
-		calls, ctx := errgroup.WithContext(ctx)
-		calls.SetLimit(maxConcurrentRequests)
-		for _, parts := range requests {
-			calls.Go(func() error {
-				_, err := t.store.transport.Call(ctx, voter, storeMethod, parts...)
-				return err
-			})
-		}
-		return calls.Wait()
+func copyItem(_ context.Context, item []byte) ([]byte, error) { return bytes.Clone(item), nil }
+
+func (s *Store) sendItems(ctx context.Context, voter uint64, method transport.Method, stamp uint64, items map[Digest][]byte) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentRequests)
+	for _, parts := range encodeStoreRequests(stamp, items) {
+		calls.Go(func() error {
+			_, err := s.transport.Call(ctx, voter, method, parts...)
+			return err
+		})
 	}
+	return calls.Wait()
 }

@@ -119,7 +119,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.writer = quorum.NewWriter(s.ctx.Done(), s.storageNodes, func() time.Duration { return hedgeDelay })
-	options.Transport.Handle(storeMethod, s.handleStore)
+	options.Transport.Handle(storeMethod, s.newStoreHandler(copyItem))
 	options.Transport.Handle(fetchMethod, adaptFetchHandler(s.handleFetch))
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)
 	options.Transport.Handle(fetchFragmentsMethod, adaptFetchHandler(s.handleFetchFragments))
@@ -216,11 +216,16 @@ func adaptFetchHandler(fetch func(Digest) ([]byte, error)) transport.Handler {
 	}
 }
 
-func (s *Store) handleFetch(d Digest) ([]byte, error) {
+// GetLocal is Get for a blob of which this node has a copy.
+func (s *Store) GetLocal(d Digest) ([]byte, error) {
 	if data, exists := s.cache.Get(d); exists {
 		return data, nil
 	}
-	data, err := s.records.Get(segment.Key(d))
+	return s.records.Get(segment.Key(d))
+}
+
+func (s *Store) handleFetch(d Digest) ([]byte, error) {
+	data, err := s.GetLocal(d)
 	if errors.Is(err, segment.ErrNotFound) {
 		return nil, nil
 	}

@@ -53,6 +53,12 @@ type transfer struct {
 // Write sends blobs, whose keys are their digests, to every voter. It returns once they survive the loss of any minority,
 // with a stamp of at least stamp. The store keeps blobs, which the caller must not modify afterwards.
 func (s *Store) Write(ctx context.Context, stamp uint64, blobs map[Digest][]byte, voters []uint64, placement Placement) error {
+	return s.WriteDerived(ctx, stamp, blobs, nil, voters, placement)
+}
+
+// WriteDerived is Write. derivations describes how to compute some blobs from others, which a voter does instead of receiving its copy.
+// It verifies the digest of the result, and receives the copy if that or the computation fails.
+func (s *Store) WriteDerived(ctx context.Context, stamp uint64, blobs, derivations map[Digest][]byte, voters []uint64, placement Placement) error {
 	request := quorum.Request{Voters: voters, MaxDataShardCount: erasure.MaxDataShards, Fanout: quorum.FanoutAll}
 	if placement == PlacementCopies {
 		request.MaxDataShardCount = 1
@@ -71,7 +77,7 @@ func (s *Store) Write(ctx context.Context, stamp uint64, blobs map[Digest][]byte
 			t.wholeRecords = records
 		}
 		if round.DataShardCount == 1 {
-			t.encodeCopies(stamp, blobs)
+			t.encodeCopies(stamp, blobs, derivations)
 		} else if err := t.encodeFragments(stamp, blobs); err != nil {
 			return nil, err
 		}

@@ -11,6 +11,8 @@ import (
 type Batch struct {
 	blobs      map[blob.Digest][]byte
 	placements map[blob.Digest]blob.Placement
+	// derivations is the argument of blob.Store.WriteDerived.
+	derivations map[blob.Digest][]byte
 	// vectorDigests lets the names and groups that share a slice share the cost of encoding and hashing it.
 	vectorDigests map[sliceIdentity][]byte
 }

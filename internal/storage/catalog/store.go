@@ -192,7 +192,7 @@ func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, vot
 	transfers.SetLimit(parallelReplicationCount)
 	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementLocalCopy, blob.PlacementFragments} {
 		for _, part := range batch.split(placement, maxReplicationBytes) {
-			transfers.Go(func() error { return s.blobs.Write(ctx, version, part, voters, placement) })
+			transfers.Go(func() error { return s.blobs.WriteDerived(ctx, version, part, batch.derivations, voters, placement) })
 		}
 	}
 	if err := transfers.Wait(); err != nil {

@@ -1,0 +1,32 @@
+package epoch
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOwnerRequestsPartialSumsInTurnAtABoundedRate(t *testing.T) {
+	slice := sumTestSlice(t, 0, 10_000)
+	// Updates 0 and 3 belong to group 1, and updates 1 and 4 to group 2.
+	slice.sealed.slices = map[uint64][]int{1: {0, 1}, 2: {2, 5}, 3: {3}, 4: {4}}
+	slice.sealed.sums = map[uint64]*sliceSum{2: {payloadBytes: 2 * minFetchBytesPerSecond / 1024}}
+	const slowdown = 2
+	pacer, start := newFetchPacer(slice.sealed, 2, []uint64{1, 2}, slowdown), time.Unix(1, 0)
+	for _, chunk := range []struct {
+		seed uint64
+		now  time.Time
+		// precedingCounts has, for each ingress, the number of payloads that are requested before its own, from now on.
+		precedingCounts map[uint64]time.Duration
+	}{
+		{1, start, map[uint64]time.Duration{3: 0, 4: 1, 1: 1}},
+		{2, start, map[uint64]time.Duration{3: 2, 4: 2, 1: 3}},
+		{1, start.Add(time.Minute), map[uint64]time.Duration{3: 0, 4: 1, 1: 1}},
+	} {
+		fetchTimes := pacer.scheduleFetches([]uint64{chunk.seed}, chunk.now)
+		for ingress, precedingCount := range chunk.precedingCounts {
+			if delay, expected := fetchTimes[ingress].Sub(chunk.now), precedingCount*slowdown*time.Second/1024; (delay - expected).Abs() > time.Microsecond {
+				t.Errorf("seed %d is requested from node %d after %v, expected %v", chunk.seed, ingress, delay, expected)
+			}
+		}
+	}
+}
