@@ -88,7 +88,7 @@ func (e *Epoch) stepPrivateModel(ctx context.Context, seed *grouping.Seed, group
 }
 
 func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
-	parent := e.previous.findParent(seed.ID)
+	parent := e.previous.findRelative(seed.ID, privacy.CanBeParent)
 	if seed.GetState().Aggregator.CloseWindow(parent); parent != 0 {
 		group.Vectors[formerParentModel] = e.previous.Groups[parent].Vectors[ServedModel]
 	}
@@ -98,14 +98,16 @@ func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
 	}
 }
 
-// findParent returns the nearest group that is several times as large as the group id, if it is nearer than the origin, and otherwise 0.
-func (s *State) findParent(id uint64) uint64 {
+// findRelative returns the nearest other group whose mass is eligible for that of the group id, if it is nearer than the origin, and otherwise 0.
+func (s *State) findRelative(id uint64, isEligible func(relativeMass, mass float64) bool) uint64 {
 	centroid, mass := s.Pool.GetSeed(id).GetCentroid(), s.Pool.GetSeed(id).GetState().Aggregator.MeanMass
-	parent := s.Pool.FindNearestGroup(centroid, func(seed *grouping.Seed) bool { return privacy.CanBeParent(seed.GetState().Aggregator.MeanMass, mass) })
-	if parent == nil || tensor.SquaredDistance(centroid, parent.GetCentroid()) >= tensor.Dot(centroid, centroid) {
+	relative := s.Pool.FindNearestGroup(centroid, func(seed *grouping.Seed) bool {
+		return seed.ID != id && isEligible(seed.GetState().Aggregator.MeanMass, mass)
+	})
+	if relative == nil || tensor.SquaredDistance(centroid, relative.GetCentroid()) >= tensor.Dot(centroid, centroid) {
 		return 0
 	}
-	return parent.ID
+	return relative.ID
 }
 
 // releaseWindow makes the next candidate from the noisy sum of the closed window. It steps from the served model, which
@@ -119,6 +121,8 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	}
 	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
 		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Vectors[ServedModel]), reader.readVector(group.Vectors[formerParentModel])
+	} else if peer := e.previous.Groups[e.previous.findRelative(seed.ID, privacy.CanBePeer)]; peer != nil {
+		step.PeerModel = reader.readVector(peer.Vectors[ServedModel])
 	}
 	closedSum, releasedSum := reader.readVector(group.Vectors[aggregator.ClosedSum]), reader.readVector(group.Vectors[ReleasedSum])
 	energies := reader.readVector(group.Vectors[rowEnergies], make(Values, e.previous.Layout.Geometry.CountRows()))

@@ -155,3 +155,22 @@ func TestPrivateStepKeepsItsStateBetweenReleases(t *testing.T) {
 		t.Errorf("the state is %v, expected the backoff of two overshoots and the noise of three windows", state)
 	}
 }
+
+func TestPrivateGroupApproachesOnlyARelatedPeer(t *testing.T) {
+	for _, isRelated := range []bool{true, false} {
+		var changes []float32
+		for _, peerValue := range []float32{0, 1, 1e6} {
+			c := newPrivateTask(t, 3.3, 256, []float32{1, 0}, map[bool][]float32{true: {1, 0.2}, false: {0, 1}}[isRelated])
+			c.Groups[2].Vectors[ServedModel], c.Pool.GetSeed(2).GetState().Aggregator.MeanMass = slices.Repeat(Values{peerValue}, 256), 64
+			c.Pool.GetSeed(1).GetState().Aggregator.MeanMass = 64
+			c.addProtectedUpdates(700, 1, make(Values, 256))
+			c.closeWindow()
+			c.runEpoch(nil)
+			changes = append(changes, c.readVector(1, ServedModel)[0])
+		}
+		// Every release has the same noise.
+		if near, far := changes[1]-changes[0], changes[2]-changes[0]; (near > 0.01) != isRelated || far > 1 {
+			t.Errorf("with isRelated %t, a peer at 1 moves the model by %v, and one at 1e6 by %v", isRelated, near, far)
+		}
+	}
+}

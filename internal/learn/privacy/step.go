@@ -20,6 +20,8 @@ const (
 	maxNoiseShare = 0.25
 	// maxParentPull is the share of its distance from the parent's model that an empty group loses in a window.
 	maxParentPull = 0.01
+	// maxPeerPull is the same share for a peer's model, at maxNoiseShare and a full step.
+	maxPeerPull = 0.025
 	// minParentRatio is the least mass of a parent, relative to its child's.
 	minParentRatio = 4
 )
@@ -28,6 +30,9 @@ const (
 func CanBeParent(parentMass, childMass float64) bool {
 	return parentMass >= minParentRatio*max(childMass, noiseMass)
 }
+
+// CanBePeer reports whether a group of peerMass has learned about as much as one of mass.
+func CanBePeer(peerMass, mass float64) bool { return peerMass >= max(mass/2, minParentRatio*noiseMass) }
 
 // Step is the change of one group's model at a release. Every field is a function of noisy sums, so it costs no privacy.
 type Step struct {
@@ -43,6 +48,8 @@ type Step struct {
 	NoiseEnergy float64
 	// ParentModel and FormerParentModel are the parent's model after and before its own step, or nil.
 	ParentModel, FormerParentModel []float32
+	// PeerModel is that of a related group of similar size, or nil.
+	PeerModel []float32
 }
 
 // UpdateModel takes a step with momentum. A group with a parent also copies that group's change, so its own noisy sums
@@ -53,11 +60,16 @@ func (s *Step) UpdateModel() {
 	excessMass := max(min(s.Mass, meanMass)-noiseMass, 0)
 	confidence := excessMass * excessMass / (excessMass*excessMass + noiseMass*noiseMass)
 	sumFactor := confidence / max(s.Mass, meanMass, minDivisor)
-	stepFactor := s.updateBackoff(confidence) * s.updateAnnealing(sumFactor*minDivisor)
+	relativeNoise := sumFactor * minDivisor
+	stepFactor := s.updateBackoff(confidence) * s.updateAnnealing(relativeNoise)
 	tensor.Scale(momentum, s.Velocity)
 	tensor.Axpy(float32(sumFactor), s.DeltaSum, s.Velocity)
 	tensor.Axpy(float32(stepFactor*velocityGain), s.Velocity, s.Model)
 	tensor.Axpy(float32(stepFactor*deltaGain*sumFactor), s.DeltaSum, s.Model)
+	if s.PeerModel != nil {
+		ownStepNorm := (deltaGain + velocityGain) * sumFactor * math.Sqrt(float64(tensor.Dot(s.DeltaSum, s.DeltaSum)))
+		s.approachPeer(stepFactor*maxPeerPull*relativeNoise*relativeNoise, stepFactor*ownStepNorm)
+	}
 	if s.ParentModel == nil {
 		return
 	}
@@ -66,6 +78,16 @@ func (s *Step) UpdateModel() {
 	for index, parent := range s.ParentModel {
 		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
 	}
+}
+
+// approachPeer averages the noise of two models in the directions that their deltas correct only slowly.
+// maxNorm keeps a faulty peer from outweighing the group's own sums.
+func (s *Step) approachPeer(share, maxNorm float64) {
+	if distance := math.Sqrt(float64(tensor.SquaredDistance(s.PeerModel, s.Model))); share*distance > maxNorm {
+		share = maxNorm / distance
+	}
+	tensor.Scale(float32(1-share), s.Model)
+	tensor.Axpy(float32(share), s.PeerModel, s.Model)
 }
 
 // updateBackoff returns a factor that falls while the sums point against the velocity, as they do if the step is too large for the model.
