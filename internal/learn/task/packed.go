@@ -15,6 +15,10 @@ import (
 // earlier, so any change in how EncodePackedModel rounds requires a new version.
 const PackedModelVersion = 1
 
+// PackedBodyVersion is a part of the ETag of a packed model. A client resumes a download on any node, so
+// other bytes for the same values require a new version.
+const PackedBodyVersion = 2
+
 // maxPackedModelBytes bounds a decompressed model. It fits every parameter in F32, and the header.
 const maxPackedModelBytes = 8 * MaxParameterCount
 
@@ -51,8 +55,24 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 		}
 		builder.AddPacked(trainable.name, blocks)
 	}
-	// The integers are independent, so a search for repeated strings would only cost time.
-	return compressBytes(builder.Encode(), gzip.HuffmanOnly), nil
+	return compressModel(builder.EncodeParts()), nil
+}
+
+// compressModel returns a gzip file of the header and the tensors of a model.
+func compressModel(parts [][]byte) []byte {
+	// The distribution of the bytes changes with the tensor, the limit and the rows. A code table takes about 1% of a chunk.
+	const chunkBytes = 8 << 10
+	var chunks [][]byte
+	var byteCount int
+	for _, part := range parts {
+		chunks, byteCount = slices.AppendSeq(chunks, slices.Chunk(part, chunkBytes)), byteCount+len(part)
+	}
+	compressed := compressParts(gzip.HuffmanOnly, chunks...)
+	// The integers are independent, so repeated strings help only near a Huffman code's minimum of one bit a byte.
+	if len(compressed) > byteCount/4 {
+		return compressed
+	}
+	return selectShorter(compressed, compressParts(gzip.DefaultCompression, parts...))
 }
 
 // computeStepFactors returns, for each trainable tensor that is packed, a factor of at most 1 for each block.

@@ -133,7 +133,31 @@ func TestChainOfDifferencesDecodesToTheWholeModel(t *testing.T) {
 	}
 }
 
-// A failure means that stored bases are invalid: raise PackedModelVersion before rewriting the vectors.
+func TestDifferenceIsNearItsEntropy(t *testing.T) {
+	const rowCount, changeStride = 4000, 20
+	task, random := require.Value(Parse(encodeMatrixTask(rowCount))), rand.New(rand.NewPCG(1, 1))
+	// Every row has a root mean square of about 4, and so a step of 1.
+	parameters := slices.Clone(task.InitialParameters)
+	for i := range parameters {
+		parameters[i] += float32(8*random.IntN(2) - 4)
+	}
+	base := require.Value(task.EncodePackedModel(parameters, "", nil))
+	if length := len(require.Value(task.EncodePackedModel(parameters, "base", base))); length > rowCount/8 {
+		t.Errorf("the empty difference has %d bytes, expected under a bit a row", length)
+	}
+	for i := range parameters {
+		if random.IntN(changeStride) == 0 {
+			parameters[i] += float32(2*random.IntN(2) - 1)
+		}
+	}
+	const share = 1.0 / changeStride
+	entropyBytes := float64(len(parameters)) * (share - share*math.Log2(share) - (1-share)*math.Log2(1-share)) / 8
+	if length := len(require.Value(task.EncodePackedModel(parameters, "base", base))); float64(length) > 1.45*entropyBytes {
+		t.Errorf("the difference has %d bytes, and an entropy of %.0f", length, entropyBytes)
+	}
+}
+
+// Raise PackedBodyVersion before rewriting the vectors. If the offset differs, stored bases are invalid: raise PackedModelVersion.
 func TestPackedModelsMatchVectors(t *testing.T) {
 	task := require.Value(Parse(encodeMatrixTask(86)))
 	parameters := addRows(task.InitialParameters, 1, 4)

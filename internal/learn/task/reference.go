@@ -21,7 +21,7 @@ const planeCount = 4
 func (t *Task) EncodeReference(form api.ReferenceForm) []byte {
 	var builder tensor.Builder
 	if form == api.ReferenceCompressed {
-		builder.AddBytes(api.SketchSeedTensor, compressBytes(t.digest[:], gzip.NoCompression))
+		builder.AddBytes(api.SketchSeedTensor, compressParts(gzip.NoCompression, t.digest[:]))
 		addPlanes(&builder, api.ParameterPlanePrefix, t.InitialParameters)
 		addPlanes(&builder, api.ScalePlanePrefix, t.signatureScales)
 		return builder.Encode()
@@ -54,10 +54,7 @@ func addPlanes(builder *tensor.Builder, prefix string, values []float32) {
 			plane[i] = byte(math.Float32bits(value) >> (8 * planeIndex))
 		}
 		// Matches shorten a plane with long runs, but lengthen one of independent bytes.
-		compressed := compressBytes(plane, gzip.HuffmanOnly)
-		if withMatches := compressBytes(plane, gzip.DefaultCompression); len(withMatches) < len(compressed) {
-			compressed = withMatches
-		}
+		compressed := selectShorter(compressParts(gzip.HuffmanOnly, plane), compressParts(gzip.DefaultCompression, plane))
 		builder.AddBytes(prefix+strconv.Itoa(planeIndex), compressed)
 	}
 }

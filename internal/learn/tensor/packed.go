@@ -33,6 +33,8 @@ const (
 // packing stores digitCount integers from -limit to limit in a byte, the first as the least significant digit.
 type packing struct {
 	limit, digitCount int
+	// zeroByte encodes digitCount zeros.
+	zeroByte byte
 	// integers holds the decoded form of every byte.
 	integers [256][paddedDigitCount]float32
 }
@@ -41,6 +43,9 @@ var packings = [...]*packing{newPacking(1, 5), newPacking(2, 3), newPacking(7, 2
 
 func newPacking(limit, digitCount int) *packing {
 	p := &packing{limit: limit, digitCount: digitCount}
+	for range digitCount {
+		p.zeroByte = p.zeroByte*byte(2*limit+1) + byte(limit)
+	}
 	for encoded := range p.integers {
 		for index, remainder := 0, encoded; index < digitCount; index, remainder = index+1, remainder/(2*limit+1) {
 			p.integers[encoded][index] = float32(remainder%(2*limit+1) - limit)
@@ -59,13 +64,16 @@ var packingIndexes = func() (indexes [maxI8 + 1]uint8) {
 
 func (p *packing) countBytes(length int) int { return divideRoundingUp(length, p.digitCount) }
 
-// encodeIntegers fills the first bytes of data, which must be zero.
+// encodeIntegers fills the first bytes of data. The unused digits of the last one stand for zeros, which compress best.
 func (p *packing) encodeIntegers(data []byte, integers []int8) {
+	for index := range p.countBytes(len(integers)) {
+		data[index] = p.zeroByte
+	}
 	// One pass for each digit position has no loop of a few iterations, whose end the CPU would mispredict.
 	weight, limit, digitCount := byte(1), byte(p.limit), p.digitCount
 	for position := range digitCount {
 		for index, byteIndex := position, 0; index < len(integers); index, byteIndex = index+digitCount, byteIndex+1 {
-			data[byteIndex] += weight * (byte(integers[index]) + limit)
+			data[byteIndex] += weight * byte(integers[index])
 		}
 		weight *= 2*limit + 1
 	}

@@ -23,7 +23,7 @@ func TestPackedBytesFollowTheDocumentedLayout(t *testing.T) {
 	file := require.Value(Parse(builder.Encode()))
 	limits, data := require.Value(file.GetBytes("__limits__.w")), require.Value(file.GetBytes("__packed__.w"))
 	scales := require.Value(file.GetFloats("__scale__.w", []int{3})).Decode()
-	if !slices.Equal(limits, []byte{7, 0, 1, 127}) || !slices.Equal(scales, []float32{0.5, 2, 1}) || !slices.Equal(data, []byte{2 + 1*3, 14 + 4*15, 7, 27}) {
+	if !slices.Equal(limits, []byte{7, 0, 1, 127}) || !slices.Equal(scales, []float32{0.5, 2, 1}) || !slices.Equal(data, []byte{2 + 1*3 + 1*27 + 1*81, 14 + 4*15, 7 + 7*15, 27}) {
 		t.Errorf("limits = %v, scales = %v, data = %v", limits, scales, data)
 	}
 }

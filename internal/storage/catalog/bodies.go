@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bytecache"
+	"github.com/acfl/acfl/internal/learn/task"
 )
 
 const (
@@ -25,10 +27,14 @@ const (
 type bodyKey struct{ name, baseName string }
 
 func (k bodyKey) formatETag() string {
-	if k.baseName == "" {
-		return `"` + k.name + `"`
+	tag := k.name
+	if k.baseName != "" {
+		tag += "~" + k.baseName
 	}
-	return `"` + k.name + "~" + k.baseName + `"`
+	if k.isPacked() {
+		tag += "." + strconv.Itoa(task.PackedBodyVersion)
+	}
+	return `"` + tag + `"`
 }
 
 func (k bodyKey) formatLocation() string { return api.FormatModelURL(k.name, k.baseName) }
