@@ -4,10 +4,14 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
+
+// minRoundedParameterCount is the size from which a new task's signature scales are rounded. It saves about 1 MB there.
+const minRoundedParameterCount = 500_000
 
 // ParseNew builds a task from the body of PUT /v1/task. It also returns the definition to store,
 // from which Parse builds the same task.
@@ -42,8 +46,34 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if created.ParameterCount >= minRoundedParameterCount && roundSignatureScales(file) {
+		unroundedID := created.ID
+		body = encodeWithMetadata(file, addedMetadata)
+		if created, err = Parse(body); err != nil {
+			return nil, nil, err
+		}
+		created.unroundedID = unroundedID
+	}
 	return created, body, created.validateVariances()
 }
+
+// roundSignatureScales replaces the validated signature scales of file by BF16 tensors, and reports whether it has any.
+// They are estimates from a sample, whose low digits would be up to a third of the compressed reference.
+func roundSignatureScales(file *tensor.File) (hasScales bool) {
+	for index, source := range file.Tensors {
+		if strings.HasPrefix(source.Name, api.SignatureScalePrefix) {
+			var builder tensor.Builder
+			values, _ := source.ConvertToFloats()
+			builder.AddFloats(source.Name, source.Shape, values, tensor.BF16)
+			// The parts are the header and the one tensor.
+			file.Tensors[index].DType, file.Tensors[index].Data, hasScales = tensor.BF16, builder.EncodeParts()[1], true
+		}
+	}
+	return hasScales
+}
+
+// MatchesID reports whether the body that ParseNew made t from also defines the stored task id. Releases up to 0.2.0 did not round its scales.
+func (t *Task) MatchesID(id string) bool { return id == t.ID || id == t.unroundedID }
 
 // findTiedWeights returns the aliases that safetensors.torch.save_model records: it stores one name of a shared
 // tensor, and maps each other name to that one in the metadata.

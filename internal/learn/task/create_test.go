@@ -1,6 +1,7 @@
 package task
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +59,31 @@ func TestClientConfigValidation(t *testing.T) {
 		err := ValidateClientConfig([]byte(config), []byte(previous))
 		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error = %v, expected %q", config, err, expected)
+		}
+	}
+}
+
+func TestOnlyALargeNewTaskRoundsItsScales(t *testing.T) {
+	for length, isRounded := range map[int]bool{minRoundedParameterCount: true, 1000: false} {
+		var builder tensor.Builder
+		scales := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), length, 1)
+		builder.AddFloats("w", []int{length}, scales, tensor.F32)
+		builder.AddFloats(api.SignatureScalePrefix+"w", []int{length}, scales, tensor.F32)
+		body := builder.Encode()
+		created, definition, err := ParseNew(body)
+		require.NoError(t, err)
+		// Release 0.2.0 stored body itself.
+		stored := require.Value(Parse(body))
+		if !slices.Equal(stored.signatureScales, scales) || !slices.Equal(created.InitialParameters, scales) {
+			t.Errorf("%d parameters: a stored task's scales or a new task's parameters changed", length)
+		}
+		if share := tensor.SquaredDistance(created.signatureScales, scales) / tensor.Dot(scales, scales); (share > 0) != isRounded || share > 1e-5 {
+			t.Errorf("%d parameters: the scales have a relative squared error of %v", length, share)
+		}
+		repeated, _, err := ParseNew(definition)
+		require.NoError(t, err)
+		if repeated.ID != created.ID || !created.MatchesID(stored.ID) || !created.MatchesID(require.Value(Parse(definition)).ID) || created.MatchesID("other") {
+			t.Errorf("%d parameters: the task must match exactly its rounded and unrounded definitions", length)
 		}
 	}
 }

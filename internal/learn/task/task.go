@@ -65,6 +65,9 @@ type Task struct {
 	// Privacy is nil unless the task is differentially private.
 	Privacy *api.PrivacyOptions
 
+	// unroundedID is empty unless ParseNew rounded the signature scales. It is then the ID with the original ones.
+	unroundedID string
+
 	trainable []trainableTensor
 	frozen    []tensor.Tensor
 	// signatureScales is parallel to InitialParameters.

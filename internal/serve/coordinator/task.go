@@ -93,7 +93,7 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask t
 			return api.Task{}, false, err
 		}
 		if existing := view.Control.Task; existing != nil {
-			if existingID := catalog.GetDefinitionID(existing); existingID != definition.ID {
+			if existingID := catalog.GetDefinitionID(existing); !definition.MatchesID(existingID) {
 				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q has the definition %s, and the body has %s; another model needs another task name", c.TaskName, existingID, definition.ID)
 			}
 			description, err := c.GetTask(ctx)
