@@ -23,7 +23,7 @@ import (
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
 )
 
-// meteredTransport counts body bytes by URL, and breaks each reply after maxReplyBytes, unless that is 0.
+// meteredTransport counts body bytes by URL, and breaks each reply with an ETag after maxReplyBytes, unless that is 0.
 type meteredTransport struct {
 	maxReplyBytes int
 	mutex         sync.Mutex
@@ -40,7 +40,7 @@ func (m *meteredTransport) RoundTrip(request *http.Request) (*http.Response, err
 		return nil, err
 	}
 	finalErr := io.EOF
-	if m.maxReplyBytes > 0 && len(body) > m.maxReplyBytes {
+	if m.maxReplyBytes > 0 && len(body) > m.maxReplyBytes && reply.Header.Get("ETag") != "" {
 		body, finalErr = body[:m.maxReplyBytes], io.ErrUnexpectedEOF
 	}
 	reply.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(finalErr)))
@@ -137,6 +137,16 @@ func TestLargeModelTransfers(t *testing.T) {
 		checkInBytes := meter.countBytes("/checkins")
 		if meter := assertModel(t, phoneOptions, (checkInBytes-schema.SignatureSize)/2); meter.countBytes("/checkins")+meter.countBytes(api.ModelsPath) != checkInBytes {
 			t.Errorf("transferred %v, expected %d bytes in all", meter.bytesByURL, checkInBytes)
+		}
+	})
+	t.Run("interrupted base", func(t *testing.T) {
+		var byteCounts []int
+		for _, maxReplyBytes := range []int{0, wholeBytes * 2 / 3} {
+			require.NoError(t, os.Remove(filepath.Join(phoneOptions.CacheDirectory, "base")))
+			byteCounts = append(byteCounts, assertModel(t, phoneOptions, maxReplyBytes).countBytes(api.ModelsPath))
+		}
+		if byteCounts[0] != byteCounts[1] {
+			t.Errorf("the resumed base took %d bytes, expected %d", byteCounts[1], byteCounts[0])
 		}
 	})
 	t.Run("model URL", func(t *testing.T) {
