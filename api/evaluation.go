@@ -11,6 +11,8 @@ const (
 	HeaderEvaluationURLs = "Acfl-Evaluation-Urls"
 	// HeaderTrainingURL names the model that the client trains from, if that is not the served one.
 	HeaderTrainingURL = "Acfl-Training-Url"
+	// HeaderModelGroup names the group whose model a check-in returned, if that is not HeaderGroup. It is 0 for the initial model.
+	HeaderModelGroup = "Acfl-Model-Group"
 
 	EvaluateOffer = "1"
 )

@@ -31,6 +31,8 @@ type CheckInRequest struct {
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
 type CheckInReply struct {
 	Model
+	// ModelGroup is the value of HeaderModelGroup.
+	ModelGroup      uint64
 	Ticket          string
 	LastSequence    uint64
 	SettingsVersion uint64

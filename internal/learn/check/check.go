@@ -39,12 +39,14 @@ type Request struct {
 	Comparison, Neighbor uint64
 	// TaskTime is that of the check-in.
 	TaskTime float64
+	Route    Route
 }
 
-// CountModels returns the number of models that the client evaluates, apart from the served one.
-func (r Request) CountModels() (count int) {
+// CountModels returns the number of models that the client evaluates, apart from the one that its check-in returned.
+func (r Request) CountModels() int {
+	count := len(r.Route.ListSources())
 	if r.Trial != 0 {
-		count = len(Fractions)
+		count += len(Fractions)
 	}
 	if r.Comparison != 0 {
 		count += countAlternatives(r.Neighbor)
@@ -55,15 +57,16 @@ func (r Request) CountModels() (count int) {
 // Report is a client's answer to a Request. Any loss may be false or not finite.
 type Report struct {
 	Request
-	Client     uint64
+	Client uint64
+	// ServedLoss is that of the model that the check-in returned.
 	ServedLoss float32
-	// Losses has Request.CountModels elements.
+	// Losses has Request.CountModels elements: those of the trial, of the comparison and of the route.
 	Losses []float32
 }
 
-// AddReport counts the report, at task time now, in the trial and the comparison that it belongs to.
-// It ignores a second report of one client, and a report that arrives after their end.
-func (s *State) AddReport(report Report, now float64) {
+// AddReport records the report's gains, and counts it, at task time now, in the trial and the comparison that it belongs to.
+// Those ignore a second report of one client, and a report that arrives after their end. releasedMass is the group's.
+func (s *State) AddReport(report Report, releasedMass, now float64) {
 	step := math.Copysign(max(s.MedianLatency*latencyStepShare, 1), now-report.TaskTime-s.MedianLatency)
 	if now-report.TaskTime != s.MedianLatency {
 		s.MedianLatency = max(s.MedianLatency+step, 0)
@@ -71,6 +74,7 @@ func (s *State) AddReport(report Report, now float64) {
 	if s.recordReporter(report.Client, now); len(report.Losses) != report.CountModels() {
 		return
 	}
+	report = s.recordGains(report, releasedMass)
 	open := s.BuildRequest(report.Group, report.Client, now)
 	if open.Trial != 0 && report.Trial == open.Trial {
 		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0
@@ -119,6 +123,7 @@ func clampLoss(loss float32) float32 {
 // EraseClient removes the reports of client.
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
+	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
@@ -154,6 +159,7 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
 	child.Lag, child.LaggingSnapshots = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots)
+	child.SquaredCentroidNorm, child.Unproven, child.InitialGains = s.SquaredCentroidNorm, s.Unproven, proto.CloneOf(s).InitialGains
 	return child
 }
 

@@ -26,7 +26,7 @@ func newReport(client int, differences ...float64) Report {
 func runTrial(state *State, getReport func(client int) Report) *Result {
 	state.Trial = newTrialState().Trial
 	for client := 0; ; client++ {
-		state.AddReport(getReport(client), 0)
+		state.AddReport(getReport(client), 0, 0)
 		if result := state.DecideTrial(Population{}, 8, 0); result != nil {
 			return result
 		}
@@ -82,7 +82,7 @@ func TestFalseReportsDoNotReturnAGroupToTheInitialModel(t *testing.T) {
 					report = newReport(client, -trueDifference)
 				}
 				report.Request = Request{Comparison: 3}
-				state.AddReport(report, 0)
+				state.AddReport(report, 0, 0)
 				result = state.DecideComparison(Population{}, 0)
 			}
 			if result.Winner != nil {
@@ -100,7 +100,7 @@ func TestAlternativeThatTiesWithANewReleaseDoesNotReplaceIt(t *testing.T) {
 	for client := 0; result == nil; client++ {
 		report := newReport(client, -1)
 		report.Request = Request{Comparison: 3}
-		state.AddReport(report, 0)
+		state.AddReport(report, 0, 0)
 		result = state.DecideComparison(Population{}, 0)
 	}
 	if result.Winner != nil {
@@ -145,7 +145,7 @@ func TestLateAndRepeatedReportsAreIgnored(t *testing.T) {
 	state, late := newTrialState(), newReport(2, -1, -1, -1)
 	late.Trial--
 	for _, report := range []Report{newReport(1, 1, 1, 1), newReport(1, -1, -1, -1), late, newReport(3, -1)} {
-		state.AddReport(report, 0)
+		state.AddReport(report, 0, 0)
 	}
 	if votes := state.Trial.Votes; len(votes) != 1 || votes[0].Differences[0] != 1 {
 		t.Errorf("the votes are %v, expected only the first", votes)
@@ -171,7 +171,7 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 		state := newTrialState()
 		for range test.roundCount {
 			for client := range 3 {
-				state.AddReport(newReport(client, 0, 0, -1), 0)
+				state.AddReport(newReport(client, 0, 0, -1), 0, 0)
 			}
 		}
 		if result := state.DecideTrial(test.population, 8, test.now); (result != nil) != test.isDecided {
@@ -180,7 +180,7 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 	}
 	state := newTrialState()
 	for client, difference := range []float64{-1, -1, -1, -1, 1e9} {
-		state.AddReport(newReport(client, 0, 0, difference), 0)
+		state.AddReport(newReport(client, 0, 0, difference), 0, 0)
 	}
 	if result := state.DecideTrial(Population{5, []uint64{0, 1, 2, 3, 4}}, 8, 0); result.GetFraction() != 1 {
 		t.Errorf("one false report of a group's five gave %v, expected the fraction 1", result)
@@ -194,7 +194,7 @@ func TestRepeatedReportsOfOneClientEndNoTrial(t *testing.T) {
 	const clientCount = 20
 	state := &State{HeldCount: 3}
 	for client := range clientCount {
-		state.AddReport(Report{Client: uint64(client)}, 0)
+		state.AddReport(Report{Client: uint64(client)}, 0, 0)
 	}
 	result := runTrial(state, func(index int) Report {
 		if index%30 != 0 {
@@ -224,10 +224,10 @@ func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 	const latencySeconds = 60
 	state := newTrialState()
 	for index := range 200 {
-		state.AddReport(Report{}, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
+		state.AddReport(Report{}, 0, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
 	}
 	for client := range 5 {
-		state.AddReport(newReport(client, -1, -1, -2), latencySeconds)
+		state.AddReport(newReport(client, -1, -1, -2), 0, latencySeconds)
 	}
 	if result := state.DecideTrial(Population{}, 8, 1.5*latencySeconds); result != nil {
 		t.Errorf("the trial ended before twice the median latency: %v", result)
@@ -243,7 +243,7 @@ func TestEraseClientRemovesItsVotes(t *testing.T) {
 	for client := range 2 {
 		report := newReport(client, 1, 1, 1, 1)
 		report.Comparison = 3
-		state.AddReport(report, 0)
+		state.AddReport(report, 0, 0)
 	}
 	state.EraseClient(0)
 	state = require.Value(UnmarshalState(MarshalState(state), 0))

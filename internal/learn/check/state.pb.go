@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -106,9 +106,17 @@ type State struct {
 	Reporters      []*Reporter `protobuf:"bytes,21,rep,name=reporters,proto3" json:"reporters,omitempty"`
 	ReportersSince float64     `protobuf:"fixed64,22,opt,name=reporters_since,json=reportersSince,proto3" json:"reporters_since,omitempty"`
 	// The open comparison, or else the last one.
-	Comparison    *Comparison `protobuf:"bytes,12,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Comparison *Comparison `protobuf:"bytes,12,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// The latest reports on the served model against the initial model, and against other groups' models. Oldest first.
+	InitialGains    []*Gain `protobuf:"bytes,30,rep,name=initial_gains,json=initialGains,proto3" json:"initial_gains,omitempty"`
+	SubstituteGains []*Gain `protobuf:"bytes,31,rep,name=substitute_gains,json=substituteGains,proto3" json:"substitute_gains,omitempty"`
+	// The squared norm, without its estimation noise, of the centroid for which the served model passed.
+	SquaredCentroidNorm float64 `protobuf:"fixed64,32,opt,name=squared_centroid_norm,json=squaredCentroidNorm,proto3" json:"squared_centroid_norm,omitempty"`
+	// Set while the served model has not shown a gain over the initial model for the clients around that centroid.
+	Unproven       bool             `protobuf:"varint,33,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	RetainedModels []*RetainedModel `protobuf:"bytes,34,rep,name=retained_models,json=retainedModels,proto3" json:"retained_models,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -274,6 +282,189 @@ func (x *State) GetComparison() *Comparison {
 	return nil
 }
 
+func (x *State) GetInitialGains() []*Gain {
+	if x != nil {
+		return x.InitialGains
+	}
+	return nil
+}
+
+func (x *State) GetSubstituteGains() []*Gain {
+	if x != nil {
+		return x.SubstituteGains
+	}
+	return nil
+}
+
+func (x *State) GetSquaredCentroidNorm() float64 {
+	if x != nil {
+		return x.SquaredCentroidNorm
+	}
+	return 0
+}
+
+func (x *State) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *State) GetRetainedModels() []*RetainedModel {
+	if x != nil {
+		return x.RetainedModels
+	}
+	return nil
+}
+
+// Gain is one client's loss under another model, minus its loss under the served model.
+type Gain struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Value  float32                `protobuf:"fixed32,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Against the initial model: the client's similarity, and the group's released mass at the report.
+	Similarity float32 `protobuf:"fixed32,3,opt,name=similarity,proto3" json:"similarity,omitempty"`
+	Mass       float32 `protobuf:"fixed32,4,opt,name=mass,proto3" json:"mass,omitempty"`
+	// Against a substitute: the group whose model that was.
+	Substitute    uint64 `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gain) Reset() {
+	*x = Gain{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gain) ProtoMessage() {}
+
+func (x *Gain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gain.ProtoReflect.Descriptor instead.
+func (*Gain) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gain) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Gain) GetValue() float32 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *Gain) GetSimilarity() float32 {
+	if x != nil {
+		return x.Similarity
+	}
+	return 0
+}
+
+func (x *Gain) GetMass() float32 {
+	if x != nil {
+		return x.Mass
+	}
+	return 0
+}
+
+func (x *Gain) GetSubstitute() uint64 {
+	if x != nil {
+		return x.Substitute
+	}
+	return 0
+}
+
+// RetainedModel describes the last served model of a group that was folded into this one.
+type RetainedModel struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Group               uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	SquaredCentroidNorm float64                `protobuf:"fixed64,2,opt,name=squared_centroid_norm,json=squaredCentroidNorm,proto3" json:"squared_centroid_norm,omitempty"`
+	Support             float64                `protobuf:"fixed64,3,opt,name=support,proto3" json:"support,omitempty"`
+	FoldedAt            float64                `protobuf:"fixed64,4,opt,name=folded_at,json=foldedAt,proto3" json:"folded_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RetainedModel) Reset() {
+	*x = RetainedModel{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedModel) ProtoMessage() {}
+
+func (x *RetainedModel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
+func (*RetainedModel) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetainedModel) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RetainedModel) GetSquaredCentroidNorm() float64 {
+	if x != nil {
+		return x.SquaredCentroidNorm
+	}
+	return 0
+}
+
+func (x *RetainedModel) GetSupport() float64 {
+	if x != nil {
+		return x.Support
+	}
+	return 0
+}
+
+func (x *RetainedModel) GetFoldedAt() float64 {
+	if x != nil {
+		return x.FoldedAt
+	}
+	return 0
+}
+
 type Reporter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -284,7 +475,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +487,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +500,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -339,7 +530,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +542,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +555,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -398,7 +589,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +601,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +614,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -482,7 +673,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +685,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +698,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -580,7 +771,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +783,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +796,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -656,7 +847,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +859,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +872,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -738,7 +929,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xf2\x06\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xfa\b\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -765,9 +956,29 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0freporters_since\x18\x16 \x01(\x01R\x0ereportersSince\x126\n" +
 	"\n" +
 	"comparison\x18\f \x01(\v2\x16.acfl.check.ComparisonR\n" +
-	"comparisonB\x0e\n" +
+	"comparison\x125\n" +
+	"\rinitial_gains\x18\x1e \x03(\v2\x10.acfl.check.GainR\finitialGains\x12;\n" +
+	"\x10substitute_gains\x18\x1f \x03(\v2\x10.acfl.check.GainR\x0fsubstituteGains\x122\n" +
+	"\x15squared_centroid_norm\x18  \x01(\x01R\x13squaredCentroidNorm\x12\x1a\n" +
+	"\bunproven\x18! \x01(\bR\bunproven\x12B\n" +
+	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModelsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_since\"C\n" +
+	"\x11_unreported_since\"\x88\x01\n" +
+	"\x04Gain\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
+	"\n" +
+	"similarity\x18\x03 \x01(\x02R\n" +
+	"similarity\x12\x12\n" +
+	"\x04mass\x18\x04 \x01(\x02R\x04mass\x12\x1e\n" +
+	"\n" +
+	"substitute\x18\x05 \x01(\x04R\n" +
+	"substitute\"\x90\x01\n" +
+	"\rRetainedModel\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x122\n" +
+	"\x15squared_centroid_norm\x18\x02 \x01(\x01R\x13squaredCentroidNorm\x12\x18\n" +
+	"\asupport\x18\x03 \x01(\x01R\asupport\x12\x1b\n" +
+	"\tfolded_at\x18\x04 \x01(\x01R\bfoldedAt\"C\n" +
 	"\bReporter\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vreported_at\x18\x02 \x01(\x01R\n" +
@@ -827,33 +1038,38 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Reporter)(nil),           // 2: acfl.check.Reporter
-	(*Lag)(nil),                // 3: acfl.check.Lag
-	(*Trial)(nil),              // 4: acfl.check.Trial
-	(*Comparison)(nil),         // 5: acfl.check.Comparison
-	(*Vote)(nil),               // 6: acfl.check.Vote
-	(*Result)(nil),             // 7: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 8: acfl.optimizer.Snapshot
+	(*Gain)(nil),               // 2: acfl.check.Gain
+	(*RetainedModel)(nil),      // 3: acfl.check.RetainedModel
+	(*Reporter)(nil),           // 4: acfl.check.Reporter
+	(*Lag)(nil),                // 5: acfl.check.Lag
+	(*Trial)(nil),              // 6: acfl.check.Trial
+	(*Comparison)(nil),         // 7: acfl.check.Comparison
+	(*Vote)(nil),               // 8: acfl.check.Vote
+	(*Result)(nil),             // 9: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 10: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	3, // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	8, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	4, // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	7, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	2, // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	5, // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	6, // 6: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	6, // 7: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0, // 8: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	10, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	6,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	9,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	4,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	7,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	2,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
+	2,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
+	3,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
+	8,  // 9: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	8,  // 10: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0,  // 11: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -868,7 +1084,7 @@ func file_internal_learn_check_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,7 @@
 package check
 
+import "slices"
+
 // NeedsTrial reports whether a group whose served model lags must freeze its candidate, of candidateMass, at version.
 //
 // Stale updates keep moving the candidate after a community's last check-in of the night. An open trial is then
@@ -27,6 +29,7 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	switch {
 	case result.Verdict == Result_VERDICT_PASSED:
 		s.HeldCount, s.ResetCount = 0, 0
+		s.advanceGains(poll.votes, slices.Index(Fractions[:], result.Fraction))
 		if s.Comparison != nil {
 			s.Comparison.ServedChange += result.LossChange
 		}

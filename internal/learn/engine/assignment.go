@@ -15,13 +15,17 @@ type Assignment struct {
 	Models  []Vector
 }
 
-// AssignApplicant returns the assignment of a client of the live group id.
+// AssignApplicant returns the assignment of a client with that deployment. The client always trains from a model of its own group.
 //
-// Only a sampled client downloads more than the served model. It also trains from the candidate, so a group that
+// Only a sampled client evaluates. It also trains from the candidate, so a group that
 // samples all its clients never waits for a trial. A group that samples few is so busy that its trials are short.
-func (s *State) AssignApplicant(id uint64, applicant check.Applicant) Assignment {
+func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applicant) Assignment {
+	s, id := r.state, deployment.Group
 	group, assignment := s.Groups[id], Assignment{Base: s.GetBase(id)}
-	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(s.measureTraffic())) {
+	if deployment.route.Deployed != check.OwnSource {
+		assignment.TrainingModel = group.Vectors[ServedModel]
+	}
+	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
 		return assignment
 	}
 	if assignment.Base.IsLagging {
@@ -35,15 +39,19 @@ func (s *State) AssignApplicant(id uint64, applicant check.Applicant) Assignment
 	if assignment.Request.Comparison != 0 {
 		assignment.Models = append(assignment.Models, s.listAlternatives(group)...)
 	}
+	assignment.Request.Route = deployment.route
+	for _, source := range deployment.route.ListSources() {
+		assignment.Models = append(assignment.Models, deployment.models[source])
+	}
 	return assignment
 }
 
 // NeedsEvaluation reports whether the client of update must check in and evaluate again after its upload.
 // Nobody else would report on the steps that stale updates cause after a community's last check-in of the night.
 func (s *State) NeedsEvaluation(update *grouping.Update) bool {
-	const quietSeconds = 600
+	const minIdleSeconds = 600
 	state := s.Groups[update.Group].Check
-	return update.IsEvaluator && update.StalenessSeconds > quietSeconds && state.Lag != nil && s.TaskTime-state.GetReportedAt() >= quietSeconds
+	return update.IsEvaluator && update.StalenessSeconds > minIdleSeconds && state.Lag != nil && s.TaskTime-state.GetReportedAt() >= minIdleSeconds
 }
 
 // ListDownloadableModels returns every model that a check-in can name, apart from the checkpoints.
@@ -52,7 +60,7 @@ func (s *State) ListDownloadableModels() []Vector {
 	for id, group := range s.Groups {
 		models = append(models, group.listTrialPoints()...)
 		for name, vector := range group.Vectors {
-			if IsDownloadable(name) {
+			if IsDownloadable(name) && !isCentroid(name) {
 				models = append(models, vector)
 			}
 		}

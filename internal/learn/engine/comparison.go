@@ -60,15 +60,6 @@ func (e *Epoch) openComparison(seed *grouping.Seed, group *Group) {
 	}
 }
 
-// adoptFoldedModel keeps the larger side of a merge on its checked model, if the successor has never had a release.
-func (g *Group) adoptFoldedModel(folded *Group, foldWeight float32, version uint64, taskTime float64) {
-	if g.ReleasedVersion == 0 && folded.ReleasedVersion != 0 && foldWeight > 0.5 {
-		g.closeTrial()
-		g.closeComparison()
-		g.passModel(folded.Vectors[ServedModel], version, taskTime)
-	}
-}
-
 func (g *Group) closeComparison() {
 	g.Check.Comparison = nil
 	delete(g.Vectors, neighborModel)

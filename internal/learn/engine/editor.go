@@ -145,8 +145,13 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		}
 		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion, Check: parent.Check.NewChild()}
 	case change.Successor != 0:
+		folded := e.state.Groups[change.Group]
 		if err := e.foldGroup(ctx, previous, change); err != nil {
 			return nil, fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
+		}
+		// An operator's retirement withdraws the model.
+		if !intent.ByOperator || change.Type == api.EventMerge {
+			e.state.Groups[change.Successor].retainModels(previous.GetSeed(change.Group), folded, e.state.TaskTime)
 		}
 	}
 	event := Event{
@@ -192,7 +197,6 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		seed := e.state.Pool.GetSeed(change.Successor)
 		successor.replaceCandidate(seed.GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
 		successor.beginLag(e.state.Version, seed.GetReleasedMass())
-		successor.adoptFoldedModel(folded, change.FoldWeight, e.state.Version, e.state.TaskTime)
 		successor.submitCandidate(e.state.isChecked(successor), seed.GetReleasedMass(), e.state.Version, e.state.TaskTime)
 		delete(successor.Vectors, statisticsSum)
 	}

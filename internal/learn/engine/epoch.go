@@ -12,14 +12,16 @@ import (
 
 // Epoch is the plan that leads from one State to the next. It is immutable, so any of its steps may be repeated.
 type Epoch struct {
-	previous   *State
-	version    uint64
-	taskTime   float64
-	plan       *grouping.Plan
-	statistics statisticsPlan
-	updates    []grouping.Update
-	reports    []check.Report
+	previous     *State
+	version      uint64
+	taskTime     float64
+	plan         *grouping.Plan
+	statistics   statisticsPlan
+	updates      []grouping.Update
+	traffic      check.Traffic
+	totalSupport float64
 	// These are keyed by group. batchIndexes holds the index in updates of each update of a batch.
+	reports          map[uint64][]check.Report
 	batchIndexes     map[uint64][]int
 	batches          map[uint64]aggregator.Batch
 	isReleasePlanned map[uint64]bool
@@ -33,9 +35,16 @@ type Epoch struct {
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
 func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, taskTime float64) *Epoch {
 	epoch := &Epoch{
-		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates, reports: reports,
+		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates,
+		traffic: s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
+	}
+	for _, report := range reports {
+		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)
+	}
+	for _, seed := range s.Pool.ListGroups() {
+		epoch.totalSupport += seed.GetState().Support
 	}
 	epoch.planBatches()
 	if s.Privacy != nil {

@@ -64,16 +64,13 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	for _, index := range indexes {
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
-	state.RecordEpoch(e.previous.measureTraffic(), len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
-	for _, report := range e.reports {
-		if report.Group == seed.ID {
-			state.AddReport(report, e.previous.TaskTime)
-		}
+	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	for _, report := range e.reports[seed.ID] {
+		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
 	}
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 	}
-	e.warmStartGroup(seed, group)
 	population := e.describePopulation(seed)
 	e.finishComparison(seed, group, population)
 	if trial := state.Trial; trial != nil {
@@ -93,17 +90,13 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if group.ReleasedVersion == e.version {
 		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
 	}
-	return nil
+	return e.stepCoverage(ctx, seed, group, isChecked)
 }
 
 // describePopulation divides the task's clients among the groups by support.
 func (e *Epoch) describePopulation(seed *grouping.Seed) (population check.Population) {
-	var totalSupport float64
-	for _, group := range e.previous.Pool.ListGroups() {
-		totalSupport += group.GetState().Support
-	}
-	if totalSupport > 0 {
-		population.EstimatedCount = float64(e.previous.ClientCount) * e.previous.Pool.GetSeed(seed.ID).GetState().Support / totalSupport
+	if e.totalSupport > 0 {
+		population.EstimatedCount = float64(e.previous.ClientCount) * e.previous.Pool.GetSeed(seed.ID).GetState().Support / e.totalSupport
 	}
 	for _, update := range seed.GetState().Aggregator.RecentUpdates {
 		population.RecentClients = append(population.RecentClients, update.Client)
@@ -184,6 +177,7 @@ func (g *Group) serveModel(model Vector, version uint64, taskTime float64) {
 	}
 	g.Vectors[ServedModel], g.ReleasedVersion = model, version
 	delete(g.Vectors, passedModel)
+	delete(g.Vectors, servedCentroid)
 }
 
 // resetCandidate returns the candidate to the last model that passed. It drops the former candidates and the

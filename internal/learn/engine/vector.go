@@ -33,13 +33,22 @@ const (
 	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
 	// passedModel awaits an operator's approval.
 	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
+	// servedCentroid is the centroid for which ServedModel passed. Only a checked group has it.
+	servedCentroid = "served_centroid"
+	// The ID of a folded group follows these, in the names of its last ServedModel and servedCentroid.
+	retainedModelPrefix, retainedCentroidPrefix = "retained_", "retained_centroid_"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
 
-// IsDownloadable reports whether a check-in can name the vector with that name, so that every node needs it.
+// IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
-	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel
+	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel ||
+		name == servedCentroid || strings.HasPrefix(name, retainedModelPrefix)
+}
+
+func isCentroid(name string) bool {
+	return name == servedCentroid || strings.HasPrefix(name, retainedCentroidPrefix)
 }
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
@@ -55,18 +64,21 @@ type vectorPolicy struct {
 }
 
 var vectorPolicies = map[string]vectorPolicy{
-	ReleasedSum:           {startsAsModel: true, foldVectors: mixVectors},
-	ServedModel:           {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	CandidateModel:        {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	frozenModel:           {foldVectors: keepSuccessorVector},
-	neighborModel:         {foldVectors: keepSuccessorVector},
-	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
-	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
-	secondMoments:         {isInherited: true, foldVectors: mixVectors},
-	velocityVector:        {foldVectors: mixVectors},
-	rowEnergies:           {isInherited: true, foldVectors: mixVectors},
-	formerParentModel:     {foldVectors: keepSuccessorVector},
-	statisticsSum:         {foldVectors: keepSuccessorVector},
+	ReleasedSum:            {startsAsModel: true, foldVectors: mixVectors},
+	ServedModel:            {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	CandidateModel:         {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	servedCentroid:         {isInherited: true, foldVectors: keepSuccessorVector},
+	retainedModelPrefix:    {foldVectors: keepSuccessorVector},
+	retainedCentroidPrefix: {foldVectors: keepSuccessorVector},
+	frozenModel:            {foldVectors: keepSuccessorVector},
+	neighborModel:          {foldVectors: keepSuccessorVector},
+	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},
+	snapshotPrefix:         {isInherited: true, foldVectors: keepSuccessorVector},
+	secondMoments:          {isInherited: true, foldVectors: mixVectors},
+	velocityVector:         {foldVectors: mixVectors},
+	formerParentModel:      {foldVectors: keepSuccessorVector},
+	statisticsSum:          {foldVectors: keepSuccessorVector},
+	rowEnergies:            {isInherited: true, foldVectors: mixVectors},
 }
 
 // newVectors returns the vectors of a group that starts from model.

@@ -24,7 +24,7 @@ const (
 	votersPerLeaderCostFactor = 6
 )
 
-// CheckIn returns the model of the group that is nearest to the client's signature.
+// CheckIn returns the group that is nearest to the client's signature, and the model to deploy.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
 	if err := c.checkCheckInQuota((*rate.Limiter).Allow); err != nil {
 		return api.CheckInReply{}, err
@@ -56,18 +56,18 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	group, err := selectGroup(state, client, request.Body, locale)
+	deployment, err := selectDeployment(state, client, request.Body, locale)
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	reply.Model, err = c.Catalog.GetServedModel(ctx, state, state.View.FindSeed(group), request.Encoding)
-	if err != nil || len(request.Body) == 0 {
+	reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding)
+	if reply.ModelGroup = deployment.Base.Group; err != nil || len(request.Body) == 0 {
 		return reply, err
 	}
-	base := state.GetBase(group)
+	base := deployment.Base
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
 	if request.IsEvaluator && state.Privacy == nil && state.View.IsFormatActive(ledger.Format3) {
-		assignment := state.AssignApplicant(group, c.newApplicant(state, request.ClientID, client))
+		assignment := state.Router.AssignApplicant(deployment, c.newApplicant(state, request.ClientID, client))
 		if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request, reply.BaseName); err != nil {
 			return api.CheckInReply{}, err
 		}
@@ -80,17 +80,17 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	return reply, err
 }
 
-// selectGroup returns the group that serves the client whose check-in has that body and locale.
-func selectGroup(state *catalog.State, client *ledgerpb.Client, body []byte, locale string) (uint64, error) {
+// selectDeployment returns the group and the model of the client whose check-in has that body and locale.
+func selectDeployment(state *catalog.State, client *ledgerpb.Client, body []byte, locale string) (engine.Deployment, error) {
 	if len(body) == 0 {
-		return state.Pool.FindLocaleGroup(locale), nil
+		return state.Router.SelectModel(state.Pool.FindLocaleGroup(locale), nil), nil
 	}
 	signature, err := state.Task.ParseSignature(body)
 	if err != nil {
-		return 0, err
+		return engine.Deployment{}, err
 	}
 	defer bufferpool.PutFloats(signature)
-	return assignClient(state, client, signature).Group, nil
+	return state.Router.SelectModel(assignClient(state, client, signature).Group, signature), nil
 }
 
 // computeCost returns the value of api.HeaderCost. Every upload waits for the slowest storage nodes, so a client

@@ -49,6 +49,9 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if reply.NextUploadSeconds > 0 {
 		e.setIntegerHeader(api.HeaderNextUpload, reply.NextUploadSeconds)
 	}
+	if reply.ModelGroup != reply.Group {
+		e.setIntegerHeader(api.HeaderModelGroup, reply.ModelGroup)
+	}
 	e.setEvaluationHeaders(reply.Evaluation)
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)

@@ -23,6 +23,13 @@ func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerp
 	return model, err
 }
 
+// GetDeployedModel is GetServedModel for the model that a check-in returns. The result's Group is the client's.
+func (s *Store) GetDeployedModel(ctx context.Context, state *State, deployment engine.Deployment, encoding api.Encoding) (api.Model, error) {
+	model, err := s.getServedBody(ctx, state, newModelSource(state, deployment.GetModel(), encoding))
+	model.Group, model.Version = deployment.Group, state.GetVersion()
+	return model, err
+}
+
 // getServedBody returns a large packed model as the difference from itself, which holds only the tensors that are not packed.
 // A client must then replace its base by served. So it downloads the difference from the last model that it received,
 // or nothing if that is served, while all check-ins still share one body. See journal/client-bytes.md.

@@ -61,6 +61,7 @@ type State struct {
 	View     *ledger.View
 	Task     *task.Task
 	Settings Settings
+	Router   *engine.Router
 
 	releasedModels map[string]releasedModel
 }
@@ -139,6 +140,9 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 		if err := state.MigrateSeed(ctx, record.Id, record.State, record.AppliedUpdateCount); err != nil {
 			return nil, fmt.Errorf("migrate seed %d: %w", record.Id, err)
 		}
+	}
+	if state.Router, err = state.NewRouter(ctx); err != nil {
+		return nil, err
 	}
 	state.releasedModels = listReleasedModels(state, previous)
 	return state, nil

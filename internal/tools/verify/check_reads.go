@@ -3,6 +3,8 @@ package verify
 import (
 	"cmp"
 	"slices"
+
+	"github.com/acfl/acfl/api"
 )
 
 // visitRegressions calls visit for each item whose value is below that of an item that precedes it.
@@ -50,6 +52,29 @@ func checkReads(history *History, result *CheckResult) {
 		}
 	}
 	checkModelBodies(history, result)
+	checkFinalSubstitutes(history, result)
+}
+
+// checkFinalSubstitutes verifies the substitutes that no live group serves: the initial model is that of
+// a group without a release, and the model of a group that is gone never changes.
+func checkFinalSubstitutes(history *History, result *CheckResult) {
+	groups, servedDigests, finalDigests := history.buildLineage(), history.indexServedDigests(), map[uint64]uint64{}
+	for _, list := range history.GroupLists {
+		for _, group := range list.Groups {
+			if digest, isRead := servedDigests[groupEpoch{group.ID, list.Version}]; isRead && group.ReleasedVersion == 0 {
+				finalDigests[0] = digest
+			}
+		}
+	}
+	for _, read := range history.Reads {
+		id := read.getModelGroup()
+		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.Version) == id {
+			continue
+		}
+		if finalDigests[id] = cmp.Or(finalDigests[id], read.BodyDigest); finalDigests[id] != read.BodyDigest {
+			result.addViolation("endpoint %d served a changed model for %s %d at version %d", read.EndpointIndex, api.HeaderModelGroup, id, read.Version)
+		}
+	}
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
@@ -68,7 +93,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 	lastVersions := map[modelBody]uint64{}
 	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
-		key := model{read.Group, read.Kind}
+		key := model{read.getModelGroup(), read.Kind}
 		previous, found := latest[key]
 		lastVersion, isReplaced := lastVersions[modelBody{key, read.BodyDigest}]
 		switch {
@@ -76,9 +101,9 @@ func checkModelBodies(history *History, result *CheckResult) {
 			latest[key] = read
 		case read.Version == previous.Version:
 			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
-				previous.EndpointIndex, read.EndpointIndex, read.Group, read.Version)
-		case isReplaced && !history.isReturnRequested(cmp.Or(reportedDigests[read.BodyDigest], read.BodyDigest), lastVersion, previous, read):
-			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, read.Group, read.Version)
+				previous.EndpointIndex, read.EndpointIndex, key.group, read.Version)
+		case isReplaced && !history.isReturnRequested(cmp.Or(reportedDigests[read.BodyDigest], read.BodyDigest), lastVersion, read):
+			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, key.group, read.Version)
 		default:
 			lastVersions[modelBody{key, previous.BodyDigest}] = previous.Version
 			latest[key] = read

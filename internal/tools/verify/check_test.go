@@ -298,60 +298,37 @@ func TestReplacedModelReturnsOnlyAfterAReportOfItsGroup(t *testing.T) {
 }
 
 // The group serves the body 21 until version 4, then 24, and 21 again at version 8. The F32 bodies of those models are 31 and 34.
-func TestUntrainedGroupFollowsAnotherGroupToAReplacedModel(t *testing.T) {
-	untrained := api.Group{ID: 1, AppliedUpdateCount: 4}
-	untrained.UnreleasedUpdateCount = 4
-	trained, child := untrained, untrained
-	trained.UnreleasedUpdateCount, child.CreatedVersion = 3, 1
-	for _, test := range []struct {
-		name           string
-		group          api.Group
-		origin         groupEpoch
-		violationCount int
-	}{
-		{"untrained group", untrained, groupEpoch{2, 6}, 0},
-		{"untrained group, old report", untrained, groupEpoch{2, 2}, 2},
-		{"untrained group, later report", untrained, groupEpoch{2, 8}, 2},
-		{"child of a split", child, groupEpoch{2, 6}, 2},
-		{"trained group", trained, groupEpoch{2, 6}, 2},
-		{"trained group, own report", trained, groupEpoch{1, 6}, 0},
-	} {
-		history := &History{
-			GroupLists:  []api.GroupList{{Version: 1, Groups: []api.Group{untrained}}, {Version: 5, Groups: []api.Group{test.group}}},
-			LossReports: map[uint64][]groupEpoch{21: {test.origin}},
-		}
+func TestReplacedModelReturnsOnlyAfterReportsOfItsGroup(t *testing.T) {
+	for origin, expectedCount := range map[groupEpoch]int{{1, 6}: 0, {2, 6}: 2, {1, 2}: 2, {1, 8}: 2} {
+		history := &History{LossReports: map[uint64][]groupEpoch{21: {origin}}}
 		for version, digest := range map[uint64]uint64{4: 21, 5: 24, 8: 21} {
 			history.Reads = append(history.Reads,
 				Read{Group: 1, Version: version, BodyDigest: digest}, Read{Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10})
 		}
 		var result CheckResult
-		if checkModelBodies(history, &result); result.ViolationCount != test.violationCount {
-			t.Errorf("%s: got %+v, expected %d violations", test.name, result, test.violationCount)
+		if checkModelBodies(history, &result); result.ViolationCount != expectedCount {
+			t.Errorf("report %+v: got %+v, expected %d violations", origin, result, expectedCount)
 		}
 	}
 }
 
-func TestOnlyAGroupWithoutAModelMayAdoptAnUnreportedModel(t *testing.T) {
+// Group 1 has the initial model 10. Group 2 serves 20 and then 23. Group 3 is merged at version 2, with the model 32.
+func TestSubstituteIsTheCurrentModelOfItsGroup(t *testing.T) {
 	for _, test := range []struct {
-		releasedCount, releasedVersion, sourceVersion, mergeVersion uint64
-		violationCount                                              int
-	}{
-		{releasedVersion: 1, sourceVersion: 1},
-		{releasedVersion: 1, sourceVersion: 2, violationCount: 1},
-		{releasedCount: 5, sourceVersion: 2, mergeVersion: 2},
-		{releasedCount: 5, sourceVersion: 1, mergeVersion: 1, violationCount: 1},
-		{releasedCount: 5, releasedVersion: 1, sourceVersion: 1, mergeVersion: 2, violationCount: 1},
-	} {
-		before := api.Group{ID: 1, AppliedUpdateCount: test.releasedCount, ReleasedVersion: test.releasedVersion, Release: api.Release{State: api.ReleaseCurrent}}
-		after := before
-		after.ReleasedVersion = 2
+		substitute, digest uint64
+		isValid            bool
+	}{{0, 10, true}, {0, 20, false}, {2, 23, true}, {2, 20, false}, {3, 32, true}, {3, 35, false}} {
 		history := &History{
-			GroupLists: []api.GroupList{{Version: 1, Groups: []api.Group{before}}, {Version: 2, Groups: []api.Group{after}}},
-			Events:     []api.Event{{Group: 2, Successor: 1, Version: test.mergeVersion}},
-			Reads:      []Read{{Group: 2, Version: test.sourceVersion, BodyDigest: 22}, {Group: 1, Version: 2, BodyDigest: 22}},
+			GroupLists: []api.GroupList{{Version: 1, Groups: []api.Group{{ID: 1}, {ID: 2, ReleasedVersion: 1}, {ID: 3, ReleasedVersion: 1}}}},
+			Events:     []api.Event{{Type: api.EventMerge, Group: 3, Successor: 1, Version: 2}},
+			Reads: []Read{
+				{Group: 1, Version: 1, BodyDigest: 10}, {Group: 2, Version: 1, BodyDigest: 20}, {Group: 2, Version: 2, BodyDigest: 23},
+				{Group: 1, Version: 2, Substitute: new(uint64(3)), BodyDigest: 32},
+				{Group: 1, Version: 3, Substitute: &test.substitute, BodyDigest: test.digest},
+			},
 		}
 		var result CheckResult
-		if checkReleases(history, &result); result.ViolationCount != test.violationCount {
+		if checkReads(history, &result); (result.ViolationCount == 0) != test.isValid {
 			t.Errorf("case %+v: got %+v", test, result)
 		}
 	}

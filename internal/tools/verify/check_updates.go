@@ -146,13 +146,13 @@ const minRateRatio, maxRateRatio = 0.99, 1.01
 func checkMarkWeights(history *History, result *CheckResult) {
 	type cohort struct {
 		epoch, group, baseGroup, baseVersion uint64
-		isBaseCandidate                      bool
+		trainingURL                          string
 	}
 	changes := history.groupMarkChanges()
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
 		if len(changes[update.Mark]) > 0 {
-			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion, update.IsBaseCandidate}
+			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion, update.TrainingURL}
 			cohorts[key] = append(cohorts[key], update)
 		}
 	}

@@ -74,45 +74,11 @@ func isChecked(group api.Group) bool {
 	return hasUnservedCandidate(group) || group.Release.State == api.ReleaseCurrent
 }
 
-// maxReportDelay is the usual number of versions from a check-in to the release that its report causes.
-const maxReportDelay = 2
-
-// isReturnRequested reports whether clients chose the model with digest, which a group had served until lastVersion and serves again
-// in read. previous is the group's last read of another model. Only the group's own reports count, unless it is untrained:
-// it then serves whichever model the clients of a near group have chosen.
-func (h *History) isReturnRequested(digest, lastVersion uint64, previous, read Read) bool {
-	followsOtherGroups := isUntrained(h.findGroup(read.Group, previous.Version))
+// isReturnRequested reports whether the clients of a group chose the model with digest, which it had served until lastVersion and serves again in read.
+func (h *History) isReturnRequested(digest, lastVersion uint64, read Read) bool {
 	return isBetterModel(digest) && slices.ContainsFunc(h.LossReports[digest], func(origin groupEpoch) bool {
-		isRecent := origin.group == read.Group && origin.epoch > lastVersion || followsOtherGroups && origin.epoch+maxReportDelay > lastVersion
-		return isRecent && origin.epoch < read.Version
+		return origin.group == read.getModelGroup() && origin.epoch > lastVersion && origin.epoch < read.Version
 	})
-}
-
-// findGroup returns group id from the last group list up to version, or a zero value.
-func (h *History) findGroup(id, version uint64) api.Group {
-	for _, list := range slices.Backward(h.GroupLists) {
-		if index := slices.IndexFunc(list.Groups, func(group api.Group) bool { return group.ID == id }); index >= 0 && list.Version <= version {
-			return list.Groups[index]
-		}
-	}
-	return api.Group{}
-}
-
-// isUntrained reports whether group is an initial one that has released no update.
-func isUntrained(group api.Group) bool {
-	return group.ID != 0 && group.CreatedVersion == 0 && group.UnreleasedUpdateCount == group.AppliedUpdateCount
-}
-
-// isAdoption reports whether group id may take the model with digest from another group at version.
-// An untrained group takes one that a near group has served. A group without any release takes that of a group
-// that is merged into it, which can be from the same epoch and so was never read.
-func (h *History) isAdoption(id, version, digest uint64) bool {
-	group := h.findGroup(id, version-1)
-	isMerge := func(event api.Event) bool { return event.Successor == id && event.Version == version }
-	isEarlierRead := func(read Read) bool {
-		return read.Kind == ModelServed && read.BodyDigest == digest && read.Group != id && read.Version < version
-	}
-	return group.ReleasedVersion == 0 && slices.ContainsFunc(h.Events, isMerge) || isUntrained(group) && slices.ContainsFunc(h.Reads, isEarlierRead)
 }
 
 // indexServedDigests returns the body digest of each group's served model, at each version at which it was read.
@@ -120,7 +86,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 	digests := map[groupEpoch]uint64{}
 	for _, read := range h.Reads {
 		if read.Kind == ModelServed {
-			digests[groupEpoch{read.Group, read.Version}] = read.BodyDigest
+			digests[groupEpoch{read.getModelGroup(), read.Version}] = read.BodyDigest
 		}
 	}
 	return digests
@@ -130,14 +96,14 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 func (h *History) indexReportedDigests() map[uint64]uint64 {
 	servedDigests, reportedDigests := h.indexServedDigests(), map[uint64]uint64{}
 	for _, read := range h.Reads {
-		if digest, isRead := servedDigests[groupEpoch{read.Group, read.Version}]; isRead && (read.Kind == ModelServed || read.Kind == ModelExact) {
+		if digest, isRead := servedDigests[groupEpoch{read.getModelGroup(), read.Version}]; isRead && (read.Kind == ModelServed || read.Kind == ModelExact) {
 			reportedDigests[read.BodyDigest] = digest
 		}
 	}
 	return reportedDigests
 }
 
-// checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better, or an adopted one.
+// checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
 func checkReleases(history *History, result *CheckResult) {
 	servedDigests := history.indexServedDigests()
 	wasChecked := map[groupEpoch]bool{}
@@ -146,9 +112,6 @@ func checkReleases(history *History, result *CheckResult) {
 			wasChecked[groupEpoch{group.ID, list.Version}] = isChecked(group)
 			digest, isRead := servedDigests[groupEpoch{group.ID, list.Version}]
 			if !isRead || group.ReleasedVersion != list.Version || !isChecked(group) || !wasChecked[groupEpoch{group.ID, list.Version - 1}] {
-				continue
-			}
-			if history.isAdoption(group.ID, list.Version, digest) {
 				continue
 			}
 			result.ObservationCount++

@@ -157,13 +157,17 @@ func (r *Run) sendJSON(ctx context.Context, endpointIndex int, path string, payl
 
 // describeModel returns the Read of a reply that holds a model. The checkers reject the zeros of a missing header.
 func (p reply) describeModel() Read {
-	return Read{
+	read := Read{
 		Interval:      p.Interval,
 		EndpointIndex: p.endpointIndex,
 		Version:       p.parseHeader(api.HeaderVersion),
 		Group:         p.parseHeader(api.HeaderGroup),
 		BodyDigest:    xxh3.Hash(p.body),
 	}
+	if p.header.Get(api.HeaderModelGroup) != "" {
+		read.Substitute = new(p.parseHeader(api.HeaderModelGroup))
+	}
+	return read
 }
 
 func (p reply) parseHeader(name string) uint64 {

@@ -58,9 +58,9 @@ type Update struct {
 	// Mark is the index of the parameter that only this update changes, or noMark.
 	Mark                   int
 	BaseGroup, BaseVersion uint64
-	// IsBaseCandidate is set if the client was told to train from the candidate.
-	IsBaseCandidate bool
-	Receipts        []api.Receipt
+	// TrainingURL names the base model if the check-in returned another.
+	TrainingURL string
+	Receipts    []api.Receipt
 	// IsRefused is set if every attempt got a definite refusal, and the client then abandoned the update.
 	IsRefused bool
 }
@@ -74,6 +74,8 @@ type Read struct {
 	Interval
 	EndpointIndex  int
 	Version, Group uint64
+	// Substitute is set if a check-in returned the model of that other group, or with 0 the initial model.
+	Substitute *uint64
 	// RequestedGroup is 0 for a check-in.
 	RequestedGroup uint64
 	Kind           ModelKind
@@ -83,6 +85,14 @@ type Read struct {
 	// AcknowledgedSequence is the client's last acknowledged sequence before a check-in,
 	// and LastSequence is the one in the reply.
 	AcknowledgedSequence, LastSequence uint64
+}
+
+// getModelGroup returns the group that released the read's model, or 0 for the initial model as a substitute.
+func (r Read) getModelGroup() uint64 {
+	if r.Substitute != nil {
+		return *r.Substitute
+	}
+	return r.Group
 }
 
 // ModelKind distinguishes the bodies that one group has at one version.

@@ -122,8 +122,10 @@ func (r *Run) runArrival(a arrival) {
 		Mark:        a.mark,
 		BaseGroup:   base.parseHeader(api.HeaderGroup),
 		BaseVersion: base.parseHeader(api.HeaderVersion),
-
-		IsBaseCandidate: base.header.Get(api.HeaderTrainingURL) != "",
+		TrainingURL: base.header.Get(api.HeaderTrainingURL),
+	}
+	if update.TrainingURL == "" && base.header.Get(api.HeaderModelGroup) != "" {
+		update.BaseGroup = base.parseHeader(api.HeaderModelGroup)
 	}
 	r.recordHistory(func(history *History) { history.Updates = append(history.Updates, update) })
 	q := request{

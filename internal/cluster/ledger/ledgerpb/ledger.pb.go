@@ -1141,17 +1141,21 @@ func (x *UpdateBatch) GetUpdates() []*Update {
 
 // Report adds a client's held-out losses to the open epoch. The ledger only copies the fields after client; see check.Report.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Trial         uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
-	Neighbor      uint64                 `protobuf:"varint,4,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
-	ServedLoss    float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
-	Losses        []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
-	TaskTime      float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
-	Comparison    uint64                 `protobuf:"varint,8,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Client         []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Group          uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Trial          uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
+	Neighbor       uint64                 `protobuf:"varint,4,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	ServedLoss     float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
+	Losses         []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	TaskTime       float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
+	Comparison     uint64                 `protobuf:"varint,8,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	DeployedSource uint32                 `protobuf:"varint,9,opt,name=deployed_source,json=deployedSource,proto3" json:"deployed_source,omitempty"`
+	Substitute     uint64                 `protobuf:"varint,10,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	Similarity     float32                `protobuf:"fixed32,11,opt,name=similarity,proto3" json:"similarity,omitempty"`
+	HasInitialLoss bool                   `protobuf:"varint,12,opt,name=has_initial_loss,json=hasInitialLoss,proto3" json:"has_initial_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1238,6 +1242,34 @@ func (x *Report) GetComparison() uint64 {
 		return x.Comparison
 	}
 	return 0
+}
+
+func (x *Report) GetDeployedSource() uint32 {
+	if x != nil {
+		return x.DeployedSource
+	}
+	return 0
+}
+
+func (x *Report) GetSubstitute() uint64 {
+	if x != nil {
+		return x.Substitute
+	}
+	return 0
+}
+
+func (x *Report) GetSimilarity() float32 {
+	if x != nil {
+		return x.Similarity
+	}
+	return 0
+}
+
+func (x *Report) GetHasInitialLoss() bool {
+	if x != nil {
+		return x.HasInitialLoss
+	}
+	return false
 }
 
 // Seal fixes the set of updates and reports in the open epoch.
@@ -2929,7 +2961,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xde\x01\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xf1\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2941,7 +2973,16 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x1e\n" +
 	"\n" +
 	"comparison\x18\b \x01(\x04R\n" +
-	"comparison\"O\n" +
+	"comparison\x12'\n" +
+	"\x0fdeployed_source\x18\t \x01(\rR\x0edeployedSource\x12\x1e\n" +
+	"\n" +
+	"substitute\x18\n" +
+	" \x01(\x04R\n" +
+	"substitute\x12\x1e\n" +
+	"\n" +
+	"similarity\x18\v \x01(\x02R\n" +
+	"similarity\x12(\n" +
+	"\x10has_initial_loss\x18\f \x01(\bR\x0ehasInitialLoss\"O\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +

@@ -41,6 +41,7 @@ type Options struct {
 type Backend struct {
 	options  Options
 	state    *engine.State
+	router   *engine.Router
 	reviewer *review.Reviewer
 	events   []api.Event
 	// lastIndexes holds the position of each client's last update among the acceptedCount so far.
@@ -73,6 +74,7 @@ func New(options Options) *Backend {
 		reports: map[int]check.Report{}, reportedIndexes: map[int]uint64{}, lastWindows: map[int]uint64{},
 	}
 	b.state.Privacy = options.Privacy
+	b.router, _ = b.state.NewRouter(context.Background()) // A new state has no vector that a router reads.
 	return b
 }
 
@@ -101,10 +103,10 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 
 // CheckIn returns the served model of the client's group. The ticket is an engine.Base.
 func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (assignment simulate.Assignment, err error) {
-	group := b.computeOutcome(checkIn).Group
-	assignment = simulate.Assignment{Group: group, Parameters: b.getServedValues(group), Ticket: b.state.GetBase(group)}
+	deployment := b.router.SelectModel(b.computeOutcome(checkIn).Group, checkIn.Signature)
+	assignment = simulate.Assignment{Group: deployment.Group, Parameters: deployment.GetModel().(engine.Values), Ticket: deployment.Base}
 	if checkIn.Evaluate != nil && b.state.Privacy == nil {
-		err = b.evaluateModels(ctx, checkIn, &assignment)
+		err = b.evaluateModels(ctx, checkIn, deployment, &assignment)
 	}
 	return assignment, err
 }
@@ -263,7 +265,8 @@ func (b *Backend) finishEdits(ctx context.Context, editor *engine.Editor, intent
 	}
 	b.recordEvents(events)
 	b.state = editor.GetState()
-	return nil
+	b.router, err = b.state.NewRouter(ctx)
+	return err
 }
 
 // recordEvents numbers the events and moves the update counts to successors, as the ledger does.

@@ -14,8 +14,8 @@ import (
 )
 
 // evaluateModels completes the assignment of a client that evaluates, and queues its report for the next Flush.
-func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, served *simulate.Assignment) error {
-	assignment := b.state.AssignApplicant(served.Group, b.newApplicant(checkIn.Client))
+func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, deployment engine.Deployment, served *simulate.Assignment) error {
+	assignment := b.router.AssignApplicant(deployment, b.newApplicant(checkIn.Client))
 	if served.Ticket = assignment.Base; assignment.TrainingModel != nil {
 		served.TrainingParameters = assignment.TrainingModel.(engine.Values)
 	}
