@@ -186,7 +186,8 @@ func (r *tableReplica) publishEpoch() {
 		tally.AppliedCount++
 		tally.Checksum += ledger.HashUpdate(update.Attempt, update.BodyDigest)
 	}
-	publish := &ledgerpb.Publish{Epoch: epoch, Seeds: []*ledgerpb.Seed{{Id: 1}}, NextSeedId: 2, Tallies: []*ledgerpb.Tally{tally}}
+	seed := &ledgerpb.Seed{Id: 1, ReleasedUpdateCount: r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().Counters.Accepted - *tableClientCount}
+	publish := &ledgerpb.Publish{Epoch: epoch, Seeds: []*ledgerpb.Seed{seed}, NextSeedId: 2, Tallies: []*ledgerpb.Tally{tally}}
 	r.applyCommands(&ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}})
 	if index := r.applied.Position.Index; index > retainedLogLength+1 {
 		require.NoError(r, r.store.Log.Compact(index-retainedLogLength))
