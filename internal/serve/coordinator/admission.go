@@ -179,7 +179,9 @@ func (c *Coordinator) beginRequest(ctx context.Context, body []byte) (_ context.
 	c.requestLoad.Add(load)
 	c.requestsInFlight.Add(1)
 	ctx, cancel := c.boundRequest(ctx)
+	release := c.waitInQueue(ctx, load)
 	return ctx, func() {
+		release()
 		cancel()
 		c.requestLoad.Add(-load)
 		c.requestsInFlight.Add(-1)

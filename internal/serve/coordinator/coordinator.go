@@ -54,6 +54,8 @@ type Options struct {
 	Epochs        *epoch.Runner
 	Transport     *transport.Transport
 	Registerer    prometheus.Registerer
+	// Tasks is shared by the coordinators of a node.
+	Tasks *TaskGroup
 }
 
 // Coordinator serves the requests for one task that reach this node.
@@ -63,6 +65,7 @@ type Coordinator struct {
 	collectorSlot  chan struct{}
 	attempts       attemptGenerator
 	acceptQueue    chan *pendingAccept
+	queue          *requestQueue
 	quotaRefusals  prometheus.Counter
 	checkInLimiter atomic.Pointer[rate.Limiter]
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
@@ -78,6 +81,7 @@ type Coordinator struct {
 // New returns a coordinator. The caller runs Run.
 func New(options Options) *Coordinator {
 	coordinator := &Coordinator{Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
+	coordinator.queue = newRequestQueue()
 	coordinator.quorum.Store(new(context.Background()))
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused because the task exceeded its quota.",
@@ -88,6 +92,8 @@ func New(options Options) *Coordinator {
 
 // Run does the coordinator's background work until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
+	c.Tasks.coordinators.Store(c, nil)
+	defer c.Tasks.coordinators.Delete(c)
 	var running sync.WaitGroup
 	for range proposerCount {
 		running.Go(func() { c.proposeBatches(ctx) })

@@ -180,9 +180,7 @@ func (c *Coordinator) GetStatus() api.Status {
 			NodeID: member.NodeID, PeerAddress: member.PeerAddress, Voter: member.Voter, Reachable: c.isReachable(member.NodeID),
 		})
 	}
-	if err := c.Payloads.CheckWritable(); err != nil {
-		status.Alarms = append(status.Alarms, err.Error())
-	}
+	status.Alarms = append(status.Alarms, c.listDiskAlarms()...)
 	if delay, isStalled := c.Epochs.CheckProgress(); isStalled {
 		status.StalledEpoch = view.Catalog.Version + 1
 		status.Alarms = append(status.Alarms, fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", status.StalledEpoch, delay.Seconds()))

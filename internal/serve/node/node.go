@@ -102,6 +102,7 @@ type Node struct {
 	options     Options
 	transport   *transport.Transport
 	disk        capacity.Disk
+	taskGroup   coordinator.TaskGroup
 	defaultTask *runningTask
 	// namedTasks is replaced by the holder of reconciling, and never modified.
 	namedTasks  atomic.Pointer[[]*runningTask]

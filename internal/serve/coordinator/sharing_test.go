@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func addCoordinator(tasks *TaskGroup) *Coordinator {
+	c := &Coordinator{Options: Options{Tasks: tasks}, queue: newRequestQueue()}
+	c.quorum.Store(new(context.Background()))
+	tasks.coordinators.Store(c, nil)
+	return c
+}
+
+func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tasks TaskGroup
+		flooded, quiet := addCoordinator(&tasks), addCoordinator(&tasks)
+		maxLoad := flooded.queue.maxLoad
+		// Each request executes for a second.
+		expectExecuting := func(c *Coordinator, requestCount, expectedCount int64) *atomic.Int64 {
+			t.Helper()
+			var begunCount atomic.Int64
+			for range requestCount {
+				go func() {
+					ctx, end := c.beginRequest(t.Context(), nil)
+					defer end()
+					if ctx.Err() == nil {
+						begunCount.Add(1)
+						time.Sleep(time.Second)
+					}
+				}()
+			}
+			if synctest.Wait(); begunCount.Load() != expectedCount || c.requestLoad.Load() != requestCount {
+				t.Errorf("%d of %d requests execute, expected %d of %d", begunCount.Load(), c.requestLoad.Load(), expectedCount, requestCount)
+			}
+			return &begunCount
+		}
+		for range 2 {
+			expectExecuting(flooded, 3*maxLoad, 3*maxLoad)
+			expectExecuting(quiet, 1, 1)
+			time.Sleep(time.Minute)
+			begunCount := expectExecuting(flooded, 3*maxLoad, maxLoad)
+			expectExecuting(quiet, maxLoad, maxLoad)
+			if time.Sleep(activeTaskDuration); begunCount.Load() != 3*maxLoad {
+				t.Errorf("%d requests were executed, expected all %d", begunCount.Load(), 3*maxLoad)
+			}
+		}
+	})
+}
