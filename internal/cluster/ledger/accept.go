@@ -68,7 +68,7 @@ func (v *View) ComputeBalance(client *ledgerpb.Client) uint32 {
 	}
 	// A record read outside Apply can be newer than the view.
 	updatesSinceLast := v.Counters.Accepted - min(client.Index, v.Counters.Accepted)
-	return grouping.ComputeBalance(updatesSinceLast+1, v.Counters.Clients, client.Index == 0)
+	return grouping.ComputeBalance(updatesSinceLast+1, v.Counters.CountActiveClients(), client.Index == 0)
 }
 
 func (l *Ledger) acceptBatch(store kv.Store, batch *ledgerpb.AcceptBatch) ([]Verdict, error) {
@@ -120,6 +120,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	update.Balance = l.view.ComputeBalance(previous)
 	l.openUpdates = append(l.openUpdates, update)
 	l.view.Counters.Accepted++
+	l.view.Counters.Activity.RemoveClient(previous.Index)
 	if previous.Index == 0 {
 		l.view.Counters.Clients++
 		update.FormerGroup = previous.FormerGroup

@@ -27,6 +27,7 @@ func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client
 	}
 	if client.Index != 0 {
 		l.view.Counters.Clients--
+		l.view.Counters.Activity.RemoveClient(client.Index)
 		writeRecord(store, countersKey, l.view.Counters.Encode())
 	}
 	return erased, nil

@@ -47,6 +47,9 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatV
 		l.view.Counters.Applied += tally.AppliedCount
 		l.view.Counters.Discarded += tally.DiscardedCount
 	}
+	if counters := &l.view.Counters; formatVersion >= Format3 {
+		counters.Activity.AdvanceTime(catalog.TaskTimeMilliseconds, counters.Accepted, counters.Clients)
+	}
 	previous := l.GetView()
 	l.assignReleaseCounts(publish)
 	l.installCatalog(store, catalog, publish.Events)

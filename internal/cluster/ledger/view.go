@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 // View is an immutable copy of the ledger's cached state.
@@ -23,7 +24,11 @@ type View struct {
 // Counters count updates and clients since the task was created.
 type Counters struct {
 	Accepted, Applied, Discarded, Clients uint64
+	Activity                              grouping.Activity
 }
+
+// CountActiveClients returns the number of known clients that have not departed.
+func (c Counters) CountActiveClients() uint64 { return c.Clients - c.Activity.DepartedCount }
 
 func decodeCounters(record *ledgerpb.Counters) Counters {
 	return Counters{
@@ -31,6 +36,10 @@ func decodeCounters(record *ledgerpb.Counters) Counters {
 		Applied:   record.GetAppliedUpdateCount(),
 		Discarded: record.GetDiscardedUpdateCount(),
 		Clients:   record.GetClientCount(),
+		Activity: grouping.Activity{
+			DepartedCount: record.GetDepartedClientCount(), LastDepartedIndex: record.GetLastDepartedIndex(),
+			IdleCount: record.GetIdleClientCount(), LastIdleIndex: record.GetLastIdleIndex(), PeriodStartMilliseconds: record.GetPeriodStartMilliseconds(),
+		},
 	}
 }
 
@@ -41,6 +50,9 @@ func (c Counters) Encode() *ledgerpb.Counters {
 		AppliedUpdateCount:   c.Applied,
 		DiscardedUpdateCount: c.Discarded,
 		ClientCount:          c.Clients,
+
+		DepartedClientCount: c.Activity.DepartedCount, LastDepartedIndex: c.Activity.LastDepartedIndex,
+		IdleClientCount: c.Activity.IdleCount, LastIdleIndex: c.Activity.LastIdleIndex, PeriodStartMilliseconds: c.Activity.PeriodStartMilliseconds,
 	}
 }
 

@@ -129,7 +129,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 		return nil, err
 	}
 	state.State = &engine.State{
-		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.Clients,
+		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups, InitialModel: engine.Values(state.Task.InitialParameters),
 	}
 	if view.IsPrivate() {

@@ -2140,8 +2140,14 @@ type Counters struct {
 	AppliedUpdateCount   uint64                 `protobuf:"varint,2,opt,name=applied_update_count,json=appliedUpdateCount,proto3" json:"applied_update_count,omitempty"`
 	DiscardedUpdateCount uint64                 `protobuf:"varint,3,opt,name=discarded_update_count,json=discardedUpdateCount,proto3" json:"discarded_update_count,omitempty"`
 	ClientCount          uint64                 `protobuf:"varint,4,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The fields of grouping.Activity. They are 0 before format 3.
+	DepartedClientCount     uint64 `protobuf:"varint,5,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
+	LastDepartedIndex       uint64 `protobuf:"varint,6,opt,name=last_departed_index,json=lastDepartedIndex,proto3" json:"last_departed_index,omitempty"`
+	IdleClientCount         uint64 `protobuf:"varint,7,opt,name=idle_client_count,json=idleClientCount,proto3" json:"idle_client_count,omitempty"`
+	LastIdleIndex           uint64 `protobuf:"varint,8,opt,name=last_idle_index,json=lastIdleIndex,proto3" json:"last_idle_index,omitempty"`
+	PeriodStartMilliseconds uint64 `protobuf:"varint,9,opt,name=period_start_milliseconds,json=periodStartMilliseconds,proto3" json:"period_start_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -2198,6 +2204,41 @@ func (x *Counters) GetDiscardedUpdateCount() uint64 {
 func (x *Counters) GetClientCount() uint64 {
 	if x != nil {
 		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *Counters) GetDepartedClientCount() uint64 {
+	if x != nil {
+		return x.DepartedClientCount
+	}
+	return 0
+}
+
+func (x *Counters) GetLastDepartedIndex() uint64 {
+	if x != nil {
+		return x.LastDepartedIndex
+	}
+	return 0
+}
+
+func (x *Counters) GetIdleClientCount() uint64 {
+	if x != nil {
+		return x.IdleClientCount
+	}
+	return 0
+}
+
+func (x *Counters) GetLastIdleIndex() uint64 {
+	if x != nil {
+		return x.LastIdleIndex
+	}
+	return 0
+}
+
+func (x *Counters) GetPeriodStartMilliseconds() uint64 {
+	if x != nil {
+		return x.PeriodStartMilliseconds
 	}
 	return 0
 }
@@ -3056,12 +3097,17 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x06sealed\x18\x05 \x01(\v2\x11.acfl.ledger.SealR\x06sealed\x12E\n" +
 	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\x12?\n" +
-	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\"\xc9\x01\n" +
+	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
 	"\x16discarded_update_count\x18\x03 \x01(\x04R\x14discardedUpdateCount\x12!\n" +
-	"\fclient_count\x18\x04 \x01(\x04R\vclientCount\"\x8c\x02\n" +
+	"\fclient_count\x18\x04 \x01(\x04R\vclientCount\x122\n" +
+	"\x15departed_client_count\x18\x05 \x01(\x04R\x13departedClientCount\x12.\n" +
+	"\x13last_departed_index\x18\x06 \x01(\x04R\x11lastDepartedIndex\x12*\n" +
+	"\x11idle_client_count\x18\a \x01(\x04R\x0fidleClientCount\x12&\n" +
+	"\x0flast_idle_index\x18\b \x01(\x04R\rlastIdleIndex\x12:\n" +
+	"\x19period_start_milliseconds\x18\t \x01(\x04R\x17periodStartMilliseconds\"\x8c\x02\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05seeds\x18\x02 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12 \n" +
