@@ -77,6 +77,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer following.Wait()
 	following.Go(func() { m.followEpochs(ctx) })
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
+		m.Reserve.disk.logBytes.Store(m.Ledger.Replica.CountLogBytes())
 		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace())
 		m.reclaimFullDisk(ctx)
 		m.pollVoters(ctx)

@@ -5,15 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
 const (
-	// baseReserveBytes is what a node can write apart from new records before it frees any: two write-ahead logs and
-	// a table of the ledger, a copy of the stored samples, and the compaction of a segment.
-	baseReserveBytes = 192 << 20
+	// baseReserveBytes is what a node can write apart from new records before it frees any: the ledger's logs,
+	// a copy of the stored samples, and the compaction of a segment.
+	baseReserveBytes = consensus.MaxLogBytes + (48+32)<<20
 	// A compaction or a snapshot of the ledger writes a second copy of the client table.
 	clientRecordBytes = 100
 )
@@ -30,6 +31,8 @@ type Disk struct {
 	// reserves has the oldest task first.
 	reserves  []*Reserve
 	poolBytes atomic.Int64
+	// logBytes is the part of baseReserveBytes that the ledger already takes.
+	logBytes atomic.Int64
 }
 
 // AddTask returns the reserve of a new task. The caller calls Release.
@@ -103,7 +106,7 @@ func (r *Reserve) sumUnusedShares() (byteCount int64) {
 }
 
 func (d *Disk) sumLedgerBytes() int64 {
-	return baseReserveBytes + d.sumTasks(func(task *Reserve) int64 { return task.clientTableBytes.Load() })
+	return baseReserveBytes - d.logBytes.Load() + d.sumTasks(func(task *Reserve) int64 { return task.clientTableBytes.Load() })
 }
 
 // update reserves the blobs of the two epochs that can hold acknowledged updates. The second may use the space of the first one's payloads.

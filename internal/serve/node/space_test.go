@@ -12,7 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -195,5 +198,44 @@ func TestRepairLeavesTheSpaceForPublicationFree(t *testing.T) {
 		require.ErrorContains(c, c.nodes[full].ensureBlobs(c.ctx, blob.GoalMargin), "the payload store must leave")
 		c.setFreeBytes(full, 2*reserve.GetPublicationBytes())
 		require.NoError(c, c.nodes[full].ensureBlobs(c.ctx, blob.GoalMargin))
+	})
+}
+
+func TestLedgerFitsInItsReserve(t *testing.T) {
+	// Pebble preallocates each write-ahead log, which the simulated disk does not.
+	const preallocatedBytes = 35 << 20
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, full, _ := c.listNodes()
+		options := c.options[full]
+		totalBytes := storetest.CountFileBytes(options.FS, "/") + preallocatedBytes + c.getCoordinator(full).Capacity.Reserve.GetLedgerBytes()
+		directory := options.FS.PathJoin(options.getPath(ledgerDirectory), "store")
+		for range 48 {
+			_, err := c.nodes[leader].ledger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.Publish{Settings: make([]byte, 1<<20)}}})
+			require.ErrorIs(c, err, ledger.ErrRejected)
+			time.Sleep(100 * time.Millisecond)
+			unallocatedBytes := totalBytes
+			for _, name := range require.Value(options.FS.List(directory)) {
+				if strings.HasSuffix(name, ".log") {
+					unallocatedBytes -= preallocatedBytes - storetest.CountFileBytes(options.FS, options.FS.PathJoin(directory, name))
+				}
+			}
+			c.diskBytes[full].Store(unallocatedBytes)
+			require.NoError(c, c.getCoordinator(full).CheckReady())
+		}
+	})
+}
+
+func TestStatusNamesOtherTaskThatLacksDiskSpace(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
+		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, 100_000)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+		_, _, err := c.nodes[1].CreateTask(c.ctx, "large", require.Value(client.EncodeTask(spec)))
+		require.NoError(c, err)
+		c.setFreeBytes(1, publicationBytes+1<<20)
+		if alarms := c.getCoordinator(1).GetStatus().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], `task "large": disk is nearly full`) {
+			c.Errorf("the default task's status has the alarms %q", alarms)
+		}
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "large"))
+		require.WaitUntil(c, time.Minute, "the alarm ends", func() bool { return len(c.getCoordinator(1).GetStatus().Alarms) == 0 })
 	})
 }

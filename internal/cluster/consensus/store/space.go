@@ -1,0 +1,25 @@
+package store
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MaxWALBytes is the space that the write-ahead logs take soon after each Open, however little is written.
+// Pebble keeps maxMemTableCount+1 of them for reuse beside the current one, and preallocates 110% of a memtable for each.
+const MaxWALBytes = (maxMemTableCount + 2) * memTableBytes * 11 / 10
+
+// CountWALBytes returns a lower bound of the part of MaxWALBytes that the store in directory already takes.
+func CountWALBytes(fs vfs.FS, directory string) (byteCount int64) {
+	names, _ := fs.List(directory)
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return min(byteCount, MaxWALBytes)
+}
