@@ -46,6 +46,7 @@ type Backend struct {
 	events   []api.Event
 	// lastIndexes holds the position of each client's last update among the acceptedCount so far.
 	lastIndexes   map[int]uint64
+	activity      grouping.Activity
 	acceptedCount uint64
 	// appliedCounts holds the number of updates in each live group and in its predecessors.
 	appliedCounts map[uint64]uint64
@@ -194,8 +195,9 @@ func (b *Backend) acceptUpdates() []grouping.Update {
 		b.acceptedCount++
 		lastIndex, isKnown := b.lastIndexes[upload.Client]
 		b.lastIndexes[upload.Client] = b.acceptedCount
+		b.activity.RemoveClient(lastIndex)
 		if updates[index] = upload.update; b.state.Privacy == nil {
-			updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, uint64(len(b.lastIndexes)), !isKnown)
+			updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, b.countActiveClients(), !isKnown)
 		}
 	}
 	return updates
@@ -226,8 +228,13 @@ func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, t
 		}
 	}
 	b.state = epoch.BuildState(seeds, groups)
-	b.state.ClientCount = uint64(len(b.lastIndexes))
+	b.activity.AdvanceTime(uint64(1000*taskTime), b.acceptedCount, uint64(len(b.lastIndexes)))
+	b.state.ClientCount = b.countActiveClients()
 	return nil
+}
+
+func (b *Backend) countActiveClients() uint64 {
+	return uint64(len(b.lastIndexes)) - b.activity.DepartedCount
 }
 
 // addDeltas divides the updates of a private task among goroutines, as among nodes. Only its sums do not depend on their order.

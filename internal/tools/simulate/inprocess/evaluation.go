@@ -38,7 +38,7 @@ func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, 
 
 func (b *Backend) newApplicant(client int) check.Applicant {
 	lastIndex, isKnown := b.lastIndexes[client]
-	balance := grouping.ComputeBalance(b.acceptedCount-lastIndex+1, uint64(len(b.lastIndexes)), !isKnown)
+	balance := grouping.ComputeBalance(b.acceptedCount-lastIndex+1, b.countActiveClients(), !isKnown)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	reportedIndex, hasReported := b.reportedIndexes[client]
