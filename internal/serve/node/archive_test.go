@@ -76,20 +76,20 @@ func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
 			group = c.releaseModel()
 			models = append(models, require.Value(c.getCoordinator(2).GetGroupModel(c.ctx, group, api.EncodingF32)))
 		}
-		for range 3 * engine.EpochsPerArchivedCheckpoint {
+		for range 4 * engine.EpochsPerArchivedCheckpoint {
 			c.flushEpoch(1)
 		}
-		// Whole: the task, the served and previous models, and the latest checkpoint. As thirds: 3 other vectors, 3 checkpoints, and 5 snapshots of half the size.
-		const expectedCount = 4 + 8.5/3
-		// The owner has its vectors whole, and the original nodes the initial model.
-		const extraCount = 5.5*2/3/8 + 1
+		// Whole: the task, and the initial, served and previous models. As thirds: 3 other vectors, 4 checkpoints, and 5 snapshots of half the size.
+		const expectedCount = 4 + 9.5/3
+		// The owner has its vectors whole.
+		const ownerCount = 5.5 * 2 / 3 / 8
 		expectSize := func(subject string, actual, expected float64) {
 			t.Helper()
 			if actual > expected+0.3 {
 				t.Errorf("%s stores %.2f models, expected %.2f", subject, actual, expected)
 			}
 		}
-		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount+extraCount)
+		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount+ownerCount)
 
 		c.stopNode(8)
 		options := c.options[8]

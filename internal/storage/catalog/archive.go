@@ -70,12 +70,10 @@ func isCheckpointTurn(state *State, id uint64) bool {
 	return (uint64(index)+state.GetVersion())%engine.EpochsPerArchivedCheckpoint == 0
 }
 
-// archiveCheckpoint replaces at most one of checkpoints. It skips the latest periodic one, from which every node encodes differences.
+// archiveCheckpoint replaces at most one of checkpoints.
 func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Checkpoint) (err error) {
-	isPeriodic := func(checkpoint *engine.Checkpoint) bool { return checkpoint.Fold == nil }
 	for index, checkpoint := range checkpoints {
-		isBase := isPeriodic(checkpoint) && !slices.ContainsFunc(checkpoints[index+1:], isPeriodic)
-		if stored, isStored := checkpoint.ServedModel.(blobVector); isBase || !isStored || stored.originalDigest != nil {
+		if stored, isStored := checkpoint.ServedModel.(blobVector); !isStored || stored.originalDigest != nil {
 			continue
 		}
 		archived := *checkpoint
