@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -20,6 +21,8 @@ const (
 	// maxBufferedCount bounds the updates that a group buffers while enough clients report to it.
 	maxBufferedCount = 150
 )
+
+var historyCount = flag.Uint64("histories", 12, "number of random histories")
 
 // history is a random sequence of epochs and operations. All honest groups have one optimum, so their merges raise no loss.
 type history struct {
@@ -51,7 +54,7 @@ type mark struct {
 }
 
 func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
-	for randomSeed := range uint64(12) {
+	for randomSeed := range *historyCount {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
 			h := newHistory(t, randomSeed)
 			for epoch := 0; epoch < historyEpochCount && !t.Failed(); epoch++ {
