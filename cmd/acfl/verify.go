@@ -61,6 +61,7 @@ it injects none, so that faults can come from outside. verify creates its tasks,
 	flags.IntVar(&f.options.SignatureSize, "signature-size", task.DefaultSignatureSize, "element count of a signature")
 	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
 	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")
+	flags.Uint64Var(&f.options.PrivacyWindowSeconds, "privacy-window-s", 0, "make the task differentially private, with a window of this many `seconds`")
 	flags.IntVar(&f.options.LostNodeCount, "lost-nodes", 0, "number of endpoints that may still be down at the end")
 	flags.StringSliceVar(&f.faultNames, "faults", listFaultNames(), "fault `names` for the command's own cluster, or "+noFaults)
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report, which has a series by second")
@@ -126,6 +127,9 @@ func (f *verifyFlags) runVerify(ctx context.Context, output io.Writer) (err erro
 	options := f.options
 	options.AdminToken = target.Credentials.AdminToken
 	options.IssueClientToken = target.Credentials.IssueClientToken
+	if target.Credentials.Signer != nil {
+		options.IssueCohortToken = target.Credentials.IssueCohortToken
+	}
 	options.HTTPClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: target.Credentials.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		MaxIdleConnsPerHost: maxIdleConnectionsPerNode,

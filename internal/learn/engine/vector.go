@@ -110,9 +110,12 @@ func (g *Group) ReadWorkingModel(ctx context.Context) ([]float32, error) {
 func inheritVectors(ctx context.Context, parent *Group) (map[string]Vector, error) {
 	vectors := maps.Clone(parent.Vectors)
 	maps.DeleteFunc(vectors, func(name string, _ Vector) bool { return !getPolicy(name).isInherited })
-	workingModel, err := parent.ReadWorkingModel(ctx)
+	// The sums of a private task are left out. A merge adds those instead of mixing them, so it would count the child's copy again.
+	reader := vectorReader{ctx: ctx}
+	workingModel := reader.readVector(parent.Vectors[ReleasedSum])
+	reader.addVector(1, parent.Vectors[BufferedSum], workingModel)
 	vectors[ReleasedSum] = Values(workingModel)
-	return vectors, err
+	return vectors, reader.err
 }
 
 // foldVectors returns the vectors of successor after it has taken over folded.

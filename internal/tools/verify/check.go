@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 )
@@ -15,6 +16,8 @@ const (
 	CheckMarkWeights    = "mark_weights"
 	CheckServedMarks    = "served_marks"
 	CheckServedSteps    = "served_steps"
+	CheckNoisyMarks     = "noisy_marks"
+	CheckWindows        = "windows"
 	CheckEvents         = "events"
 	CheckStateHashes    = "state_hashes"
 	CheckReads          = "reads"
@@ -59,6 +62,8 @@ func CheckHistory(history *History) []CheckResult {
 		{CheckMarkWeights, "P1: like updates of an epoch have like weights", checkMarkWeights, (*History).hasLikeMarks},
 		{CheckServedMarks, "P1: a marked update is released by its own group, and stays served", checkServedMarks, (*History).hasReleasableMarks},
 		{CheckServedSteps, "P1: later releases do not apply a released update again", checkServedSteps, (*History).hasManyReleases},
+		{CheckNoisyMarks, "P1: a marked update moves its group's model most at its release", checkNoisyMarks, (*History).hasNoisyReleases},
+		{CheckWindows, "a client has one update in a window, within its budget", checkWindows, (*History).hasNoisyReleases},
 		{CheckEvents, "P2: all nodes have one event history, which explains the groups", checkEvents, isAlwaysApplicable},
 		{CheckStateHashes, "P2: replicas have the same state at the same index", checkStateHashes, (*History).hasSeveralNodes},
 		{CheckReads, "P3: no reply is older than an earlier one", checkReads, isAlwaysApplicable},
@@ -69,13 +74,20 @@ func CheckHistory(history *History) []CheckResult {
 		{CheckRefusedUpdates, "P4: a refused update is never applied", checkRefusedUpdates, isOptional},
 		{CheckRecovery, "the cluster serves again once the faults end", checkRecovery, isAlwaysApplicable},
 	}
-	results := make([]CheckResult, len(checkers))
-	for index, checker := range checkers {
-		results[index] = CheckResult{Name: checker.name, Promise: checker.promise}
-		checker.check(history, &results[index])
-		if result := &results[index]; result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(history) {
+	omittedNames := []string{CheckNoisyMarks, CheckWindows}
+	if history.IsPrivate {
+		omittedNames = []string{CheckServedMarks, CheckServedSteps, CheckReleases}
+	}
+	var results []CheckResult
+	for _, checker := range checkers {
+		if slices.Contains(omittedNames, checker.name) {
+			continue
+		}
+		result := CheckResult{Name: checker.name, Promise: checker.promise}
+		if checker.check(history, &result); result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(history) {
 			result.addViolation("the check applies to this run, but has no observation")
 		}
+		results = append(results, result)
 	}
 	return results
 }
@@ -100,7 +112,7 @@ func (r Refusal) isPermitted() bool {
 func checkRefusals(history *History, result *CheckResult) {
 	for refusal, count := range history.Refusals {
 		result.ObservationCount += count
-		if !refusal.isPermitted() {
+		if !refusal.isPermitted() && !(history.IsPrivate && slices.Contains(privacyRefusals, refusal.Code)) {
 			result.addViolation("%d valid requests got %+v", count, refusal)
 		}
 	}
@@ -112,6 +124,11 @@ func checkRecovery(history *History, result *CheckResult) {
 		result.addViolation("%s", failure)
 	}
 	acknowledgedCount, unresolvedCount := len(history.listAcknowledged()), history.countUnresolved()
+	for _, update := range history.Updates {
+		if update.IsExpired && !update.IsRefused && len(update.Receipts) == 0 {
+			unresolvedCount--
+		}
+	}
 	if acknowledgedCount == 0 || unresolvedCount > 0 {
 		result.addViolation("%d of %d uploaded updates were acknowledged", acknowledgedCount, acknowledgedCount+unresolvedCount)
 	}

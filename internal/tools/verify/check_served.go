@@ -14,6 +14,9 @@ type ServedModel struct {
 	Marks *big.Int
 	// NewMarks describes the group's marks that were zero at the previous observation, and OldMarks the others.
 	NewMarks, OldMarks MarkMovement
+	// NoisyChange replaces the other fields in a private task. It is the change since the previous observation,
+	// over its root mean square, up to the group's last mark. It is nil if the model is unchanged or new.
+	NoisyChange []float32
 }
 
 // MarkMovement sums a set of marks in a group's working model, and their changes in its served model.

@@ -12,6 +12,9 @@ func checkReceipts(history *History, result *CheckResult) {
 	for _, update := range history.listAcknowledged() {
 		expected := update.Receipts[0]
 		expected.Sequence, expected.Duplicate = update.Sequence, false
+		if history.IsPrivate {
+			expected.Index = 0
+		}
 		originalCount := 0
 		for _, receipt := range update.Receipts {
 			result.ObservationCount++
@@ -25,7 +28,7 @@ func checkReceipts(history *History, result *CheckResult) {
 		if originalCount > 1 {
 			result.addViolation("%v has %d receipts that are not duplicates", update, originalCount)
 		}
-		if other, found := updatesByIndex[expected.Index]; found {
+		if other, found := updatesByIndex[expected.Index]; found && !history.IsPrivate {
 			result.addViolation("%v has the same index as %v", update, other)
 		}
 		updatesByIndex[expected.Index] = update

@@ -17,6 +17,10 @@ import (
 
 // History is everything that the checkers know about a run.
 type History struct {
+	// IsPrivate is set for a task with differential privacy. Only such a task has WindowReads.
+	IsPrivate   bool
+	WindowReads []WindowRead
+
 	Updates []*Update
 	Reads   []Read
 	// GroupLists have increasing versions. The first precedes the load, and the last follows it.
@@ -63,6 +67,8 @@ type Update struct {
 	Receipts    []api.Receipt
 	// IsRefused is set if every attempt got a definite refusal, and the client then abandoned the update.
 	IsRefused bool
+	// IsExpired is set if a private task no longer accepted the ticket. The outcome of an earlier attempt may then stay unknown.
+	IsExpired bool
 }
 
 func (u *Update) String() string {

@@ -193,7 +193,7 @@ func (r *Run) uploadUpdate(update *Update, q request, a arrival) (isAcknowledged
 		var isAbandoned bool
 		r.recordHistory(func(*History) {
 			unrefusedCount++
-			isAbandoned = update.IsRefused
+			isAbandoned = update.IsRefused || update.IsExpired
 		})
 		if isAbandoned {
 			return false, nil
@@ -206,9 +206,10 @@ func (r *Run) uploadUpdate(update *Update, q request, a arrival) (isAcknowledged
 		r.recordHistory(func(*History) {
 			if err == nil {
 				update.Receipts = append(update.Receipts, receipt)
-			} else if isDefiniteRefusal(err) {
+			} else if code := getPrivacyRefusal(err); code != "" || isDefiniteRefusal(err) {
 				unrefusedCount--
-				update.IsRefused = a.abandonsOnRefusal && unrefusedCount == 0
+				update.IsRefused = (a.abandonsOnRefusal || code != "") && unrefusedCount == 0 && len(update.Receipts) == 0
+				update.IsExpired = update.IsExpired || code == api.CodeTicketExpired
 			}
 		})
 		return err == nil, err

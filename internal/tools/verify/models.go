@@ -100,9 +100,12 @@ func (h *History) addModels(list api.GroupList, models, previous groupModels) gr
 			return previous
 		}
 	}
-	served := map[uint64]ServedModel{}
+	served, summarize := map[uint64]ServedModel{}, summarizeServedModel
+	if h.IsPrivate {
+		summarize = summarizeNoisyModel
+	}
 	for group, model := range models.served {
-		served[group] = summarizeServedModel(models.working[group], model, previous.served[group])
+		served[group] = summarize(models.working[group], model, previous.served[group])
 	}
 	h.GroupLists, h.ServedModels = append(h.GroupLists, list), append(h.ServedModels, served)
 	parameterCount := len(models.working[list.Groups[0].ID])

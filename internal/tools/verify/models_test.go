@@ -20,7 +20,7 @@ func TestModelDownloadsSpanVersionsOnlyBeforeTheFirstUpdate(t *testing.T) {
 			return
 		}
 		w.Header().Set(api.HeaderVersion, "2")
-		_, _ = w.Write(bytes.Join(workload.encodeTask(), nil))
+		_, _ = w.Write(bytes.Join(workload.encodeTask(0), nil))
 	}))
 	defer server.Close()
 	options.Endpoints, options.HTTPClient = []string{server.URL}, server.Client()

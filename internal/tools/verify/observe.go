@@ -95,6 +95,9 @@ func (r *Run) readStatus(ctx context.Context, endpointIndex int) (api.Status, er
 	if err == nil && status.AppliedIndex > 0 {
 		r.recordHistory(func(history *History) {
 			history.StateHashes = append(history.StateHashes, StateHash{status.NodeID, status.AppliedIndex, status.StateHash})
+			if status.Privacy != nil {
+				history.WindowReads = append(history.WindowReads, WindowRead{status.Version, status.Privacy.Window})
+			}
 		})
 	}
 	return status, err

@@ -22,6 +22,10 @@ type Options struct {
 	// AdminToken and IssueClientToken are unset for a cluster without authentication.
 	AdminToken       string
 	IssueClientToken func(clientID string) (string, error)
+	// IssueCohortToken is IssueClientToken for the grouping cohort.
+	IssueCohortToken func(clientID string) (string, error)
+	// PrivacyWindowSeconds, unless it is 0, makes the task differentially private.
+	PrivacyWindowSeconds uint64
 
 	Seed uint64
 	// Rate is the number of check-ins a second, each followed by an upload.
@@ -99,7 +103,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		startTime: time.Now(),
 		loadDone:  make(chan struct{}),
 		endpoints: make([]endpointState, len(options.Endpoints)),
-		history:   History{Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{}},
+		history:   History{IsPrivate: options.PrivacyWindowSeconds > 0, Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{}},
 	}
 	if err := errors.Join(r.issueTokens(), r.createTask(ctx)); err != nil {
 		return nil, err
@@ -117,9 +121,15 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 }
 
 func (r *Run) issueTokens() (err error) {
-	for index := 0; r.options.IssueClientToken != nil && index < len(r.workload.clients); index++ {
-		client := &r.workload.clients[index]
-		if client.token, err = r.options.IssueClientToken(client.id); err != nil {
+	for index := range r.workload.clients {
+		client, issueToken := &r.workload.clients[index], r.options.IssueClientToken
+		if r.history.IsPrivate && index%cohortStride == 0 {
+			client.token, issueToken = unsignedCohortToken, r.options.IssueCohortToken
+		}
+		if issueToken == nil {
+			continue
+		}
+		if client.token, err = issueToken(client.id); err != nil {
 			return fmt.Errorf("issue a client token: %w", err)
 		}
 	}
@@ -132,7 +142,7 @@ func (r *Run) createTask(ctx context.Context) error {
 	var rejection error
 	err := repeatUntilSuccess(ctx, func() error {
 		endpointIndex := r.chooseReadyEndpoint()
-		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask()})
+		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask(r.options.PrivacyWindowSeconds)})
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
 			rejection = err
 			return nil
