@@ -148,12 +148,17 @@ func (b *privateBatch) AddDelta(sums Sums, index int, delta Delta) {
 	sums.AllocateVector(summedFlags, len(b.updates))[index]++
 }
 
+// computeExactNorm uses several sums, so that the additions do not wait for each other.
 func computeExactNorm(values []float32) float64 {
-	var squaredNorm float64
-	for _, value := range values {
-		squaredNorm += float64(value) * float64(value)
+	var sum0, sum1, sum2, sum3 float64
+	for ; len(values) >= 4; values = values[4:] {
+		value0, value1, value2, value3 := float64(values[0]), float64(values[1]), float64(values[2]), float64(values[3])
+		sum0, sum1, sum2, sum3 = sum0+value0*value0, sum1+value1*value1, sum2+value2*value2, sum3+value3*value3
 	}
-	return math.Sqrt(squaredNorm)
+	for _, value := range values {
+		sum0 += float64(value) * float64(value)
+	}
+	return math.Sqrt(sum0 + sum1 + sum2 + sum3)
 }
 
 // computeDiscount returns a factor in (0, 1] for the delta of update.

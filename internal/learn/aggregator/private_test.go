@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -78,5 +79,15 @@ func TestPrivateWeightsFollowGapStalenessAndAlignment(t *testing.T) {
 	expected := []float32{0.49, 0.245, 0.1225, 0.0049}
 	if !slices.EqualFunc(weights, expected, func(left, right float32) bool { return math.Abs(float64(left-right)) < 1e-5 }) {
 		t.Errorf("the weights are %v, expected %v", weights, expected)
+	}
+}
+
+func BenchmarkPrivateAddDelta(b *testing.B) {
+	const parameterCount = 50_000
+	rule, sums, delta := newPrivateRule(parameterCount, 1), Sums{}, tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), parameterCount, 1)
+	rule.RowScales = slices.Repeat([]float32{1}, rule.Geometry.CountRows())
+	batch := rule.PlanBatch(NewState(), 0, []Update{{Balance: 1}})
+	for b.Loop() {
+		batch.AddDelta(sums, 0, privateDelta(delta))
 	}
 }
