@@ -82,6 +82,9 @@ func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 			continue
 		}
 		in.leadership.contactTicks[message.GetFrom()] = in.tickCount
+		if message.GetFrom() == in.raft.BasicStatus().Lead {
+			in.leadership.leaderContacts |= 1
+		}
 		switch message.GetType() {
 		case raftpb.MsgProp:
 			if in.isLeader() {

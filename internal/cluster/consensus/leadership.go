@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"math/bits"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,9 @@ const (
 	maxSlowDiskScore = 30
 	// acceleratedTickCount divides the election timeout; see tickRaft.
 	acceleratedTickCount = 4
+	// A leader whose messages arrived in busyContactTicks of the last 64 ticks is suspected after suspicionTicks without one.
+	// Heartbeats alone arrive in 7.
+	busyContactTicks, suspicionTicks = 14, 25
 )
 
 // leadership times elections, and decides when this node stops leading. It belongs to the loop.
@@ -29,7 +33,9 @@ type leadership struct {
 	// contestedTerm is the latest term in which a peer refused this node its vote.
 	contestedTerm uint64
 	// contactTicks has the tickCount of each Raft ID's latest message.
-	contactTicks      map[uint64]uint64
+	contactTicks map[uint64]uint64
+	// leaderContacts has bit i set if a message of the leader arrived i ticks ago.
+	leaderContacts    uint64
 	lastHeartbeatTick uint64
 	lastNonLeaderTick uint64
 	slowDiskScore     int
@@ -109,13 +115,17 @@ func (l *leadership) beginTransfer() bool {
 // was refused a vote. After a split vote Raft would wait a whole election timeout,
 // as a follower if it has lost, or as a candidate for the stopped voters' answers.
 //
-// The clock is also faster while the leader is unreachable, which is known at once if its process has exited.
+// The clock is also faster while the leader is unreachable, which is known at once if its process has exited,
+// and while a leader that was sending continuously is silent: such a cluster has many requests waiting, and links that were working.
 // A node that alone cannot reach the leader disturbs nobody, because the others refuse its pre-vote.
 func (l *leadership) tickRaft() {
 	tickCount := 1
 	status := l.raft.BasicStatus()
 	isContested := status.Lead == raft.None && status.RaftState != raft.StatePreCandidate && status.GetTerm() == l.contestedTerm
-	if isContested || status.Lead != raft.None && !l.options.Transport.IsReachable(extractNodeID(status.Lead)) {
+	isSuspected := status.RaftState == raft.StateFollower &&
+		bits.TrailingZeros64(l.leaderContacts) >= suspicionTicks && bits.OnesCount64(l.leaderContacts) >= busyContactTicks
+	l.leaderContacts <<= 1
+	if isContested || status.Lead != raft.None && (isSuspected || !l.options.Transport.IsReachable(extractNodeID(status.Lead))) {
 		tickCount = acceleratedTickCount
 	}
 	for range tickCount {

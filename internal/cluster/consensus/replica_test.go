@@ -82,6 +82,33 @@ func TestExitedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 	})
 }
 
+// isSilentLeaderAbandoned reports whether a follower has timed out after silenceDuration.
+func (c *testCluster) isSilentLeaderAbandoned(clientCount int, silenceDuration time.Duration) bool {
+	leader, followers := c.findRoles()
+	defer c.startLoad(clientCount, time.Millisecond)()
+	time.Sleep(2 * electionTimeout)
+	c.network.Partition(c.listAddresses(leader), c.listAddresses(followers...))
+	defer c.network.Heal()
+	time.Sleep(silenceDuration)
+	return c.nodes[followers[0]].GetStatus().LeaderID != leader
+}
+
+func TestSilenceOfABusyLeaderTimesOutEarly(t *testing.T) {
+	runClusterTest(t, 3, 2, nil, func(t *testing.T, c *testCluster) {
+		if !c.isSilentLeaderAbandoned(4, electionTimeout-heartbeatInterval/2) {
+			t.Error("the follower still waits for the leader")
+		}
+	})
+}
+
+func TestSilenceOfAnIdleLeaderTakesTheWholeTimeout(t *testing.T) {
+	runClusterTest(t, 3, 2, nil, func(t *testing.T, c *testCluster) {
+		if c.isSilentLeaderAbandoned(0, electionTimeout-heartbeatInterval*3/2) {
+			t.Error("the follower has timed out before electionTimeout")
+		}
+	})
+}
+
 func TestFollowerThatCannotReachTheLeaderCausesNoElection(t *testing.T) {
 	runClusterTest(t, 3, 2, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
