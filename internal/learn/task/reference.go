@@ -54,7 +54,7 @@ func addPlanes(builder *tensor.Builder, prefix string, values []float32) {
 			plane[i] = byte(math.Float32bits(value) >> (8 * planeIndex))
 		}
 		// Matches shorten a plane with long runs, but lengthen one of independent bytes.
-		compressed := selectShorter(compressParts(gzip.HuffmanOnly, plane), compressParts(gzip.DefaultCompression, plane))
+		compressed := selectShorter(compressParts(gzip.HuffmanOnly, plane), compressParts(gzip.BestCompression, plane))
 		builder.AddBytes(prefix+strconv.Itoa(planeIndex), compressed)
 	}
 }
