@@ -76,10 +76,9 @@ func TestOutputMatchesVectors(t *testing.T) {
 	task := require.Value(Parse(readVector("task.safetensors")))
 	addFrozen := func(body []byte) []byte { return slices.Concat(require.Value(task.AddFrozenTensors(body))...) }
 	outputs := map[string][]byte{
-		"reference.safetensors":            addFrozen(task.EncodeReference(api.ReferencePlain)),
-		"reference-compact.safetensors":    task.EncodeReference(api.ReferenceCompact),
-		"reference-compressed.safetensors": task.EncodeReference(api.ReferenceCompressed),
-		"frozen.safetensors":               addFrozen(nil),
+		"reference.safetensors":         addFrozen(task.EncodeReference(api.ReferencePlain)),
+		"reference-compact.safetensors": task.EncodeReference(api.ReferenceCompact),
+		"frozen.safetensors":            addFrozen(nil),
 		"task.json": append(require.Value(json.MarshalIndent(api.Task{
 			TaskID: task.ID, Tensors: task.Tensors, ParameterCount: task.ParameterCount,
 			SignatureSize: task.SignatureSize, ClientConfig: task.ClientConfig,
