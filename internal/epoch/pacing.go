@@ -64,3 +64,24 @@ func (p *fetchPacer) scheduleFetches(seeds []uint64, now time.Time) map[uint64]t
 	}
 	return fetchTimes
 }
+
+// Under heavy load a worker pauses for sumPause after each sumPause of summation, until it has paused for maxSumDelay.
+const (
+	sumPause    = 2 * time.Millisecond
+	maxSumDelay = 1500 * time.Millisecond
+)
+
+// sumPacer keeps the summation of a slice, which all nodes start together, from taking a whole core of a busy node.
+type sumPacer struct {
+	isHeavilyLoaded func() bool
+	resumeTime      time.Time
+	delay           time.Duration
+}
+
+func (p *sumPacer) pauseIfDue() {
+	if pauseTime := time.Now(); pauseTime.Sub(p.resumeTime) >= sumPause && p.delay < maxSumDelay && p.isHeavilyLoaded() {
+		time.Sleep(sumPause)
+		p.resumeTime = time.Now()
+		p.delay += p.resumeTime.Sub(pauseTime)
+	}
+}

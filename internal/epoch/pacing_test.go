@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -28,5 +29,24 @@ func TestOwnerRequestsPartialSumsInTurnAtABoundedRate(t *testing.T) {
 				t.Errorf("seed %d is requested from node %d after %v, expected %v", chunk.seed, ingress, delay, expected)
 			}
 		}
+	}
+}
+
+func TestSummationIsDelayedOnlyUnderHeavyLoadAndWithinALimit(t *testing.T) {
+	for _, test := range []struct {
+		isHeavilyLoaded             bool
+		workDuration, expectedDelay time.Duration
+	}{{false, time.Second, 0}, {true, time.Second, time.Second}, {true, 4 * time.Second, maxSumDelay}} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			pacer := sumPacer{isHeavilyLoaded: func() bool { return test.isHeavilyLoaded }, resumeTime: startTime}
+			for range test.workDuration / time.Millisecond {
+				time.Sleep(time.Millisecond)
+				pacer.pauseIfDue()
+			}
+			if delay := time.Since(startTime) - test.workDuration; delay != test.expectedDelay {
+				t.Errorf("%+v: the delay is %v", test, delay)
+			}
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -110,8 +111,10 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 		leftGroup, rightGroup := sealed.updates[left].Group, sealed.updates[right].Group
 		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
 	})
+	pacer := sumPacer{isHeavilyLoaded: r.Transport.IsHeavilyLoaded, resumeTime: time.Now()}
 	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
 	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, data []byte) error {
+		pacer.pauseIfDue()
 		return sum.addUpdate(sealed, updateIndex, data, isSampled[updateIndex])
 	})
 	if err == nil && !isDiscardAllowed {

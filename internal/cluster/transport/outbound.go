@@ -71,6 +71,9 @@ func (o *outbound) addCall(waiter chan frame, m Method) uint64 {
 	if m.Background {
 		callID |= backgroundCallFlag | uint64(m.periodIndex)<<periodIndexShift
 	}
+	if m.Broadcast {
+		callID |= broadcastCallFlag
+	}
 	o.pending[callID] = waiter
 	return callID
 }

@@ -22,10 +22,15 @@ const (
 	targetPeriodDuration = 3500 * time.Millisecond
 	rateDoublingInterval = 2 * time.Second
 	maxRateDoublings     = 10
+	// A heavily loaded node uses these two instead, except for Broadcast calls: few nodes make them in a period, and their bytes
+	// cannot be predicted. All nodes send the others at the same time.
+	minLoadedBytesPerSecond = 16 << 20
+	loadedPeriodDuration    = SteadyPacingDuration
 	// foregroundTimeout is the time after a bulk call for which background frames are paced.
 	foregroundTimeout = 200 * time.Millisecond
 	// backgroundCallFlag marks the ID of a Background call, so that its reply is paced too.
 	backgroundCallFlag = 1 << 48
+	broadcastCallFlag  = 1 << 49
 	// The highest byte of that ID is Method.periodIndex.
 	periodIndexShift = 56
 
@@ -40,7 +45,12 @@ type pacer struct {
 	mutex              sync.Mutex
 	lastForegroundTime time.Time
 	// Each scope has its own periods. Otherwise short periods of one would keep the rate of another from rising.
-	periods map[uint8]*period
+	periods map[periodKey]*period
+}
+
+type periodKey struct {
+	index       uint8
+	isBroadcast bool
 }
 
 type period struct {
@@ -51,24 +61,33 @@ type period struct {
 	byteCount, meanByteCount, steadyRate float64
 }
 
-func newPacer() *pacer { return &pacer{periods: map[uint8]*period{}} }
+func newPacer() *pacer { return &pacer{periods: map[periodKey]*period{}} }
 
 // getPeriod requires mutex.
-func (p *pacer) getPeriod(index uint8) *period {
-	if p.periods[index] == nil {
-		p.periods[index] = &period{limiter: rate.NewLimiter(minPacedBytesPerSecond, pacedBurstBytes), steadyRate: minPacedBytesPerSecond}
+func (p *pacer) getPeriod(key periodKey) *period {
+	if p.periods[key] == nil {
+		p.periods[key] = &period{limiter: rate.NewLimiter(minPacedBytesPerSecond, pacedBurstBytes), steadyRate: minPacedBytesPerSecond}
 	}
-	return p.periods[index]
+	return p.periods[key]
 }
 
 // BeginBackgroundPeriod announces a set of Background transfers that resembles the previous ones.
 // slowdown, at least 1, divides their rate and multiplies SteadyPacingDuration.
 func (t *Transport) BeginBackgroundPeriod(slowdown float64) {
-	t.pacer.mutex.Lock()
-	defer t.pacer.mutex.Unlock()
-	current := t.pacer.getPeriod(t.scope.getPeriodIndex())
+	minRate, targetDuration := float64(minPacedBytesPerSecond), targetPeriodDuration
+	t.pacer.beginPeriod(periodKey{t.scope.getPeriodIndex(), true}, minRate, targetDuration, slowdown)
+	if t.IsHeavilyLoaded() {
+		minRate, targetDuration = minLoadedBytesPerSecond, loadedPeriodDuration
+	}
+	t.pacer.beginPeriod(periodKey{t.scope.getPeriodIndex(), false}, minRate, targetDuration, slowdown)
+}
+
+func (p *pacer) beginPeriod(key periodKey, minRate float64, targetDuration time.Duration, slowdown float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := p.getPeriod(key)
 	current.meanByteCount = (current.meanByteCount + current.byteCount) / 2
-	current.steadyRate = max(minPacedBytesPerSecond, current.meanByteCount/targetPeriodDuration.Seconds()) / slowdown
+	current.steadyRate = max(minRate, current.meanByteCount/targetDuration.Seconds()) / slowdown
 	current.steadyDuration = time.Duration(slowdown * float64(SteadyPacingDuration))
 	current.startTime, current.byteCount = time.Now(), 0
 }
@@ -87,10 +106,10 @@ func (p *pacer) recordForegroundCall() {
 }
 
 // reserveWrite returns the time until pacedWriteBytes may be sent.
-func (p *pacer) reserveWrite(periodIndex uint8) time.Duration {
+func (p *pacer) reserveWrite(key periodKey) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current := p.getPeriod(periodIndex)
+	current := p.getPeriod(key)
 	current.byteCount += pacedWriteBytes
 	doublings := max(0, (time.Since(current.startTime)-current.steadyDuration).Seconds()/rateDoublingInterval.Seconds())
 	if time.Since(p.lastForegroundTime) >= foregroundTimeout || doublings > maxRateDoublings {
@@ -102,9 +121,9 @@ func (p *pacer) reserveWrite(periodIndex uint8) time.Duration {
 
 func (c *connection) writeFrame(s *socket, encoded []byte) error {
 	callID := binary.LittleEndian.Uint64(encoded[callIDOffset:])
-	isBackground := callID&backgroundCallFlag != 0
+	isBackground, key := callID&backgroundCallFlag != 0, periodKey{uint8(callID >> periodIndexShift), callID&broadcastCallFlag != 0}
 	for ; isBackground && len(encoded) > pacedWriteBytes; encoded = encoded[pacedWriteBytes:] {
-		syncutil.Sleep(c.ctx, c.transport.pacer.reserveWrite(uint8(callID>>periodIndexShift)))
+		syncutil.Sleep(c.ctx, c.transport.pacer.reserveWrite(key))
 		if _, err := s.stream.Write(encoded[:pacedWriteBytes]); err != nil {
 			return err
 		}

@@ -78,3 +78,15 @@ func TestSlowdownLowersTheRateAndDelaysItsRise(t *testing.T) {
 		})
 	})
 }
+
+func TestHeavyLoadLowersTheRateOfAllButBroadcastCalls(t *testing.T) {
+	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, _ *transport.Transport) {
+		first.RecordClientBytes(oneSecondBytes)
+		first.BeginBackgroundPeriod(1)
+		broadcastMethod := transport.Method{Name: bulkEchoMethod.Name, Background: true, Broadcast: true}
+		runWithBulkCalls(t, first, func() {
+			expectEcho(t, first, broadcastMethod, oneSecondBytes/8, 110*time.Millisecond, 170*time.Millisecond)
+			expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/8, 340*time.Millisecond, 420*time.Millisecond)
+		})
+	})
+}

@@ -65,6 +65,8 @@ type Method struct {
 	Bulk bool
 	// Background calls are large, and no client waits for them. They have their own connections, and are paced.
 	Background bool
+	// Broadcast marks a Background method that sends the same large body to every peer. It has a rate of its own.
+	Broadcast bool
 
 	// periodIndex selects the pacer's period for a Background call.
 	periodIndex uint8

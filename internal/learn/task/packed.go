@@ -58,6 +58,24 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 	return compressModel(builder.EncodeParts()), nil
 }
 
+// EncodeUnchangedModel returns a body that decodes like the result of EncodePackedModel if parameters are those of the model baseName.
+// It reads only the tensors that are not packed.
+func (t *Task) EncodeUnchangedModel(parameters []float32, baseName string) ([]byte, error) {
+	if err := t.checkParameterCount(parameters); err != nil {
+		return nil, err
+	}
+	builder := tensor.Builder{Metadata: map[string]string{api.MetadataBase: baseName}}
+	for index, trainable := range t.trainable {
+		if blockCount := len(t.getStepFactors()[index]); blockCount == 0 {
+			trainable.addValues(&builder, parameters[trainable.begin:trainable.end], tensor.I8)
+		} else {
+			builder.AddBytes(api.AddsBasePrefix+trainable.name, slices.Repeat([]byte{1}, blockCount))
+			builder.AddPacked(trainable.name, make([]tensor.Block, blockCount))
+		}
+	}
+	return compressModel(builder.EncodeParts()), nil
+}
+
 // compressModel returns a gzip file of the header and the tensors of a model.
 func compressModel(parts [][]byte) []byte {
 	// The distribution of the bytes changes with the tensor, the limit and the rows. A code table takes about 1% of a chunk.

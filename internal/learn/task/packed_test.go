@@ -133,6 +133,15 @@ func TestChainOfDifferencesDecodesToTheWholeModel(t *testing.T) {
 	}
 }
 
+func TestUnchangedModelDecodesToItsBase(t *testing.T) {
+	task := require.Value(Parse(encodeMatrixTask(200)))
+	parameters := addRows(task.InitialParameters, 1, 1)
+	expected := decodeOffset(task, require.Value(task.EncodePackedModel(parameters, "", nil)), nil)
+	if actual := decodeOffset(task, require.Value(task.EncodeUnchangedModel(parameters, "base")), expected); slices.Max(expected) == 0 || !slices.Equal(actual, expected) {
+		t.Error("the offset differs from the base's, or is zero")
+	}
+}
+
 func TestDifferenceIsNearItsEntropy(t *testing.T) {
 	const rowCount, changeStride = 4000, 20
 	task, random := require.Value(Parse(encodeMatrixTask(rowCount))), rand.New(rand.NewPCG(1, 1))

@@ -19,7 +19,7 @@ import (
 //	+---------+-----------+----------+------+
 //	| stamp 8 | digest 32 | length 4 | blob |
 //	+---------+-----------+----------+------+
-var storeMethod = transport.Method{Name: "blob.store.1", Background: true}
+var storeMethod = transport.Method{Name: "blob.store.1", Background: true, Broadcast: true}
 
 const (
 	itemHeaderBytes = 44

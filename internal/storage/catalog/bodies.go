@@ -55,6 +55,8 @@ type bodyCache struct {
 	bases            *bytecache.Cache[bodyKey]
 	encodings        singleflight.Group
 	differenceBudget *rate.Limiter
+	// differenceSlot keeps those differences on one core. Evaluators ask for the points of all new trials at once.
+	differenceSlot chan struct{}
 }
 
 func newBodyCache() *bodyCache {
@@ -62,6 +64,7 @@ func newBodyCache() *bodyCache {
 		served:           bytecache.New[bodyKey](maxServedBodyBytes),
 		recent:           bytecache.New[bodyKey](maxRecentBodyBytes),
 		bases:            bytecache.New[bodyKey](maxBaseBodyBytes),
+		differenceSlot:   make(chan struct{}, 1),
 		differenceBudget: rate.NewLimiter(maxDifferenceParametersPerSecond, maxDifferenceParametersPerSecond),
 	}
 }

@@ -204,6 +204,13 @@ func (s *Store) encodeModel(ctx context.Context, state *State, source modelSourc
 	if err != nil {
 		return nil, err
 	}
+	if source.name == baseName {
+		return state.Task.EncodeUnchangedModel(parameters, baseName)
+	}
+	if baseBody != nil {
+		s.bodies.differenceSlot <- struct{}{}
+		defer func() { <-s.bodies.differenceSlot }()
+	}
 	if source.encoding == api.EncodingPacked {
 		return state.Task.EncodePackedModel(parameters, baseName, baseBody)
 	}

@@ -26,6 +26,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -300,13 +301,22 @@ func (s *Store) Collect(throughStamp uint64, live map[Key]bool) {
 	s.CollectFunc(throughStamp, func(key Key) bool { return !live[key] })
 }
 
+const collectionBatchLength = 4096
+
 // CollectFunc is Collect for the records that isGarbage selects. isGarbage must not call the store.
 func (s *Store) CollectFunc(throughStamp uint64, isGarbage func(Key) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	visitedCount := 0
 	for key, e := range s.index {
 		if max(e.stamp, e.retainedStamp) <= throughStamp && isGarbage(key) {
 			s.deleteEntry(key, e)
+		}
+		// A busy store has 100,000 records, and no put completes while the mutex is held.
+		if visitedCount++; visitedCount%collectionBatchLength == 0 {
+			s.mutex.Unlock()
+			runtime.Gosched()
+			s.mutex.Lock()
 		}
 	}
 	syncutil.Notify(s.hasReclaimable)
