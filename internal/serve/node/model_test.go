@@ -50,7 +50,7 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 
 func TestServedModelRemainsABaseUntilARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const parameterCount, hourCount = 200_000, 8
+		const parameterCount, hourCount = 100_000, 8
 		c, random := startCluster(t), rand.New(rand.NewPCG(1, 1))
 		node := c.getCoordinator(1)
 		schema, _, err := node.CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{

@@ -27,6 +27,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // The subdirectories of the data directory.
@@ -102,6 +103,7 @@ type Node struct {
 	options     Options
 	transport   *transport.Transport
 	disk        capacity.Disk
+	bases       *catalog.BaseCache
 	taskGroup   coordinator.TaskGroup
 	defaultTask *runningTask
 	// namedTasks is replaced by the holder of reconciling, and never modified.
@@ -117,7 +119,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{options: options, reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}}
+	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}}
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}

@@ -77,7 +77,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 	}
 	t.closers = append(t.closers, blobs.Close, peers.Close)
 
-	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, o.Logger)
+	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.bases, o.Logger)
 	blobs.HandleDerivations(t.catalog.DeriveBlob)
 	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
 	if err := samples.Load(); err != nil {

@@ -17,8 +17,6 @@ import (
 const (
 	maxServedBodyBytes = 1 << 30
 	maxRecentBodyBytes = 256 << 20
-	// maxBaseBodyBytes holds about 25 releases for each of 50 groups of 1.4 million parameters.
-	maxBaseBodyBytes = 768 << 20
 	// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
 	maxDifferenceParametersPerSecond = 32 << 20
 )
@@ -50,28 +48,32 @@ type bodyCache struct {
 	// served has the bodies of the models that groups serve now.
 	served *bytecache.Cache[bodyKey]
 	// recent keeps packed bodies after their release is replaced, for interrupted downloads and updates of a base.
-	recent *bytecache.Cache[bodyKey]
-	// bases keeps the whole bodies of the models that were served, which clients hold as their base.
-	bases            *bytecache.Cache[bodyKey]
+	recent           *bytecache.Cache[bodyKey]
+	bases            baseScope
 	encodings        singleflight.Group
 	differenceBudget *rate.Limiter
 	// differenceSlot keeps those differences on one core. Evaluators ask for the points of all new trials at once.
 	differenceSlot chan struct{}
 }
 
-func newBodyCache() *bodyCache {
+func newBodyCache(bases *BaseCache) *bodyCache {
 	return &bodyCache{
 		served:           bytecache.New[bodyKey](maxServedBodyBytes),
 		recent:           bytecache.New[bodyKey](maxRecentBodyBytes),
-		bases:            bytecache.New[bodyKey](maxBaseBodyBytes),
+		bases:            bases.newScope(),
 		differenceSlot:   make(chan struct{}, 1),
 		differenceBudget: rate.NewLimiter(maxDifferenceParametersPerSecond, maxDifferenceParametersPerSecond),
 	}
 }
 
 func (c *bodyCache) findModel(key bodyKey) (_ api.Model, isCached bool) {
-	for _, cache := range []*bytecache.Cache[bodyKey]{c.served, c.recent, c.bases} {
+	for _, cache := range []*bytecache.Cache[bodyKey]{c.served, c.recent} {
 		if body, isCached := cache.Get(key); isCached {
+			return key.describeBody(body), true
+		}
+	}
+	if key.baseName == "" {
+		if body, isCached := c.bases.findBody(key.name); isCached {
 			return key.describeBody(body), true
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 	if err != nil || !whole.IsPacked || len(whole.Body)/2 < minSavedBytes {
 		return whole, err
 	}
-	s.bodies.bases.Add(bodyKey{name: served.name}, whole.Body)
+	s.bodies.bases.addBody(served.name, whole.Body)
 	difference, err := s.bodies.getModel(ctx, bodyKey{served.name, served.name}, func(ctx context.Context) ([]byte, error) {
 		return s.encodeModel(ctx, state, served, served.name, whole.Body)
 	})
@@ -192,7 +192,7 @@ func (s *Store) getWholeModel(ctx context.Context, state *State, source modelSou
 
 // getBaseBody returns the whole packed body of base, or nil if this node neither has it nor can encode it.
 func (s *Store) getBaseBody(ctx context.Context, state *State, base modelSource) ([]byte, error) {
-	if body, isCached := s.bodies.bases.Get(bodyKey{name: base.name}); isCached || base.encoding != api.EncodingPacked {
+	if body, isCached := s.bodies.bases.findBody(base.name); isCached || base.encoding != api.EncodingPacked {
 		return body, nil
 	}
 	model, err := s.getWholeModel(ctx, state, base)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -25,9 +26,21 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 		state := &State{Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
 		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
 		served := modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
-		model := require.Value((&Store{bodies: newBodyCache()}).getServedBody(t.Context(), state, served))
+		model := require.Value((&Store{bodies: newBodyCache(NewBaseCache())}).getServedBody(t.Context(), state, served))
 		if hasBase := model.BaseName == served.name; hasBase != test.hasBase {
 			t.Errorf("%+v: the base is %q", test, model.BaseName)
 		}
+	}
+}
+
+func TestTasksShareTheCapacityForBasesButNoBody(t *testing.T) {
+	bases := &BaseCache{bodies: bytecache.New[baseKey](10)}
+	first, second, key := newBodyCache(bases), newBodyCache(bases), bodyKey{name: "model"}
+	first.bases.addBody(key.name, make([]byte, 6))
+	_, isVisibleToOwner := first.findModel(key)
+	_, isVisibleToOther := second.findModel(key)
+	second.bases.addBody("other", make([]byte, 6))
+	if _, isKept := first.findModel(key); !isVisibleToOwner || isVisibleToOther || isKept {
+		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false", isVisibleToOwner, isVisibleToOther, isKept)
 	}
 }

@@ -24,7 +24,7 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 		replica := require.Value(replicated.Open(consensus.Options{FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport}))
 		defer replica.Replica.Close()
 		for parameterCount, expected := range map[int]bool{1000: false, client.MinPackedParameterCount: true} {
-			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, nil), make([]float32, parameterCount)
+			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBaseCache(), nil), make([]float32, parameterCount)
 			var batch Batch
 			digest := require.Value(batch.addVector(parameters))
 			require.NoError(t, s.Replicate(t.Context(), &batch, 0, c.Voters))
