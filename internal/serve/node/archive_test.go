@@ -116,6 +116,14 @@ func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
 		if !slices.Equal(c.readServedModel(group), c.decodeModel(archived, nil)) {
 			t.Error("the rollback to an archived checkpoint serves other values")
 		}
+
+		// A change of the voters then needs a code of two data shards.
+		c.taskName = api.DefaultTaskName
+		c.stopNode(7)
+		c.stopNode(8)
+		time.Sleep(startupDuration)
+		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
+		expectSize("the mean node of six", c.measureBlobs(allNodes[:6]...), expectedCount+ownerCount+9.5/2)
 	})
 }
 

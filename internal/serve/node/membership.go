@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
-var methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
+var (
+	methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
+	methodRecodeBlobs = transport.Method{Name: "node.v1.RecodeBlobs"}
+)
 
 // prepareToVote returns once the cluster no longer depends on anything that this node's previous disk held.
 func (n *Node) prepareToVote(ctx context.Context) error {
@@ -46,16 +50,32 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}
+	n.recodeBlobs(ctx)
 	if err := n.callMajority(ctx, methodEnsureBlobs); err != nil {
 		return fmt.Errorf("no majority holds every blob: %w", err)
 	}
 	return nil
 }
 
-// callMajority calls method on every voter, and returns once it has succeeded on a majority.
-func (n *Node) callMajority(ctx context.Context, method transport.Method) error {
+// recodeBlobs asks every voter to meet blob.GoalSmallerCode. A failure costs only disk space,
+// so once a majority has succeeded, the others get a second and that time again.
+func (n *Node) recodeBlobs(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTime, successCount := time.Now(), 0
+	results, voterCount := n.callVoters(ctx, methodRecodeBlobs)
+	for range voterCount {
+		if <-results != nil {
+			continue
+		}
+		if successCount++; successCount == voterCount/2+1 {
+			time.AfterFunc(time.Second+time.Since(startTime), cancel)
+		}
+	}
+}
+
+// callVoters calls method on every voter in the background.
+func (n *Node) callVoters(ctx context.Context, method transport.Method) (_ <-chan error, voterCount int) {
 	voters := n.ledger.GetView().Control.Voters
 	results := make(chan error, len(voters))
 	for _, voter := range voters {
@@ -64,18 +84,26 @@ func (n *Node) callMajority(ctx context.Context, method transport.Method) error 
 			results <- err
 		}()
 	}
+	return results, len(voters)
+}
+
+// callMajority calls method on every voter, and returns once it has succeeded on a majority.
+func (n *Node) callMajority(ctx context.Context, method transport.Method) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, voterCount := n.callVoters(ctx, method)
 	var errs []error
-	for resultCount := 1; resultCount <= len(voters); resultCount++ {
+	for resultCount := 1; resultCount <= voterCount; resultCount++ {
 		if err := <-results; err != nil {
 			errs = append(errs, err)
 		}
-		if resultCount-len(errs) > len(voters)/2 {
+		if resultCount-len(errs) > voterCount/2 {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s failed on %d of %d voters: %w", method.Name, len(errs), len(voters), errors.Join(errs...))
+	return fmt.Errorf("%s failed on %d of %d voters: %w", method.Name, len(errs), voterCount, errors.Join(errs...))
 }
 
-func (n *Node) handleEnsureBlobs(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
-	return nil, n.ensureBlobs(ctx, blob.GoalMargin)
+func (n *Node) newBlobHandler(goal blob.Goal) transport.Handler {
+	return func(ctx context.Context, _ uint64, _ []byte) ([]byte, error) { return nil, n.ensureBlobs(ctx, goal) }
 }

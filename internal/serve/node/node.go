@@ -27,6 +27,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -154,7 +155,8 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.namedTasks.Store(&[]*runningTask{})
 	n.closers = append(n.closers, n.closeTasks)
 	o.Registerer.MustRegister(namedTaskCollector{n})
-	n.transport.Handle(methodEnsureBlobs, n.handleEnsureBlobs)
+	n.transport.Handle(methodEnsureBlobs, n.newBlobHandler(blob.GoalMargin))
+	n.transport.Handle(methodRecodeBlobs, n.newBlobHandler(blob.GoalSmallerCode))
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
 	transport.HandleProto(n.transport, methodGetTaskList, n.handleGetTaskList)
 	if err := n.reconcileTasks(context.Background()); err != nil {

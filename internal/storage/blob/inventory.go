@@ -30,10 +30,10 @@ func (s *Store) listReadableKeys() []segment.Key {
 // inventory holds, for each blob, the record keys of each peer that stores any.
 type inventory map[digestPrefix]map[uint64][]segment.Key
 
-// fetchInventory covers the other voters that answer.
-func (s *Store) fetchInventory(ctx context.Context, voters []uint64) inventory {
-	fetched := inventory{}
-	for node, reply := range s.callVoters(ctx, s.listPeers(voters), inventoryMethod, nil) {
+// fetchInventory covers the other voters that answer, and returns their number.
+func (s *Store) fetchInventory(ctx context.Context, voters []uint64) (inventory, int) {
+	fetched, replies := inventory{}, s.callVoters(ctx, s.listPeers(voters), inventoryMethod, nil)
+	for node, reply := range replies {
 		for _, key := range splitDigests(reply) {
 			prefix := digestPrefix(key[:])
 			if fetched[prefix] == nil {
@@ -42,7 +42,7 @@ func (s *Store) fetchInventory(ctx context.Context, voters []uint64) inventory {
 			fetched[prefix][node] = append(fetched[prefix][node], segment.Key(key))
 		}
 	}
-	return fetched
+	return fetched, len(replies)
 }
 
 // holders counts the peers that store one blob.

@@ -32,6 +32,9 @@ const (
 	// GoalMargin requires the whole blob, unless it survives the loss of half the voters. If a majority
 	// meets this goal, the blob survives the loss of any minority after one change of the voters.
 	GoalMargin
+	// GoalSmallerCode gives a blob without that margin a code of fewer data shards, which has the margin once
+	// every serving voter meets this goal. It promises nothing by itself, but spares GoalMargin the whole copies.
+	GoalSmallerCode
 )
 
 // A repair is one call of Ensure.
@@ -42,6 +45,8 @@ type repair struct {
 	goal      Goal
 	localKeys []segment.Key
 	inventory inventory
+	// peerCount is the number of voters that inventory covers.
+	peerCount int
 }
 
 // Ensure returns nil once what this node has synced of each of digests meets goal. It fetches the blobs of which it has too little,
@@ -51,7 +56,8 @@ func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, vote
 	r := repair{Store: s, stamp: stamp, voters: voters, goal: GoalCopy}
 	isIndexShared := slices.ContainsFunc(s.listPeers(voters), func(peer uint64) bool { return computeRepairIndex(peer) == computeRepairIndex(s.nodeID) })
 	if goal != GoalCopy && len(digests) > 0 && !isIndexShared {
-		r.goal, r.localKeys, r.inventory = goal, s.listReadableKeys(), s.fetchInventory(ctx, voters)
+		r.goal, r.localKeys = goal, s.listReadableKeys()
+		r.inventory, r.peerCount = s.fetchInventory(ctx, voters)
 	}
 	var repairs errgroup.Group
 	repairs.SetLimit(maxConcurrentRepairs)
@@ -105,7 +111,11 @@ func (r repair) listMissingCodes(d Digest) (codes []int, needsCopy bool) {
 		return nil, true
 	}
 	h := r.inventory.countHolders(d)
-	if codes = h.selectCodes(r.goal, len(r.voters), slices.Contains(r.voters, r.nodeID)); codes == nil {
+	codes = h.selectCodes(r.goal, len(r.voters), slices.Contains(r.voters, r.nodeID))
+	if k := min(r.peerCount+1-len(r.voters)/2, erasure.MaxDataShards); codes == nil && r.goal == GoalSmallerCode && k > 1 {
+		codes = []int{k}
+	}
+	if codes == nil {
 		return nil, true
 	}
 	for _, key := range r.localKeys {
