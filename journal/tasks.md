@@ -38,10 +38,31 @@ The default task gets 50 check-ins a second.
 | The same, with a check-in quota of 300 | 302 | 0 | 103 ms | 401 ms | 89% |
 
 Separate admission limits keep the small task's throughput, but not its latency: both wait for the same cores. The remaining 100 ms under a quota are probably the cost of 2,800 refusals a second.
-At 4,000 a second from a cold start the leader lost its quorum once, and the default task had 27 refusals. Lowering the busy task's limit automatically is not built.
-The other task's latency is a poor signal for that, because a small task with a large model is always slow and would throttle the main one.
+At 4,000 a second from a cold start the leader lost its quorum once, and the default task had 27 refusals.
+The other task's latency is a poor signal for lowering the busy task's limit, because a small task with a large model is always slow and would throttle the main one.
 
 At first there was only the quota of updates. It holds its rate (101 acknowledged of 300 offered, with a quota of 100), but refuses a device after its download and training, and limits no check-ins.
+
+### A queue for each task
+
+A request takes as long as all that its node executes, and a flood executes up to 1,024. So a task now executes a bounded number while another is active, and queues the rest.
+`benchmarks/tasks/run`, on an otherwise idle VM whose host had other tenants; `a / b / c` are alternating runs, and 2,500 a second are offered.
+
+| Requests for each processor | Flood: acknowledged, a second | Other task: p50, ms | Within 250 ms, % |
+|---|---|---|---|
+| No limit | 1,390 / 1,484 / 1,484 | 975 / 758 / 872 | 4 / 1 / 1 |
+| 8 | 470 / 480 / 584 | 72 / 55 / 41 | 98 / 96 / 99 |
+| 16 | 681 / 485 / 571 | 96 / 135 / 94 | 94 / 84 / 94 |
+| **32** | 867 / 656 / 1,079 | 121 / 161 / 101 | 85 / 78 / 93 |
+| No limit, second series | 1,257 / 1,660 / 1,931 | 975 / 713 / 606 | 0 / 4 / 5 |
+| **32**, second series | 1,004 / 845 / 1,101 | 120 / 151 / 110 | 92 / 90 / 95 |
+
+I expected a queue to cost no throughput. The flood lost about 40%, probably to smaller batches and more refusals. Offered 1,100 a second, it got 967 / 879 / 1,037 instead of all,
+and the other task was on time in 98 / 84 / 93% instead of 29 / 89 / 41%. Offered 700, it got 705 / 520 / 664; the host took the most CPU time from the second run.
+A node of 4 cores executes 192, against about 60 that 667 a second need on 7 nodes at 0.3 s each. Twelve nodes were not measured.
+
+Rejected without a run: dividing the limit of 512 in progress, which halves a latency that is ten times too long, and a limit that follows the latency, which would also fall when nodes are down.
+Publication needed no change: each task has its own epochs, limiter and share of the disk.
 
 ## Disk shares
 

@@ -200,7 +200,7 @@ no served model that was not evaluated before, inherited IDs, names and blocks, 
 
 **Wiped nodes rejoined slowly, and no check noticed.** They took 93, 156, 307, 487 and 505 s. A node needed every blob of one catalog, its peers collected some during the paced fetch, and each retry began with a newer catalog.
 It now continues with the blobs that are still live. The simulated schedules have small models, and `recovery` looks at a cluster with outside faults only after the load.
-A backup still needs one whole catalog, and retries in the old way. With 16 groups it took 67 s under that load; more groups were not measured.
+A backup had [the same flaw](backup.md). With 16 groups it took 67 s under that load.
 
 **`reads` and `releases` rejected legitimate models.** `reads` failed in 3 of 36 runs of seed 303: an untrained group followed a near one back to the initial model.
 `releases` failed in 2 of 48. My first guess was the same mechanism. The case that I traced was a merge into a group without a release, which takes the larger side's model of the same epoch.
