@@ -115,8 +115,10 @@ type State struct {
 	// Set while the served model has not shown a gain over the initial model for the clients around that centroid.
 	Unproven       bool             `protobuf:"varint,33,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	RetainedModels []*RetainedModel `protobuf:"bytes,34,rep,name=retained_models,json=retainedModels,proto3" json:"retained_models,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the served model has not shown a gain over those of larger groups that cover the same clients.
+	Trailing      bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -317,6 +319,13 @@ func (x *State) GetRetainedModels() []*RetainedModel {
 	return nil
 }
 
+func (x *State) GetTrailing() bool {
+	if x != nil {
+		return x.Trailing
+	}
+	return false
+}
+
 // Gain is one client's loss under another model, minus its loss under the served model.
 type Gain struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -325,8 +334,9 @@ type Gain struct {
 	// Against the initial model: the client's similarity, and the group's released mass at the report.
 	Similarity float32 `protobuf:"fixed32,3,opt,name=similarity,proto3" json:"similarity,omitempty"`
 	Mass       float32 `protobuf:"fixed32,4,opt,name=mass,proto3" json:"mass,omitempty"`
-	// Against a substitute: the group whose model that was.
-	Substitute    uint64 `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	// Against a substitute: the group whose model that was, and the time of the check-in.
+	Substitute    uint64  `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	RequestedAt   float32 `protobuf:"fixed32,6,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +402,13 @@ func (x *Gain) GetMass() float32 {
 func (x *Gain) GetSubstitute() uint64 {
 	if x != nil {
 		return x.Substitute
+	}
+	return 0
+}
+
+func (x *Gain) GetRequestedAt() float32 {
+	if x != nil {
+		return x.RequestedAt
 	}
 	return 0
 }
@@ -929,7 +946,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xfa\b\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x96\t\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -961,9 +978,10 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x10substitute_gains\x18\x1f \x03(\v2\x10.acfl.check.GainR\x0fsubstituteGains\x122\n" +
 	"\x15squared_centroid_norm\x18  \x01(\x01R\x13squaredCentroidNorm\x12\x1a\n" +
 	"\bunproven\x18! \x01(\bR\bunproven\x12B\n" +
-	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModelsB\x0e\n" +
+	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
+	"\btrailing\x18# \x01(\bR\btrailingB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_since\"\x88\x01\n" +
+	"\x11_unreported_since\"\xab\x01\n" +
 	"\x04Gain\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
@@ -973,7 +991,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x04mass\x18\x04 \x01(\x02R\x04mass\x12\x1e\n" +
 	"\n" +
 	"substitute\x18\x05 \x01(\x04R\n" +
-	"substitute\"\x90\x01\n" +
+	"substitute\x12!\n" +
+	"\frequested_at\x18\x06 \x01(\x02R\vrequestedAt\"\x90\x01\n" +
 	"\rRetainedModel\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x122\n" +
 	"\x15squared_centroid_norm\x18\x02 \x01(\x01R\x13squaredCentroidNorm\x12\x18\n" +

@@ -60,7 +60,7 @@ func (s *State) ListDownloadableModels() []Vector {
 	for id, group := range s.Groups {
 		models = append(models, group.listTrialPoints()...)
 		for name, vector := range group.Vectors {
-			if IsDownloadable(name) && !isCentroid(name) {
+			if IsDownloadable(name) && !isCoverage(name) {
 				models = append(models, vector)
 			}
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strconv"
 
@@ -16,57 +17,100 @@ const (
 	maxRetainedModelCount = 2
 	// maxNoiseShare bounds the estimation noise that is subtracted from a centroid's squared norm.
 	maxNoiseShare = 0.5
+	// descentNoise is the sketch's error in a similarity at which the descent has half of its weight.
+	descentNoise = 0.2
 )
 
-// measureSimilarity returns the projection of signature on a centroid: 1 at that centroid, and 0 at the origin.
-func measureSimilarity(signature, centroid []float32, squaredNorm float64) float64 {
-	if similarity := float64(tensor.Dot(signature, centroid)) / squaredNorm; tensor.IsFinite([]float32{float32(similarity)}) {
-		return similarity
+// coverage locates the clients for which a model has passed: their centroid, followed by a direction of equal length.
+//
+// The product of a signature and that direction is the client's similarity. It is 1 at the centroid, and 0 at the origin, where
+// the gradient of the initial model vanishes. The direction is the mean of two: the centroid's own, and the model's descent,
+// whose product is the first-order gain. The descent tells related languages apart, but is noisier.
+type coverage []float32
+
+func newCoverage(seed *grouping.Seed, squaredNorm float64, descent []float32) coverage {
+	centroid, direction, descentShare := seed.GetCentroid(), make([]float32, len(seed.GetCentroid())), 0.0
+	if product := float64(tensor.Dot(descent, centroid[:len(descent)])); product > 0 {
+		variance := (squaredNorm + seed.GetState().SquaredRadius.GetValue()) * float64(tensor.Dot(descent, descent)) / float64(len(descent)) / (product * product)
+		descentShare = 0.5 / (1 + variance/(descentNoise*descentNoise))
+		tensor.Axpy(float32(descentShare/product), descent, direction)
 	}
-	return 1
+	tensor.Axpy(float32((1-descentShare)/squaredNorm), centroid, direction)
+	return slices.Concat(centroid, direction)
 }
 
-// stepCoverage follows the releases of an epoch. It gives a new served model the group's centroid, and drops outdated evidence and retained models.
-func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, isChecked bool) error {
-	state, reader := group.Check, &vectorReader{ctx: ctx}
-	if !isChecked {
-		delete(group.Vectors, servedCentroid)
+func (c coverage) getCentroid() []float32 { return c[:len(c)/2] }
+
+func (c coverage) measureSimilarity(signature []float32) float64 {
+	return float64(tensor.Dot(signature, c[len(c)/2:]))
+}
+
+// stepCoverage follows the releases of an epoch. It gives a new served model its coverage, and drops outdated gains and retained models.
+func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, population check.Population, isChecked bool) error {
+	state, pool := group.Check, e.previous.Pool
+	switch {
+	case !isChecked:
+		delete(group.Vectors, servedCoverage)
 		state.Unproven = false
-	} else if group.ReleasedVersion > 0 && group.Vectors[servedCentroid] == nil {
-		centroid, former := seed.GetCentroid(), reader.readVector(e.previous.Groups[seed.ID].Vectors[servedCentroid])
-		if former != nil && measureSimilarity(centroid, former, state.SquaredCentroidNorm) < check.DefaultThreshold {
-			state.MoveCoverage()
+	case group.ReleasedVersion == 0:
+		state.Trailing = true
+	case group.Vectors[servedCoverage] == nil:
+		if err := e.addCoverage(ctx, seed, group); err != nil {
+			return err
 		}
-		squaredNorm := float64(tensor.Dot(centroid, centroid))
-		group.Vectors[servedCentroid], state.SquaredCentroidNorm = Values(centroid), squaredNorm-min(seed.GetState().CentroidNoise, maxNoiseShare*squaredNorm)
 	}
 	state.ReviewCoverage(seed.GetReleasedMass())
+	state.ReviewTrailing(func(id uint64) bool {
+		other := pool.GetSeed(id)
+		return other != nil && other.GetState().Support > seed.GetState().Support
+	}, population)
 	group.dropRetainedModels(func(retained *check.RetainedModel) bool {
-		estimate := state.EstimateSubstitute(retained.Group)
-		return estimate.ClientCount >= 5 && estimate.Mean > 2*estimate.StandardError || e.taskTime-retained.FoldedAt > e.previous.Pool.GetConfig().RetireAfterSeconds
+		return state.IsSuperseded(retained) || e.taskTime-retained.FoldedAt > pool.GetConfig().RetireAfterSeconds
 	})
-	return reader.err
+	return nil
 }
 
-func formatRetainedNames(id uint64) (modelName, centroidName string) {
+// addCoverage does nothing for a centroid that is too near to the origin, or too far from it, to have a finite direction.
+func (e *Epoch) addCoverage(ctx context.Context, seed *grouping.Seed, group *Group) error {
+	reader, centroid := &vectorReader{ctx: ctx}, seed.GetCentroid()
+	former, model := coverage(reader.readVector(e.previous.Groups[seed.ID].Vectors[servedCoverage])), reader.readVector(group.Vectors[ServedModel])
+	if reader.err != nil {
+		return reader.err
+	}
+	if former != nil && former.measureSimilarity(centroid) < check.DefaultThreshold {
+		group.Check.MoveCoverage()
+	}
+	var descent []float32
+	if sketchDescent := e.previous.Layout.SketchDescent; sketchDescent != nil {
+		descent = sketchDescent(model)
+	}
+	squaredNorm := float64(tensor.Dot(centroid, centroid))
+	squaredNorm -= min(seed.GetState().CentroidNoise, maxNoiseShare*squaredNorm)
+	if added := newCoverage(seed, squaredNorm, descent); tensor.IsFinite(added) && !math.IsInf(squaredNorm, 0) {
+		group.Vectors[servedCoverage], group.Check.SquaredCentroidNorm = Values(added), squaredNorm
+	}
+	return nil
+}
+
+func formatRetainedNames(id uint64) (modelName, coverageName string) {
 	suffix := strconv.FormatUint(id, 10)
-	return retainedModelPrefix + suffix, retainedCentroidPrefix + suffix
+	return retainedModelPrefix + suffix, retainedCoveragePrefix + suffix
 }
 
 // retainModels keeps the models that folded, the group of seed, could deploy, so that the fold changes no client's model.
 func (g *Group) retainModels(seed *grouping.Seed, folded *Group, taskTime float64) {
-	addModel := func(retained *check.RetainedModel, model, centroid Vector) {
-		modelName, centroidName := formatRetainedNames(retained.Group)
-		g.Vectors[modelName], g.Vectors[centroidName] = model, centroid
+	addModel := func(retained *check.RetainedModel, model, modelCoverage Vector) {
+		modelName, coverageName := formatRetainedNames(retained.Group)
+		g.Vectors[modelName], g.Vectors[coverageName] = model, modelCoverage
 		g.Check.AddRetainedModel(retained)
 	}
 	for _, retained := range folded.Check.RetainedModels {
-		modelName, centroidName := formatRetainedNames(retained.Group)
-		addModel(retained, folded.Vectors[modelName], folded.Vectors[centroidName])
+		modelName, coverageName := formatRetainedNames(retained.Group)
+		addModel(retained, folded.Vectors[modelName], folded.Vectors[coverageName])
 	}
-	if state := folded.Check; folded.Vectors[servedCentroid] != nil && !state.Unproven && !state.IsTrailing() {
+	if state := folded.Check; folded.Vectors[servedCoverage] != nil && !state.Unproven && !state.Trailing {
 		retained := &check.RetainedModel{Group: seed.ID, SquaredCentroidNorm: state.SquaredCentroidNorm, Support: seed.GetState().Support, FoldedAt: taskTime}
-		addModel(retained, folded.Vectors[ServedModel], folded.Vectors[servedCentroid])
+		addModel(retained, folded.Vectors[ServedModel], folded.Vectors[servedCoverage])
 	}
 	bySupport := slices.SortedStableFunc(slices.Values(g.Check.RetainedModels), func(left, right *check.RetainedModel) int { return cmp.Compare(right.Support, left.Support) })
 	g.dropRetainedModels(func(retained *check.RetainedModel) bool {
@@ -79,9 +123,9 @@ func (g *Group) dropRetainedModels(isDropped func(*check.RetainedModel) bool) {
 		if !isDropped(retained) {
 			return false
 		}
-		modelName, centroidName := formatRetainedNames(retained.Group)
+		modelName, coverageName := formatRetainedNames(retained.Group)
 		delete(g.Vectors, modelName)
-		delete(g.Vectors, centroidName)
+		delete(g.Vectors, coverageName)
 		return true
 	})
 }

@@ -5,9 +5,27 @@ import (
 	"math"
 
 	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+const (
+	// trailingScoreShare multiplies the score of a trailing model.
+	trailingScoreShare = 0.25
+	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
+	// Below that, the boundaries between the groups are more precise than the distances.
+	defaultScoreMultiple = 2
 )
 
 // Router selects the model that a check-in returns. It is immutable.
+//
+// The competition assigns every client to some group, and changes its choice whenever a centroid moves. A trial is evidence only
+// for clients like its voters. So the group decides where an update goes, while the model to deploy is the first of these:
+//
+//  1. The group's served model, if it covers the client, and the reports do not prefer the substitute.
+//  2. The substitute, which is the nearest other model that covers the client. A folded group's model still counts.
+//  3. The initial model.
+//
+// An unchecked group has no coverage, and all its clients get its served model.
 type Router struct {
 	state   *State
 	traffic check.Traffic
@@ -16,32 +34,32 @@ type Router struct {
 	servedModels map[uint64]*routedModel
 }
 
-// routedModel is a served or a retained model, with the centroid for which it passed.
+// routedModel is a served or a retained model.
 type routedModel struct {
-	// group has served the model, and holder stores it. They differ for a retained model.
+	coverage
+	// group released the model, and holder stores it. They differ for a retained model.
 	group, holder                   uint64
 	vector                          Vector
-	centroid                        []float32
 	squaredNorm, threshold, support float64
 	isTrailing                      bool
 }
 
-// NewRouter reads the centroids of the served and the retained models.
+// NewRouter reads the coverage of the served and the retained models.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	router, reader := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}}, &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
-		if centroid := reader.readVector(group.Vectors[servedCentroid]); centroid != nil {
+		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
 			model := &routedModel{
-				group: seed.ID, holder: seed.ID, vector: group.Vectors[ServedModel], centroid: centroid, squaredNorm: group.Check.SquaredCentroidNorm,
-				threshold: group.Check.ComputeThreshold(), support: seed.GetState().Support, isTrailing: group.Check.IsTrailing(),
+				coverage: values, group: seed.ID, holder: seed.ID, vector: group.Vectors[ServedModel], squaredNorm: group.Check.SquaredCentroidNorm,
+				threshold: group.Check.ComputeThreshold(), support: seed.GetState().Support, isTrailing: group.Check.Trailing,
 			}
 			router.models, router.servedModels[seed.ID] = append(router.models, model), model
 		}
 		for _, retained := range group.Check.RetainedModels {
-			modelName, centroidName := formatRetainedNames(retained.Group)
+			modelName, coverageName := formatRetainedNames(retained.Group)
 			router.models = append(router.models, &routedModel{
-				group: retained.Group, holder: seed.ID, vector: group.Vectors[modelName], centroid: reader.readVector(group.Vectors[centroidName]),
+				coverage: reader.readVector(group.Vectors[coverageName]), group: retained.Group, holder: seed.ID, vector: group.Vectors[modelName],
 				squaredNorm: retained.SquaredCentroidNorm, support: retained.Support,
 			})
 		}
@@ -69,42 +87,58 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	if signature == nil || own == nil && (group.ReleasedVersion > 0 || !r.state.isChecked(group)) {
 		return deployment
 	}
-	route, isCovered, ownScore := &deployment.route, false, math.Inf(-1)
+	// ownScore stays 0 for a client that the group's model does not cover.
+	route, ownScore := &deployment.route, 0.0
 	if own != nil {
-		similarity := measureSimilarity(signature, own.centroid, own.squaredNorm)
-		isCovered, ownScore = similarity >= own.threshold, own.computeScore(similarity)
-		route.Similarity, route.NeedsInitialLoss = float32(similarity), !isCovered || similarity < check.TypicalSimilarity
+		similarity := own.measureSimilarity(signature)
+		if similarity >= own.threshold {
+			ownScore = own.computeScore(signature)
+		} else {
+			route.Deployed = check.InitialSource
+		}
+		if route.NeedsInitialLoss = route.Deployed == check.InitialSource || similarity < check.TypicalSimilarity; !math.IsNaN(similarity) {
+			route.Similarity = float32(min(max(similarity, -1), 1))
+		}
 	}
-	substitute, score := r.findSubstitute(id, signature, ownScore)
-	if substitute != nil {
+	if substitute, score := r.findSubstitute(id, signature, ownScore); substitute != nil {
 		route.Substitute, deployment.models[check.SubstituteSource] = substitute.group, substitute.vector
+		if ownScore <= 0 || group.Check.PrefersSubstitute(substitute.group, substitute.isDefaultFor(own, score/ownScore)) {
+			route.Deployed = check.SubstituteSource
+		}
 	}
-	switch {
-	case substitute != nil && (!isCovered || ownScore < 0 ||
-		group.Check.PrefersSubstitute(substitute.group, substitute.holder == id || own.isTrailing && substitute.support > own.support && 2*score > ownScore)):
-		route.Deployed, deployment.Base = check.SubstituteSource, Base{Group: substitute.group, Version: r.state.Version}
-	case !isCovered && own != nil:
-		route.Deployed, deployment.Base = check.InitialSource, Base{Version: r.state.Version}
+	switch route.Deployed {
+	case check.SubstituteSource:
+		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version}
+	case check.InitialSource:
+		deployment.Base = Base{Version: r.state.Version}
 	}
 	return deployment
 }
 
-// computeScore returns how much nearer a signature of that similarity is to the centroid than to the origin, in squared distance.
-func (m *routedModel) computeScore(similarity float64) float64 {
-	return (2*similarity - 1) * m.squaredNorm
+// computeScore returns how much nearer signature is to the model's centroid than to the origin, in squared distance.
+func (m *routedModel) computeScore(signature []float32) float64 {
+	score := 2*float64(tensor.Dot(signature, m.getCentroid())) - m.squaredNorm
+	if m.isTrailing {
+		score *= trailingScoreShare
+	}
+	return score
 }
 
-// findSubstitute returns the nearest model that covers signature, apart from the served model of group id, and its score. A trailing model ranks last.
+// isDefaultFor reports whether the substitute m replaces own until reports favor own. scoreRatio is the score of m over that of own.
+func (m *routedModel) isDefaultFor(own *routedModel, scoreRatio float64) bool {
+	return m.holder == own.group || scoreRatio > defaultScoreMultiple || scoreRatio > 1 && own.isTrailing && m.support > own.support
+}
+
+// findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.
+// A retained model must also exceed ownScore, so that the clients of its successor do not judge it.
 func (r *Router) findSubstitute(id uint64, signature []float32, ownScore float64) (best *routedModel, bestScore float64) {
+	isPaused := r.state.Groups[id].Check.Paused
 	for _, model := range r.models {
-		if model.group == id || r.state.Groups[id].Check.Paused && !r.state.Groups[model.holder].Check.Paused {
+		if model.group == id || isPaused && !r.state.Groups[model.holder].Check.Paused {
 			continue
 		}
-		similarity := measureSimilarity(signature, model.centroid, model.squaredNorm)
-		if similarity < max(model.threshold, check.DefaultThreshold) || model.group != model.holder && model.computeScore(similarity) < ownScore {
-			continue
-		}
-		if score := model.computeScore(similarity); best == nil || best.isTrailing && !model.isTrailing || best.isTrailing == model.isTrailing && score > bestScore {
+		score := model.computeScore(signature)
+		if score > bestScore && (model.group == model.holder || score > ownScore) && model.measureSimilarity(signature) >= max(model.threshold, check.DefaultThreshold) {
 			best, bestScore = model, score
 		}
 	}

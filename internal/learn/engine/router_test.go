@@ -192,3 +192,13 @@ func TestPausedGroupGetsNoReleaseOfAnotherGroup(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventResume, Group: 2})
 	c.expectModelOf(idle, 1)
 }
+
+func TestDescentExcludesAClientThatOnlyTheCentroidWouldCover(t *testing.T) {
+	c := newRoutedTraining(t, append([]float32{10, 10}, make([]float32, 1022)...))
+	// The model's gain follows the first element of a signature alone.
+	c.Layout.SketchDescent = func([]float32) []float32 { return append([]float32{1}, make([]float32, 1023)...) }
+	c.addCommunity(1, 6, nil, c.Pool.GetSeed(1).GetCentroid()...)
+	related := c.addCommunity(1, 0, nil, append([]float32{1, 13}, make([]float32, 1022)...)...)
+	c.runRoutedEpochs(20)
+	c.expectModelOf(related, 0)
+}

@@ -29,13 +29,18 @@ type Layout struct {
 	ParameterCount, SignatureSize int
 	Statistics                    []task.StatisticRange
 	Geometry                      *tensor.Geometry
+	// SketchDescent is task.Task.SketchDescent, or nil.
+	SketchDescent func(model []float32) []float32
 }
 
 // GetLayout returns the layout of definition.
 func GetLayout(definition *task.Task) Layout {
 	geometry := &tensor.Geometry{Length: definition.ParameterCount}
 	definition.VisitOptimizedTensors(geometry.AddTensor)
-	return Layout{ParameterCount: definition.ParameterCount, SignatureSize: definition.SignatureSize, Statistics: definition.Statistics, Geometry: geometry}
+	return Layout{
+		ParameterCount: definition.ParameterCount, SignatureSize: definition.SignatureSize, Statistics: definition.Statistics, Geometry: geometry,
+		SketchDescent: definition.SketchDescent,
+	}
 }
 
 // State is one published version of a task. It is immutable.

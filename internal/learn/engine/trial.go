@@ -90,7 +90,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if group.ReleasedVersion == e.version {
 		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
 	}
-	return e.stepCoverage(ctx, seed, group, isChecked)
+	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }
 
 // describePopulation divides the task's clients among the groups by support.
@@ -177,7 +177,7 @@ func (g *Group) serveModel(model Vector, version uint64, taskTime float64) {
 	}
 	g.Vectors[ServedModel], g.ReleasedVersion = model, version
 	delete(g.Vectors, passedModel)
-	delete(g.Vectors, servedCentroid)
+	delete(g.Vectors, servedCoverage)
 }
 
 // resetCandidate returns the candidate to the last model that passed. It drops the former candidates and the

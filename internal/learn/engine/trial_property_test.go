@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -87,6 +88,14 @@ func (c *checkedTraining) expectConsistentState(appliedCount uint64) {
 		}
 		if (group.Check.Trial != nil) != (group.Vectors[frozenModel] != nil) || !group.Check.Paused && group.Vectors[passedModel] != nil {
 			c.t.Errorf("the vectors of group %d contradict its check at version %d: %v", id, c.Version, group.Check)
+		}
+		deployment := require.Value(c.NewRouter(c.t.Context())).SelectModel(id, tensor.DrawNormal(c.random, 2, drawChoice(c.random, 0, 10, 1e37)))
+		if deployment.GetModel() == nil || len(group.Check.RetainedModels) > maxRetainedModelCount {
+			c.t.Errorf("group %d deploys no model, or retains too many, at version %d: %v", id, c.Version, group.Check)
+		}
+		retainedNames := slices.DeleteFunc(slices.Collect(maps.Keys(group.Vectors)), func(name string) bool { return !strings.HasPrefix(name, retainedModelPrefix) })
+		if len(retainedNames) != 2*len(group.Check.RetainedModels) {
+			c.t.Errorf("group %d stores %v at version %d for the retained models %v", id, retainedNames, c.Version, group.Check.RetainedModels)
 		}
 		for _, isLagging := range []bool{false, true} {
 			history := group.getHistory(c.Pool.GetSeed(id).GetState().Optimizer, isLagging)

@@ -33,10 +33,10 @@ const (
 	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
 	// passedModel awaits an operator's approval.
 	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
-	// servedCentroid is the centroid for which ServedModel passed. Only a checked group has it.
-	servedCentroid = "served_centroid"
-	// The ID of a folded group follows these, in the names of its last ServedModel and servedCentroid.
-	retainedModelPrefix, retainedCentroidPrefix = "retained_", "retained_centroid_"
+	// servedCoverage is the coverage of ServedModel. Only a checked group has it.
+	servedCoverage = "coverage"
+	// The ID of a folded group follows these, in the names of its last ServedModel and servedCoverage.
+	retainedModelPrefix, retainedCoveragePrefix = "retained_", "retained_coverage_"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
@@ -44,11 +44,11 @@ const (
 // IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
 	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel ||
-		name == servedCentroid || strings.HasPrefix(name, retainedModelPrefix)
+		name == servedCoverage || strings.HasPrefix(name, retainedModelPrefix)
 }
 
-func isCentroid(name string) bool {
-	return name == servedCentroid || strings.HasPrefix(name, retainedCentroidPrefix)
+func isCoverage(name string) bool {
+	return name == servedCoverage || strings.HasPrefix(name, retainedCoveragePrefix)
 }
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
@@ -67,9 +67,9 @@ var vectorPolicies = map[string]vectorPolicy{
 	ReleasedSum:            {startsAsModel: true, foldVectors: mixVectors},
 	ServedModel:            {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	CandidateModel:         {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	servedCentroid:         {isInherited: true, foldVectors: keepSuccessorVector},
+	servedCoverage:         {isInherited: true, foldVectors: keepSuccessorVector},
 	retainedModelPrefix:    {foldVectors: keepSuccessorVector},
-	retainedCentroidPrefix: {foldVectors: keepSuccessorVector},
+	retainedCoveragePrefix: {foldVectors: keepSuccessorVector},
 	frozenModel:            {foldVectors: keepSuccessorVector},
 	neighborModel:          {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},

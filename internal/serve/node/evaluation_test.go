@@ -136,3 +136,34 @@ func TestErasureRemovesAClientsReports(t *testing.T) {
 		}
 	})
 }
+
+func TestUncoveredClientGetsTheInitialModelUntilItReportsAGain(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.openTrial()
+		for index := range 5 {
+			c.reportLosses(index)
+		}
+		c.flushEpoch(1)
+		checkIn := func(isEvaluator bool) api.CheckInReply {
+			return require.Value(c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: "foreign", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(2, -1), IsEvaluator: isEvaluator,
+			}))
+		}
+		for reply := checkIn(false); reply.Group != group; reply = checkIn(false) {
+			c.applyOperation(api.Operation{Type: api.EventRetire, Group: reply.Group, Successor: group})
+		}
+		c.stopNodes()
+		c.startNodes()
+		if reply := checkIn(false); reply.ModelGroup != 0 || slices.Max(c.decodeModel(reply.Model, nil)) != 0 {
+			t.Fatalf("the client got the model of group %d, expected the initial one", reply.ModelGroup)
+		}
+		reply := checkIn(true)
+		report := api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: slices.Repeat([]*float64{new(0.5)}, len(reply.Evaluation.URLs))}
+		require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Evaluation.TrainingURL, api.ModelsPath), ""))
+		require.NoError(c, c.getCoordinator(3).ReportEvaluation(c.ctx, "foreign", report))
+		c.flushEpoch(1)
+		if reply := checkIn(false); reply.ModelGroup != group || !slices.Equal(c.decodeModel(reply.Model, nil), c.readServedModel(group)) {
+			t.Errorf("the client got the model of group %d, expected that of group %d", reply.ModelGroup, group)
+		}
+	})
+}

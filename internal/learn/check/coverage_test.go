@@ -1,0 +1,96 @@
+package check
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// reportInitialGain adds the report of a client that was given the initial model.
+func reportInitialGain(state *State, client int, similarity, gain float32, releasedMass float64) {
+	request := Request{Route: Route{Deployed: InitialSource, Similarity: similarity, NeedsInitialLoss: true}}
+	state.AddReport(Report{Request: request, Client: uint64(client), ServedLoss: testServedLoss, Losses: []float32{testServedLoss - gain}}, releasedMass, 0)
+}
+
+func reportSubstituteGain(state *State, client int, gain, now float64) {
+	request := Request{Route: Route{Substitute: 2}, TaskTime: now}
+	state.AddReport(Report{Request: request, Client: uint64(client), ServedLoss: testServedLoss, Losses: []float32{float32(testServedLoss + gain)}}, 0, now)
+}
+
+func isAnyGroup(uint64) bool { return true }
+
+func TestThresholdSeparatesHelpedFromHarmedClients(t *testing.T) {
+	for name, test := range map[string]struct {
+		helped, harmed []float32
+		expected       float64
+	}{
+		"no report":                {expected: 0.5},
+		"helped":                   {helped: []float32{0.7, 0.4}, expected: 0.2},
+		"helped and harmed":        {helped: []float32{0.7, 0.4}, harmed: []float32{0.3}, expected: 0.35},
+		"one helped outlier":       {helped: []float32{0.6, 0.1}, harmed: []float32{0.2, 0.15}, expected: 0.4},
+		"one harmed outlier":       {harmed: []float32{0.7}, expected: 0.5},
+		"harmed minority":          {helped: []float32{0.75}, harmed: []float32{0.65, 0.6}, expected: 0.7},
+		"all harmed":               {harmed: []float32{0.79, 0.78, 0.77}, expected: TypicalSimilarity},
+		"centroid near the origin": {helped: []float32{0.2, -0.5}, expected: -0.5},
+	} {
+		state := &State{}
+		for index, similarity := range test.helped {
+			reportInitialGain(state, index, similarity, 1, 0)
+		}
+		for index, similarity := range test.harmed {
+			reportInitialGain(state, 100+index, similarity, -1, 0)
+		}
+		if actual := state.ComputeThreshold(); math.Abs(actual-test.expected) > 1e-6 {
+			t.Errorf("%s: the threshold is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestGainOfAMinorityLastsUntilTheMassDoublesOrItIsErased(t *testing.T) {
+	for _, removeGain := range []func(*State){func(state *State) { state.ReviewCoverage(201) }, func(state *State) { state.EraseClient(0) }} {
+		state := &State{}
+		reportInitialGain(state, 0, 0.25, 1, 100)
+		for client := range 100 {
+			reportInitialGain(state, 1+client, 0.75, 1, 150)
+		}
+		state.ReviewCoverage(200)
+		before := state.ComputeThreshold()
+		if removeGain(state); before != 0.125 || state.ComputeThreshold() != 0.375 || len(state.InitialGains) != maxStratumGainCount {
+			t.Errorf("the threshold went from %v to %v with %d gains, expected 0.125, 0.375 and one full stratum", before, state.ComputeThreshold(), len(state.InitialGains))
+		}
+	}
+}
+
+func TestFalseReportsDoNotTakeAGroupsModelFromItsClients(t *testing.T) {
+	const reportCount = 20000
+	state, random, substitutedCount := &State{Trailing: true}, rand.New(rand.NewPCG(1, 1)), 0
+	for client := range reportCount {
+		gain := 0.1 + 0.05*random.NormFloat64()
+		if random.IntN(5) == 0 {
+			gain = -1
+		}
+		reportSubstituteGain(state, client, gain, 0)
+		if state.ReviewTrailing(isAnyGroup, Population{EstimatedCount: 1000}); state.PrefersSubstitute(2, state.Trailing) {
+			substitutedCount++
+		}
+	}
+	if substitutedCount > reportCount/200 {
+		t.Errorf("the substitute was preferred after %d of %d reports, expected at most 0.5%%", substitutedCount, reportCount)
+	}
+}
+
+func TestRemainingClientsOfAShrunkenGroupMoveToABetterSubstitute(t *testing.T) {
+	state := &State{}
+	for client := range 20 {
+		reportSubstituteGain(state, client, 0.3, 0)
+	}
+	for client := range 2 {
+		reportSubstituteGain(state, client, -0.3, gainMemorySeconds+1)
+	}
+	for _, clientCount := range []float64{20, 3} {
+		state.ReviewTrailing(isAnyGroup, Population{EstimatedCount: clientCount})
+		if actual := state.PrefersSubstitute(2, state.Trailing); actual != (clientCount == 3) {
+			t.Errorf("that 2 of %v clients choose the substitute is %t", clientCount, actual)
+		}
+	}
+}
