@@ -41,8 +41,12 @@ func newCoverage(seed *grouping.Seed, squaredNorm float64, descent []float32) co
 
 func (c coverage) getCentroid() []float32 { return c[:len(c)/2] }
 
+// measureSimilarity limits its result to the range of the thresholds, from -1 to 1.
 func (c coverage) measureSimilarity(signature []float32) float64 {
-	return float64(tensor.Dot(signature, c[len(c)/2:]))
+	if similarity := float64(tensor.Dot(signature, c[len(c)/2:])); similarity > -1 {
+		return min(similarity, 1)
+	}
+	return -1
 }
 
 // stepCoverage follows the releases of an epoch. It gives a new served model its coverage, and drops outdated gains and retained models.
@@ -54,7 +58,8 @@ func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Gr
 		state.Unproven = false
 	case group.ReleasedVersion == 0:
 		state.Trailing = true
-	case group.Vectors[servedCoverage] == nil:
+	// Spares can win all clients of a group, whose centroid is then still random.
+	case group.Vectors[servedCoverage] == nil && seed.GetState().CentroidMass > 0:
 		if err := e.addCoverage(ctx, seed, group); err != nil {
 			return err
 		}

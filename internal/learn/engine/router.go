@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"math"
 
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -96,9 +95,7 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 		} else {
 			route.Deployed = check.InitialSource
 		}
-		if route.NeedsInitialLoss = route.Deployed == check.InitialSource || similarity < check.TypicalSimilarity; !math.IsNaN(similarity) {
-			route.Similarity = float32(min(max(similarity, -1), 1))
-		}
+		route.Similarity, route.NeedsInitialLoss = float32(similarity), route.Deployed == check.InitialSource || similarity < check.TypicalSimilarity
 	}
 	if substitute, score := r.findSubstitute(id, signature, ownScore); substitute != nil {
 		route.Substitute, deployment.models[check.SubstituteSource] = substitute.group, substitute.vector

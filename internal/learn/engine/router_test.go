@@ -202,3 +202,14 @@ func TestDescentExcludesAClientThatOnlyTheCentroidWouldCover(t *testing.T) {
 	c.runRoutedEpochs(20)
 	c.expectModelOf(related, 0)
 }
+
+func TestGroupWhoseClientsASpareWinsServesItsModel(t *testing.T) {
+	c := newRoutedTraining(t, []float32{-1e-6, 0})
+	c.Pool.GetSeed(1).GetState().CentroidMass = 0
+	members := c.addCommunity(1, 6, nil, 10, 0)
+	for range 10 {
+		if c.runRoutedEpochs(1); c.checkIn(members).Base.Group != 1 {
+			t.Fatalf("the group's clients get the initial model at version %d", c.Version)
+		}
+	}
+}

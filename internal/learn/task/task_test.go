@@ -174,6 +174,18 @@ func TestSketchFillsBucketsEvenly(t *testing.T) {
 	}
 }
 
+func TestDescentTimesASignatureIsTheFirstOrderGain(t *testing.T) {
+	task := require.Value(Parse(readVector("task.safetensors")))
+	_, weights := task.getSketch()
+	for index, weight := range weights {
+		gradient, model := make([]float32, task.ParameterCount), slices.Clone(task.InitialParameters)
+		gradient[index], model[index] = 3, model[index]-2
+		if gain := tensor.Dot(task.SketchGradient(gradient), task.SketchDescent(model)); weight != 0 && !(gain > 5.99 && gain < 6.01) {
+			t.Fatalf("the gain in parameter %d is %v, expected 6", index, gain)
+		}
+	}
+}
+
 func TestParseRefusesInvalidTasks(t *testing.T) {
 	for _, test := range []struct {
 		change edit
