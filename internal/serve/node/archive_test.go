@@ -2,16 +2,17 @@ package node
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -21,7 +22,7 @@ import (
 // largeModelCluster has the smallest model that is archived, on 8 nodes, so that a fragment is a third of a blob.
 type largeModelCluster struct {
 	*testCluster
-	releaseCount int
+	community, releaseCount int
 }
 
 const largeParameterCount = 1 << 18
@@ -30,7 +31,7 @@ func startLargeModelCluster(t *testing.T) *largeModelCluster {
 	c := &largeModelCluster{testCluster: newCluster(t, 8)}
 	c.formatNodes()
 	c.startNodes()
-	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	spec := client.TaskSpec{Parameters: client.Parameters{"w": slices.Repeat([]float32{1}, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
 	var err error
 	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)))
 	require.NoError(t, err)
@@ -38,24 +39,28 @@ func startLargeModelCluster(t *testing.T) *largeModelCluster {
 	return c
 }
 
-// releaseModel publishes one update in a new hour of task time, and returns its group.
+// releaseModel publishes one update of c.community in a new hour of task time, and returns its group.
 func (c *largeModelCluster) releaseModel() uint64 {
 	var builder tensor.Builder
-	builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, append([]float32{1}, make([]float32, testSignatureSize-1)...), tensor.F32)
-	builder.AddFloats("w", []int{largeParameterCount}, slices.Repeat([]float32{1, 0.3}, largeParameterCount/2), tensor.I8)
-	request := c.prepareUpload(1, 0, c.releaseCount)
+	builder.AddTensor(require.Value(tensor.Parse(encodeBody(c.community, -1))).Tensors[0])
+	builder.AddFloats("w", []int{largeParameterCount}, slices.Repeat([]float32{1, 0.3 - float32(c.community)}, largeParameterCount/2), tensor.I8)
+	request := c.prepareUpload(1, c.community, c.releaseCount)
 	request.Body, c.releaseCount = builder.Encode(), c.releaseCount+1
 	group := c.sendUpload(1, request).Group
 	require.Value(c.getCoordinator(1).Ledger.Flush(c.ctx, time.Hour))
 	return group
 }
 
-// measureBlobs returns the size of a node's blobs of the selected task in models, once the garbage is collected.
-func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64) {
+func (c *largeModelCluster) collectGarbage() {
 	for range 3 {
 		c.flushEpoch(1)
 	}
 	time.Sleep(15 * time.Second)
+}
+
+// measureBlobs returns the size of a node's blobs of the selected task in models, once the garbage is collected.
+func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64) {
+	c.collectGarbage()
 	for _, id := range ids {
 		options := c.options[id]
 		if c.taskName != api.DefaultTaskName {
@@ -91,12 +96,7 @@ func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
 		}
 		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount+ownerCount)
 
-		c.stopNode(8)
-		options := c.options[8]
-		options.FS = vfs.NewMem()
-		c.options[8] = options
-		c.startNode(8)
-		require.WaitUntil(t, time.Minute, "the node votes again", func() bool { return c.getCoordinator(8).CheckReady() == nil })
+		c.replaceDisks(8)
 		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
 		expectSize("the node that rejoined", c.measureBlobs(8), expectedCount)
 
@@ -138,5 +138,98 @@ func TestReplacedFragmentsAreCollectedWithoutFurtherEpoch(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, replaced)
 		require.ErrorContains(t, err, "blob not found")
+	})
+}
+
+// archiveCheckpoints returns the checkpoints of group, once all are archived and their whole copies are collected.
+func (c *largeModelCluster) archiveCheckpoints(group uint64) []*engine.Checkpoint {
+	isWhole := func(checkpoint *ledgerpb.Checkpoint) bool { return checkpoint.OriginalModel == nil }
+	require.WaitUntil(c, time.Minute, "every checkpoint is archived", func() bool {
+		c.flushEpoch(1)
+		return !slices.ContainsFunc(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints, isWhole)
+	})
+	c.collectGarbage()
+	return c.getCoordinator(1).Catalog.GetLoaded().Groups[group].Checkpoints
+}
+
+func TestDroppedCheckpointRemainsABaseForRetainedVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		var group uint64
+		for range 4 {
+			group = c.releaseModel()
+		}
+		node, held := c.getCoordinator(2), c.archiveCheckpoints(group)[1]
+		c.releaseModel()
+		time.Sleep(10 * time.Second)
+		state := node.Catalog.GetLoaded()
+		if state.Groups[group].Checkpoints[1].Version == held.Version {
+			t.Fatalf("checkpoint %d was not dropped", held.Version)
+		}
+		name := state.FormatModelName(state.Groups[group].Vectors[engine.ServedModel], api.EncodingPacked)
+		baseName := state.FormatModelName(held.ServedModel, api.EncodingPacked)
+		model, err := node.GetNamedModel(c.ctx, name, baseName)
+		if err != nil || model.BaseName != baseName {
+			t.Errorf("got the base %q and error %v, expected %q", model.BaseName, err, baseName)
+		}
+	})
+}
+
+func TestRollbackOfArchivedMergeRestoresBothModels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		var groups []uint64
+		var models [][]float32
+		for c.community = range 2 {
+			groups = append(groups, c.releaseModel())
+			models = append(models, c.readServedModel(groups[c.community]))
+		}
+		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: groups[1], Successor: groups[0]})
+		c.archiveCheckpoints(groups[0])
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: groups[0], Version: merge.Version})
+		for community, expected := range models {
+			reply, err := c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{ClientID: "phone", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(community, -1)})
+			if !slices.Equal(c.decodeModel(reply.Model, err), expected) {
+				t.Errorf("community %d gets another model than before the merge", community)
+			}
+		}
+	})
+}
+
+// Any 3 of the 8 fragments give a checkpoint, so the 2 nodes that remain have it only if it was copied before the voters changed.
+func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		group := c.releaseModel()
+		expected := c.readServedModel(group)
+		c.releaseModel()
+		checkpoint := c.archiveCheckpoints(group)[1]
+		for id := uint64(8); id > 3; id-- {
+			require.NoError(t, c.getCoordinator(1).RemoveMember(c.ctx, id))
+		}
+		c.stopNodes()
+		c.startNode(1)
+		c.startNode(2)
+		require.WaitUntil(t, 5*time.Minute, "both nodes serve", func() bool { return c.nodes[1].CheckReady() == nil && c.nodes[2].CheckReady() == nil })
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoint.Version})
+		if !slices.Equal(c.readServedModel(group), expected) {
+			t.Error("the rollback serves other values than the checkpoint's")
+		}
+	})
+}
+
+func TestRoundedSnapshotIsNearTheFormerModel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		group := c.releaseModel()
+		expected, version := c.readServedModel(group), c.getCoordinator(1).GetStatus().Version
+		c.releaseModel()
+		c.releaseModel()
+		time.Sleep(time.Second)
+		snapshot := require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[group].Vectors[fmt.Sprint("snapshot_", version)].ReadValues(c.ctx))
+		isNear := func(left, right float32) bool { return math.Abs(float64(left-right)) < 1e-4 }
+		if slices.Equal(snapshot, expected) || !slices.EqualFunc(snapshot, expected, isNear) {
+			t.Errorf("the snapshot starts with %v, expected a rounded form of %v", snapshot[:2], expected[:2])
+		}
 	})
 }

@@ -11,6 +11,20 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
+// replaceDisks restarts the nodes with empty disks, and waits until they vote.
+func (c *testCluster) replaceDisks(ids ...uint64) {
+	for _, id := range ids {
+		c.stopNode(id)
+		options := c.options[id]
+		options.FS = vfs.NewMem()
+		c.options[id] = options
+		c.startNode(id)
+	}
+	for _, id := range ids {
+		require.WaitUntil(c, time.Minute, "the node votes again", func() bool { return c.getCoordinator(id).CheckReady() == nil })
+	}
+}
+
 // Five nodes are the fewest that store an unreleased working model as fragments.
 func TestUnreleasedUpdateSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -22,16 +36,7 @@ func TestUnreleasedUpdateSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 		c.flushEpoch(1)
 		expected := c.readWorkingModel(receipt.Group)
 		for _, ids := range [][]uint64{{1, 2}, {3, 4}, {5, 1}} {
-			for _, id := range ids {
-				c.stopNode(id)
-				options := c.options[id]
-				options.FS = vfs.NewMem()
-				c.options[id] = options
-				c.startNode(id)
-			}
-			for _, id := range ids {
-				require.WaitUntil(t, time.Minute, "the node votes again", func() bool { return c.getCoordinator(id).CheckReady() == nil })
-			}
+			c.replaceDisks(ids...)
 		}
 		if actual := c.readWorkingModel(receipt.Group); expected[0] <= 0 || !slices.Equal(actual, expected) {
 			c.Errorf("the working model is %v, expected %v with a positive first value", actual, expected)

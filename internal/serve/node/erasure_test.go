@@ -38,7 +38,7 @@ func (c *testCluster) expectAbsentFromFiles(subdirectory string, data []byte) {
 		for _, name := range require.Value(options.FS.List(options.getPath(subdirectory))) {
 			file := require.Value(options.FS.Open(options.FS.PathJoin(options.getPath(subdirectory), name)))
 			if bytes.Contains(require.Value(io.ReadAll(file)), data) {
-				c.Errorf("%s/%s of node %d contains the erased data", subdirectory, name, nodeID)
+				c.Errorf("%s/%s of node %d contains data, expected it to be absent", subdirectory, name, nodeID)
 			}
 			require.NoError(c, file.Close())
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -56,5 +60,51 @@ func TestMixedClusterRefusesAFirstCatalog(t *testing.T) {
 		defer backup.Close()
 		_, err = c.getCoordinator(2).Restore(c.ctx, backup)
 		require.ErrorContains(t, err, "nodes [3] run an earlier release")
+	})
+}
+
+// runWithFormat2 starts the data directories of release 0.2.0, whose nodes can share the cluster until an epoch is published.
+func runWithFormat2(t *testing.T, test func(*testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, fixtureNodeCount)
+		c.extractDataDirectories(filepath.Join("testdata", "0.2.0", fixtureDataFile))
+		c.startNodes()
+		c.task = require.Value(c.getCoordinator(1).GetTask(c.ctx))
+		test(c)
+	})
+}
+
+func TestLedgerOfFormat2HasNoCompressedPayload(t *testing.T) {
+	runWithFormat2(t, func(c *testCluster) {
+		var builder tensor.Builder
+		builder.AddTensor(require.Value(tensor.Parse(encodeBody(0, -1))).Tensors[0])
+		builder.AddPacked("w", []tensor.Block{{Scale: 1, Integers: slices.Repeat([]int8{1}, testParameterCount)}})
+		request := c.prepareUpload(1, 0, 0)
+		request.Sequence, request.Body = 100, builder.Encode()
+		c.sendUpload(1, request)
+		// The first fragment starts with the payload's bytes.
+		c.expectAbsentFromFiles(payloadDirectory, c.getCoordinator(1).Epochs.CompressBody(request.Body)[:32])
+	})
+}
+
+func TestLedgerOfFormat2RepairsWholeBlobs(t *testing.T) {
+	runWithFormat2(t, func(c *testCluster) {
+		c.stopNode(1)
+		options := c.options[1]
+		require.NoError(c, options.FS.RemoveAll(options.getPath(blobDirectory)))
+		c.startNode(1)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.nodes[1].ensureBlobs(c.ctx, blob.GoalOwnShare))
+		// The restart empties the cache.
+		c.stopNode(1)
+		c.startNode(1)
+		time.Sleep(startupDuration)
+		for id := uint64(2); id <= fixtureNodeCount; id++ {
+			c.stopNode(id)
+		}
+		for _, digest := range catalog.ListDigests(c.getCoordinator(1).Ledger.GetView()) {
+			_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digest[:])
+			require.NoError(c, err)
+		}
 	})
 }

@@ -235,16 +235,12 @@ func (s *Store) handleFetch(d Digest) ([]byte, error) {
 // Collect deletes, with their fragments, the blobs that are neither in live nor leased to a Reader,
 // and whose stamp is at most throughStamp. It does no I/O.
 func (s *Store) Collect(throughStamp uint64, live []Digest) {
-	liveKeys, livePrefixes := map[segment.Key]bool{}, map[digestPrefix]bool{}
+	isLive := map[digestPrefix]bool{}
 	for d := range s.leases.beginCollection(throughStamp, live) {
-		liveKeys[segment.Key(d)], livePrefixes[digestPrefix(d[:])] = true, true
+		isLive[digestPrefix(d[:])] = true
 	}
-	// A fragment that arrives after this listing, with a stamp that is already published, was not counted.
-	for _, key := range s.records.ListKeys() {
-		liveKeys[key] = livePrefixes[digestPrefix(key[:])]
-	}
-	s.records.Collect(throughStamp, liveKeys)
-	s.cache.DeleteFunc(func(d Digest) bool { return !liveKeys[segment.Key(d)] && !s.records.Retain(segment.Key(d), 0) })
+	s.records.CollectFunc(throughStamp, func(key segment.Key) bool { return !isLive[digestPrefix(key[:])] })
+	s.cache.DeleteFunc(func(d Digest) bool { return !isLive[digestPrefix(d[:])] && !s.records.Retain(segment.Key(d), 0) })
 }
 
 // Scrub reads every stored blob. Ensure later repairs those that are corrupt or unreadable.

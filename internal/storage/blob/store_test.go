@@ -20,12 +20,14 @@ type testCluster struct {
 	t *testing.T
 }
 
+func startCluster(t *testing.T, nodeCount uint64) testCluster {
+	return testCluster{t: t, Cluster: storetest.StartCluster(t, nodeCount, func(node *storetest.Node[*Store]) (*Store, error) {
+		return Open(Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
+	})}
+}
+
 func runWithCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
-		test(t, testCluster{t: t, Cluster: storetest.StartCluster(t, nodeCount, func(node *storetest.Node[*Store]) (*Store, error) {
-			return Open(Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
-		})})
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, nodeCount)) })
 }
 
 func generateBlobs(firstSeed, count, size int) (blobs [][]byte) {

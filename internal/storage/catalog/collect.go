@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// retainedVersionCount keeps the common blobs of the last versions, for clients and peers that still read them.
+	// retainedVersionCount keeps the common blobs and the checkpoints of the last versions, for clients and peers that still read them.
 	retainedVersionCount = 3
 	// The dispersed blobs that a version replaces are most of what an epoch writes, and only a request in progress
 	// can still read them. They are kept for dispersedRetention, or until the next version if that is sooner.
@@ -64,13 +64,18 @@ func (s *Store) deletePayloads(published []*ledgerpb.Update) {
 	s.payloads.Delete(keys)
 }
 
-// collectRecentGarbage keeps the common blobs of recent, and the dispersed blobs of its last dispersedVersionCount views.
+// collectRecentGarbage keeps the common blobs and the checkpoints of recent, and the other dispersed blobs of its last dispersedVersionCount views.
 func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCount int) {
 	var live []blob.Digest
 	for index, view := range recent {
 		common, dispersed := listDigests(view)
 		if live = append(live, common...); index >= len(recent)-dispersedVersionCount {
 			live = append(live, dispersed...)
+		}
+		for _, seed := range view.Catalog.Seeds {
+			for _, checkpoint := range seed.Checkpoints {
+				live = appendDigests(live, checkpoint.ServedModel)
+			}
 		}
 	}
 	s.CollectGarbage(recent[len(recent)-1].Catalog.Version, live)
