@@ -117,7 +117,7 @@ func (l *Ledger) decideAccept(client *ledgerpb.Client, accept *ledgerpb.Accept) 
 func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *ledgerpb.Accept) *ledgerpb.Client {
 	update := accept.Update
 	update.Group = l.view.ResolveGroup(update.Group).Id
-	update.Balance = l.view.ComputeBalance(previous)
+	update.Balance, update.WasErased = l.view.ComputeBalance(previous), previous.ErasedEpoch != 0
 	l.openUpdates = append(l.openUpdates, update)
 	l.view.Counters.Accepted++
 	l.view.Counters.Activity.RemoveClient(previous.Index)

@@ -28,6 +28,10 @@ func TestErasureIsPendingUntilItsEpochIsPublished(t *testing.T) {
 	if client := h.expectDecision(h.buildAccept("b", 1, "body", 1), Accepted); client.ErasedEpoch != 2 {
 		t.Errorf("a later update left the record %v, expected erased epoch 2", client)
 	}
+	h.expectApplied(wrapPublish(h.buildPublish()))
+	if h.expectApplied(h.buildSeal()); !h.GetView().SealedUpdates[0].WasErased {
+		t.Error("that update does not record the erasure")
+	}
 }
 
 func TestPendingErasuresAreBounded(t *testing.T) {

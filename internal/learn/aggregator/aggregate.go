@@ -23,9 +23,9 @@ type Aggregate struct {
 	// Bases divides CoefficientSum among the models that the deltas were trained from.
 	Bases []*Base
 
-	geometry *tensor.Geometry
-	slotSums []float32
-	maxShare float64
+	geometry               *tensor.Geometry
+	slotSums, parallelSums []float32
+	maxShare               float64
 }
 
 // Release implements Aggregator.
@@ -33,6 +33,7 @@ func (r Robust) Release(state *State, vectors Sums) *Aggregate {
 	aggregate := state.Buffer.newAggregate(vectors)
 	// A segment that several slots share has about 1/maxSegmentCount of the squared norm.
 	aggregate.geometry, aggregate.slotSums, aggregate.maxShare = r.Geometry, vectors[SlotSums], max(r.getMaxShare(), 4.0/maxSegmentCount)
+	aggregate.parallelSums = vectors[ParallelSums]
 	state.Buffer, state.ReleasedUpdateCount = &Buffer{}, state.ReleasedUpdateCount+state.Buffer.UpdateCount
 	return aggregate
 }
@@ -52,11 +53,24 @@ func (b *Buffer) newAggregate(vectors Sums) *Aggregate {
 //
 // A row's amplification is its squared factor, times the share of its contributions that does not cancel. The release condition
 // ensures the limit if all amplifications are equal, so some cap between the smallest and the largest always satisfies it.
+//
+// The norm of a contribution of several deltas is not known, so the limit is applied for parallel deltas, and then for orthogonal ones.
 func (a *Aggregate) LimitDominance(factors []float64) {
 	if a.maxShare == 1 {
 		return
 	}
-	segments := slices.Collect(slices.Chunk(a.slotSums, len(factors)))
+	a.limitShares(factors, a.slotSums)
+	if a.parallelSums != nil {
+		orthogonalSums := slices.Clone(a.slotSums)
+		for index, value := range a.parallelSums {
+			orthogonalSums[index] = max(orthogonalSums[index]-value, 0)
+		}
+		a.limitShares(factors, orthogonalSums)
+	}
+}
+
+func (a *Aggregate) limitShares(factors []float64, slotSums []float32) {
+	segments := slices.Collect(slices.Chunk(slotSums, len(factors)))
 	totals, amplifications := make([]float64, len(factors)), make([]float64, len(factors))
 	low, high := math.Inf(1), 0.0
 	for index, row := range a.geometry.ListRows() {

@@ -61,6 +61,8 @@ type Update struct {
 	IsBaseLagging bool
 	// IsExcluded marks a delta that says nothing about the served model, and IsMisaligned one that is probably negated or random.
 	IsExcluded, IsMisaligned bool
+	// WasErased is set if the client was ever erased, so that the buffer may hold a contribution of it without its key.
+	WasErased bool
 }
 
 // Delta is a client's trained model minus its base model, in any encoding.

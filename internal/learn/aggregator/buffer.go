@@ -2,7 +2,10 @@ package aggregator
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
@@ -11,6 +14,8 @@ const (
 	minSlotCount, maxSegmentCount = 16, 64
 	// minContribution is the norm, relative to the largest, from which a contribution makes its client a contributor.
 	minContribution = 1e-3
+	// erasedClient replaces the key of an erased client in its slot.
+	erasedClient = math.MaxUint64
 )
 
 // getMaxShare returns the largest share of a release's squared norm that one client may have:
@@ -26,7 +31,24 @@ func (r Robust) getMaxShare() float64 {
 func (r Robust) IsReleasable(state *State) bool {
 	buffer := state.Buffer
 	return buffer.CountContributors() >= r.MinReleaseClients &&
-		slices.MaxFunc(buffer.Slots, compareSlots).getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()
+		slices.MaxFunc(buffer.Slots, compareSlots).getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms() && !r.dominatesMeasuredSum(buffer)
+}
+
+// dominatesMeasuredSum covers clients whose several deltas are not parallel. Their slots overstate what they add to the sum, and would hide a dominant client.
+// A plan cannot know that, so this holds only for a committed buffer.
+func (r Robust) dominatesMeasuredSum(buffer *Buffer) bool {
+	var largest, total float64
+	for _, slot := range buffer.Slots {
+		orthogonal := slot.getSquaredNorm() - slot.ParallelSquaredNorm
+		largest, total = max(largest, orthogonal), total+orthogonal
+	}
+	return buffer.SquaredNorm > 0 && largest > r.getMaxShare()*max(total, buffer.SquaredNorm)
+}
+
+func (b *Buffer) measureSum(geometry *tensor.Geometry, deltaSum []float32) {
+	if slices.ContainsFunc(b.Slots, func(slot *Slot) bool { return slot.ParallelSquaredNorm > 0 }) {
+		b.SquaredNorm = math.Pow(cmp.Or(b.Scale, 1)*geometry.MeasureScale(deltaSum), 2)*float64(geometry.CountParameters()) + math.SmallestNonzeroFloat64
+	}
 }
 
 // LacksClients implements Aggregator.
@@ -82,6 +104,24 @@ func (b *Buffer) findSlot(client uint64) int {
 	return slices.IndexFunc(b.Slots, func(slot *Slot) bool { return slot.Client == client && slot.Norm > 0 })
 }
 
+// findErasedSlot returns the index of the largest slot of any erased client, or -1 if there is none or client has a slot.
+// If a client that was erased continues that slot, it counts once, and its slot is no smaller than all its contributions.
+func (b *Buffer) findErasedSlot(client uint64) int {
+	largest := -1
+	for index, slot := range b.Slots {
+		if slot.Client == erasedClient && b.findSlot(client) < 0 && (largest < 0 || slot.Norm > b.Slots[largest].Norm) {
+			largest = index
+		}
+	}
+	return largest
+}
+
+func (b *Buffer) claimSlot(index int, client uint64) {
+	if index >= 0 {
+		b.Slots[index].Client = client
+	}
+}
+
 // addContribution returns the growth of the squared norm of the slot at index.
 func (b *Buffer) addContribution(index int, client uint64, norm float64) float64 {
 	for len(b.Slots) <= index {
@@ -91,9 +131,10 @@ func (b *Buffer) addContribution(index int, client uint64, norm float64) float64
 	growth := slot.computeGrowth(client, norm)
 	switch {
 	case slot.Client == client:
+		slot.ParallelSquaredNorm += 2 * norm * slot.Norm
 		slot.Norm += norm
 	case slot.Norm < norm:
-		b.Slots[index] = &Slot{Client: client, Norm: norm, OtherSquaredNorms: slot.getSquaredNorm()}
+		b.Slots[index] = &Slot{Client: client, Norm: norm, OtherSquaredNorms: slot.getSquaredNorm(), ParallelSquaredNorm: slot.ParallelSquaredNorm}
 	default:
 		slot.OtherSquaredNorms += growth
 	}
@@ -114,7 +155,7 @@ func (b *Buffer) CountContributors() (count int) {
 		maxNorm = max(maxNorm, slot.Norm)
 	}
 	for _, slot := range b.Slots {
-		if slot.Norm > minContribution*maxNorm {
+		if slot.Norm > minContribution*maxNorm && slot.Client != erasedClient {
 			count++
 		}
 	}
@@ -131,6 +172,7 @@ func (b *Buffer) setScale(typicalNorm float64) (rowSumFactor float64) {
 		b.Scale = 1
 	}
 	b.MaxNorm *= b.Scale
+	b.SquaredNorm *= b.Scale * b.Scale
 	b.scaleSlots(b.Scale)
 	return b.Scale * b.Scale
 }
@@ -138,5 +180,6 @@ func (b *Buffer) setScale(typicalNorm float64) (rowSumFactor float64) {
 func (b *Buffer) scaleSlots(factor float64) {
 	for _, slot := range b.Slots {
 		slot.Norm, slot.OtherSquaredNorms = factor*slot.Norm, factor*factor*slot.OtherSquaredNorms
+		slot.ParallelSquaredNorm *= factor * factor
 	}
 }

@@ -19,6 +19,7 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 	mix.buffer.setScale(mix.typicalNorm)
 	mix.addBuffer(successor.Buffer, successorVectors, 1-foldWeight)
 	mix.addBuffer(folded.Buffer, foldedVectors, foldWeight)
+	mix.buffer.measureSum(r.Geometry, mix.vectors[DeltaSum])
 	successor.Buffer = mix.buffer
 	for name, values := range mix.vectors {
 		successorVectors[name] = values
@@ -61,6 +62,12 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 		segment, target, others := index%maxSegmentCount, m.selectSlot(m.buffer, slot.Client), weight*weight*slot.OtherSquaredNorms
 		growth := m.buffer.addContribution(target, slot.Client, weight*slot.Norm) + others
 		m.buffer.Slots[target].OtherSquaredNorms += others
-		m.vectors.addValues(SlotSums, target%maxSegmentCount*rowCount, growth/segmentTotals[segment], vectors[SlotSums][segment*rowCount:][:rowCount])
+		m.buffer.Slots[target].ParallelSquaredNorm += weight * weight * slot.ParallelSquaredNorm
+		offset, slotSums, ownGrowth := target%maxSegmentCount*rowCount, vectors[SlotSums][segment*rowCount:][:rowCount], weight*weight*slot.getSquaredNorm()
+		m.vectors.addValues(SlotSums, offset, growth/segmentTotals[segment], slotSums)
+		if m.buffer.Slots[target].ParallelSquaredNorm > 0 {
+			m.vectors.addValues(ParallelSums, offset, max(growth-ownGrowth, 0)/segmentTotals[segment], slotSums)
+			m.vectors.addValues(ParallelSums, offset, ownGrowth/segmentTotals[segment], vectors.AllocateVector(ParallelSums, (segment+1)*rowCount)[segment*rowCount:][:rowCount])
+		}
 	}
 }

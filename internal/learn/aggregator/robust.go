@@ -52,11 +52,13 @@ type Robust struct {
 }
 
 // ListVectorNames implements Aggregator.
-func (Robust) ListVectorNames() []string { return []string{DeltaSum, SquareSums, SlotSums} }
+func (Robust) ListVectorNames() []string {
+	return []string{DeltaSum, SquareSums, SlotSums, ParallelSums}
+}
 
 // CountSumValues implements Aggregator.
 func (r Robust) CountSumValues() int {
-	return r.Geometry.Length + (1+min(r.countSlots(), maxSegmentCount))*r.Geometry.CountRows()
+	return r.Geometry.Length + (1+2*min(r.countSlots(), maxSegmentCount))*r.Geometry.CountRows()
 }
 
 // ComputeWeight returns the weight of an update whose balance is in (0, 1], before it is raised toward minMeanWeight.
@@ -92,6 +94,11 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 	normLimit, minDivisor := r.ClipMultiple*state.TypicalNorm, (freshDivisor+recent.lowerQuartileStaleness)/maxFreshnessMultiple
 	for index, update := range updates {
 		planned := plannedUpdate{Update: update, weight: update.computeWeight(recent, state.TypicalNorm), normFactor: state.Buffer.computeNormFactor(update.Norm, normLimit)}
+		if update.WasErased {
+			index := committed.Buffer.findErasedSlot(update.Client)
+			committed.Buffer.claimSlot(index, update.Client)
+			state.Buffer.claimSlot(index, update.Client)
+		}
 		divisor := max(freshDivisor+update.Staleness, minDivisor)
 		if !update.isContributor() {
 			planned.weight *= excludedWeight
@@ -140,6 +147,7 @@ func (b *Buffer) addUpdate(update plannedUpdate) (slotGrowth float64) {
 		return 0
 	}
 	norm := update.normFactor * update.Norm
+	b.SquaredNorm = 0
 	b.Mass += update.weight
 	b.CoefficientSum += update.coefficient
 	b.MaxNorm = max(b.MaxNorm, norm)
@@ -168,10 +176,16 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	}
 	// The factors can exceed the range of float32, although their products with squares cannot.
 	squareFactor, slotFactor := update.coefficient*update.normFactor*update.normFactor, update.slotGrowth/(update.Norm*update.Norm)
-	squareSum, segment := sums.AllocateVector(SquareSums, rowCount), sums.AllocateVector(formatSegmentName(update.slotIndex%maxSegmentCount), rowCount)
+	squareSum, segment := sums.AllocateVector(SquareSums, rowCount), sums.AllocateVector(formatSegmentName(SlotSums, update.slotIndex%maxSegmentCount), rowCount)
 	for row, square := range squares {
 		squareSum[row] += float32(squareFactor * float64(square))
 		segment[row] += float32(slotFactor * float64(square))
+	}
+	if norm := update.coefficient * (update.normFactor * update.Norm); update.slotGrowth > norm*norm {
+		parallelFactor, segment := slotFactor*(1-norm*norm/update.slotGrowth), sums.AllocateVector(formatSegmentName(ParallelSums, update.slotIndex%maxSegmentCount), rowCount)
+		for row, square := range squares {
+			segment[row] += float32(parallelFactor * float64(square))
+		}
 	}
 }
 
@@ -186,8 +200,11 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 	vectors.addValues(DeltaSum, 0, 1, sums[DeltaSum])
 	vectors.addValues(SquareSums, 0, 1, sums[SquareSums])
 	for segment := range min(len(state.Buffer.Slots), maxSegmentCount) {
-		vectors.addValues(SlotSums, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(segment)])
+		for _, name := range []string{SlotSums, ParallelSums} {
+			vectors.addValues(name, segment*b.geometry.CountRows(), 1, sums[formatSegmentName(name, segment)])
+		}
 	}
+	state.Buffer.measureSum(b.geometry, vectors[DeltaSum])
 	return state
 }
 

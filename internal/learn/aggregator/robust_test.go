@@ -266,6 +266,40 @@ func TestErasedClientLeavesNoKeyAndCountsOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestRepeatedErasureDoesNotRaiseAClientsShare(t *testing.T) {
+	g, returning := newTestGroup(5), newUpdates(8, 1, 1)
+	g.addUpdates(newUpdates(1, 3, 1)...)
+	for range 6 {
+		g.state.EraseClient(8)
+		g.addUpdates(returning...)
+		returning[0].WasErased = true
+	}
+	g.addUpdates(newUpdates(4, 1, 1)...)
+	sum := g.vectors[DeltaSum]
+	if share := sum[8*testRowLength] * sum[8*testRowLength] / tensor.Dot(sum, sum); share > 0.4 || !g.isReleasable() {
+		t.Errorf("the client has %v of the squared norm, and isReleasable is %t", share, g.isReleasable())
+	}
+}
+
+// Four clients send two deltas of norm 1 each, and one a delta of norm 3. It has 9/25 of the sum if the pairs are parallel, and otherwise 9/17.
+func TestOrthogonalDeltasDoNotHideADominantClient(t *testing.T) {
+	for _, isParallel := range []bool{true, false} {
+		g, updates := newTestGroup(5), slices.Concat(newUpdates(0, 1, 3), newUpdates(1, 4, 1), newUpdates(1, 4, 1))
+		batch, sums := g.PlanBatch(g.state, testFreshDivisor, updates), Sums{}
+		for index, update := range updates {
+			if !isParallel {
+				update.Client = uint64(index)
+			}
+			batch.AddDelta(sums, index, testDelta(update))
+		}
+		g.state = batch.Commit(g.vectors, sums)
+		successor := newTestGroup(5)
+		if successor.FoldBuffer(successor.state, successor.vectors, g.state, g.vectors, 0.5); g.isReleasable() != isParallel || successor.isReleasable() != isParallel {
+			t.Errorf("with isParallel %t, isReleasable is %t, and %t after a merge", isParallel, g.isReleasable(), successor.isReleasable())
+		}
+	}
+}
+
 func TestLimitDominanceDependsOnWhatTheOthersAddUpTo(t *testing.T) {
 	// Four clients contribute norm 1 each to row 0, and a fifth to row 1, which has the factor 2.
 	for sum, expected := range map[float32]float64{4: 2, 2: 2 * math.Sqrt(2.0/3), 0: 2e-3 * math.Sqrt(2.0/3)} {

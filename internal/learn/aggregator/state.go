@@ -33,9 +33,9 @@ func (s *State) CountUpdates() Counts {
 // EraseClient removes every reference to client. Its buffered contribution remains, and no longer counts as a contributor's.
 func (s *State) EraseClient(client uint64) {
 	s.RecentUpdates = slices.DeleteFunc(s.RecentUpdates, func(update *RecentUpdate) bool { return update.Client == client })
-	for index, slot := range s.Buffer.Slots {
+	for _, slot := range s.Buffer.Slots {
 		if slot.Client == client {
-			s.Buffer.Slots[index] = &Slot{OtherSquaredNorms: slot.getSquaredNorm()}
+			slot.Client = erasedClient
 		}
 	}
 }

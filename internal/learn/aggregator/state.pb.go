@@ -250,7 +250,9 @@ type Buffer struct {
 	// Includes excluded updates.
 	UpdateCount uint64 `protobuf:"varint,7,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
 	// The factor that a release applies to the sum. It is 0 until the typical norm is known, and then never changes.
-	Scale         float64 `protobuf:"fixed64,8,opt,name=scale,proto3" json:"scale,omitempty"`
+	Scale float64 `protobuf:"fixed64,8,opt,name=scale,proto3" json:"scale,omitempty"`
+	// The squared norm of the sum times scale, or 0 if it is not known yet.
+	SquaredNorm   float64 `protobuf:"fixed64,9,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Buffer) GetScale() float64 {
 	return 0
 }
 
+func (x *Buffer) GetSquaredNorm() float64 {
+	if x != nil {
+		return x.SquaredNorm
+	}
+	return 0
+}
+
 // Slot describes the contributions of one or more clients to a buffer. A contribution is a sum of deltas times their coefficients.
 type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,8 +357,10 @@ type Slot struct {
 	Client            uint64  `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
 	Norm              float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
 	OtherSquaredNorms float64 `protobuf:"fixed64,3,opt,name=other_squared_norms,json=otherSquaredNorms,proto3" json:"other_squared_norms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The part of the slot's squared norm that exists only if the deltas of each client are parallel.
+	ParallelSquaredNorm float64 `protobuf:"fixed64,4,opt,name=parallel_squared_norm,json=parallelSquaredNorm,proto3" json:"parallel_squared_norm,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Slot) Reset() {
@@ -399,6 +410,13 @@ func (x *Slot) GetNorm() float64 {
 func (x *Slot) GetOtherSquaredNorms() float64 {
 	if x != nil {
 		return x.OtherSquaredNorms
+	}
+	return 0
+}
+
+func (x *Slot) GetParallelSquaredNorm() float64 {
+	if x != nil {
+		return x.ParallelSquaredNorm
 	}
 	return 0
 }
@@ -643,7 +661,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fnoise_energy\x18# \x01(\x01R\vnoiseEnergy\"I\n" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\x04R\x06parent\"\xa5\x02\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\"\xc8\x02\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -652,11 +670,13 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x14legacy_squared_norms\x18\x05 \x01(\x01R\x12legacySquaredNorms\x12+\n" +
 	"\x05bases\x18\x06 \x03(\v2\x15.acfl.aggregator.BaseR\x05bases\x12!\n" +
 	"\fupdate_count\x18\a \x01(\x04R\vupdateCount\x12\x14\n" +
-	"\x05scale\x18\b \x01(\x01R\x05scale\"b\n" +
+	"\x05scale\x18\b \x01(\x01R\x05scale\x12!\n" +
+	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\"\x96\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
-	"\x13other_squared_norms\x18\x03 \x01(\x01R\x11otherSquaredNorms\"X\n" +
+	"\x13other_squared_norms\x18\x03 \x01(\x01R\x11otherSquaredNorms\x122\n" +
+	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\"X\n" +
 	"\x04Base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x18\n" +

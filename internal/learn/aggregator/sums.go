@@ -18,13 +18,15 @@ const (
 	SquareSums = "squares"
 	// SlotSums has one segment for each slot, with the squared norms of the slot's contributions to each row.
 	SlotSums = "slots"
+	// ParallelSums is the part of SlotSums that exists only if the deltas of each client are parallel. It is absent unless a client has several.
+	ParallelSums = "parallel"
 )
 
 // summedFlags names the vector, in the Sums of an epoch, that has 1 for each update that was added.
 const summedFlags = "summed"
 
-// formatSegmentName names one segment of SlotSums in the Sums of an epoch, so that a node sends only those that it touched.
-func formatSegmentName(segment int) string { return SlotSums + strconv.Itoa(segment) }
+// formatSegmentName names one segment of SlotSums or ParallelSums in the Sums of an epoch, so that a node sends only those that it touched.
+func formatSegmentName(name string, segment int) string { return name + strconv.Itoa(segment) }
 
 // AllocateVector returns the vector with that name, after extending it with zeros to at least length values.
 func (s Sums) AllocateVector(name string, length int) []float32 {
@@ -48,5 +50,6 @@ func (s Sums) scaleRowSums(factor float64) {
 	if factor != 1 {
 		tensor.Scale(float32(factor), s[SquareSums])
 		tensor.Scale(float32(factor), s[SlotSums])
+		tensor.Scale(float32(factor), s[ParallelSums])
 	}
 }

@@ -51,6 +51,7 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,
+		WasErased:  update.WasErased,
 	}
 }
 

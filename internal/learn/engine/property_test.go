@@ -54,8 +54,14 @@ type mark struct {
 }
 
 func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
+	// These once broke the dominance limit by orthogonal deltas, by momentum and by rounding, and the isolation by an inflated step size.
+	randomSeeds := []uint64{63, 90, 113, 68, 416}
 	for randomSeed := range *historyCount {
+		randomSeeds = append(randomSeeds, randomSeed)
+	}
+	for _, randomSeed := range randomSeeds {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
+			t.Parallel()
 			h := newHistory(t, randomSeed)
 			for epoch := 0; epoch < historyEpochCount && !t.Failed(); epoch++ {
 				h.runCheckedEpoch(h.drawUpdates())

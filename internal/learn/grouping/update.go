@@ -76,6 +76,8 @@ type Update struct {
 	Locale string
 	// IsProtected is set in a private task, unless the client is in the grouping cohort. Such an update affects no seed and no review.
 	IsProtected bool
+	// WasErased is set if an operator has ever erased the client.
+	WasErased bool
 	// FormerGroup is the client's group in the predecessor task if this is its first update, and otherwise 0.
 	FormerGroup uint64
 }

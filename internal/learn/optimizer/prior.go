@@ -36,14 +36,14 @@ type Prior struct {
 }
 
 // advancePrior moves the prior's model toward the prediction. It returns that model's weight in this release, and the movement that the group copies.
-func (r *Release) advancePrior(stepSize float64) (precision float64, movement []float32) {
+func (r *Release) advancePrior(stepSize, maxRowScale float64) (precision float64, movement []float32) {
 	prior := r.Prior
 	movement = slices.Clone(prior.Prediction)
 	tensor.Axpy(-1, prior.Model, movement)
-	acceptedShare, _ := r.projectTarget(stepSize, prior.Model, movement)
+	acceptedShare, _ := r.projectTarget(stepSize, maxRowScale, prior.Model, movement)
 	acceptedShare = min(maxProjectionMultiple*acceptedShare, 1)
 	plausibility := r.measurePlausibility(stepSize, prior.Model)
-	copiedShare := min(maxProjectionMultiple*r.projectStep(stepSize, movement), plausibility*followedShare*prior.Share*acceptedShare)
+	copiedShare := min(maxProjectionMultiple*r.projectStep(stepSize, maxRowScale, movement), plausibility*followedShare*prior.Share*acceptedShare)
 	if prior.IsChecked {
 		trustedShare := r.measurePlausibility(stepSize, prior.Prediction)
 		acceptedShare, copiedShare = max(acceptedShare, trustedShare), max(copiedShare, plausibility*followedShare*prior.Share*trustedShare)
@@ -55,13 +55,17 @@ func (r *Release) advancePrior(stepSize float64) (precision float64, movement []
 
 // projectTarget returns the multiples of direction that take origin, and Base, nearest to the clients' mean target,
 // in the metric of the moments. Each is less the part that chance explains, and at least 0.
-func (r *Release) projectTarget(stepSize float64, origin, direction []float32) (fromOrigin, fromBase float64) {
+// The target is within the row limit, like the step: while that limit applies, nothing keeps the step size from growing far too large.
+func (r *Release) projectTarget(stepSize, maxRowScale float64, origin, direction []float32) (fromOrigin, fromBase float64) {
 	sumFactor := stepSize / r.measureMeanScaling() / r.CoefficientSum
 	// The squares of a faulty group's values can exceed the range of float32.
 	var offsetProduct, squaredOffset, stepProduct, squaredStep, squaredDirection float64
 	for rowIndex, row := range r.Geometry.ListRows() {
 		curvature := float64(r.Moments[rowIndex]) + momentFloor
 		stepFactor := sumFactor / curvature
+		if norm := math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum)); norm > 0 {
+			stepFactor = min(stepFactor, r.computeMaxRowNorm(row, maxRowScale)/norm)
+		}
 		for index := row.Begin; index < row.End; index++ {
 			step, value := stepFactor*float64(r.DeltaSum[index]), float64(direction[index])
 			offset := float64(r.Base[index]-origin[index]) + step
@@ -82,8 +86,8 @@ func (r *Release) projectTarget(stepSize float64, origin, direction []float32) (
 
 // projectStep returns the multiple of direction that the updates support for Served.
 // The deltas themselves must point that way: the target of stale updates can merely lie behind Served.
-func (r *Release) projectStep(stepSize float64, direction []float32) float64 {
-	fromServed, fromBase := r.projectTarget(stepSize, r.Served, direction)
+func (r *Release) projectStep(stepSize, maxRowScale float64, direction []float32) float64 {
+	fromServed, fromBase := r.projectTarget(stepSize, maxRowScale, r.Served, direction)
 	return min(fromServed, fromBase)
 }
 
@@ -96,7 +100,7 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	movement := slices.Clone(r.Prior.Prediction)
 	tensor.Axpy(-1, r.Served, movement)
 	// The other groups apply their step size at a gain of about a half.
-	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), movement), 1)
+	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), r.computeMaxRowScale(1), movement), 1)
 	if share < minPredictionShare {
 		return false
 	}

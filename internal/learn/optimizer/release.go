@@ -15,6 +15,8 @@ const (
 	momentum = 0.5
 	// minSquaredMovement is relative to the squared step.
 	minSquaredMovement = 0.01
+	// restoreDominanceLimit is repeated while it lowers a row by more than dominanceTolerance.
+	maxDominancePassCount, dominanceTolerance = 4, 0.005
 )
 
 // Release holds the inputs of a step. State.Release modifies Served, Trailing and Moments in place.
@@ -43,11 +45,16 @@ func (s *State) Release(settings Settings, r *Release) {
 	// The deltas can be too small for their squares to be represented.
 	if deltaScale := s.updateMoments(r); deltaScale > 0 {
 		stepSize := s.selectStepSize(settings, r, deltaScale)
-		priorPrecision, priorMovement := r.advancePrior(stepSize)
+		priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
 		step := r.computeStep(stepSize, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass)
 		tensor.Scale(s.getBackoffFactor(), step)
-		r.restoreDominanceLimit(step, priorMovement, float32(gain))
+		// A lowered row can cancel with the momentum more than before, so the change is measured again.
+		for range maxDominancePassCount {
+			if !r.restoreDominanceLimit(step, priorMovement, float32(gain)) {
+				break
+			}
+		}
 		cosine := r.measureCosine(step, gain)
 		r.moveModel(step, priorMovement, float32(gain))
 		r.restartMomentum(cosine, r.Mass/staleness)
@@ -58,7 +65,7 @@ func (s *State) Release(settings Settings, r *Release) {
 
 // restoreDominanceLimit lowers the rows of step in which one client would dominate the change of Served. The other rows
 // may have been clipped, and the momentum and the pulls of Base and the prior can cancel their step.
-func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain float32) {
+func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain float32) (isChanged bool) {
 	stepFactors, factors := make([]float64, r.Geometry.CountRows()), make([]float64, r.Geometry.CountRows())
 	for rowIndex, row := range r.Geometry.ListRows() {
 		squaredSum, squaredChange := row.ComputeDot(r.DeltaSum, r.DeltaSum), 0.0
@@ -66,7 +73,8 @@ func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain floa
 			continue
 		}
 		for index := row.Begin; index < row.End; index++ {
-			change := float64(r.computeChange(index, step, priorMovement, gain)) / float64(gain)
+			// A tiny change is lost in the rounding of a large parameter.
+			change := float64(r.Served[index]+r.computeChange(index, step, priorMovement, gain)-r.Served[index]) / float64(gain)
 			squaredChange += change * change
 		}
 		stepFactors[rowIndex] = math.Sqrt(row.ComputeDot(step, step) / squaredSum)
@@ -77,8 +85,10 @@ func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain floa
 	for index, row := range r.Geometry.ListRows() {
 		if limitedFactors[index] < factors[index] {
 			tensor.Scale(float32(limitedFactors[index]/stepFactors[index]), step[row.Begin:row.End])
+			isChanged = isChanged || limitedFactors[index] < (1-dominanceTolerance)*stepFactors[index]
 		}
 	}
+	return isChanged
 }
 
 func (r *Release) computeVelocity(index int) float32 {

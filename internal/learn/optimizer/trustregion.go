@@ -27,13 +27,20 @@ func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount float64
 // limitRows bounds the rows that the preconditioner amplifies most. The loss of a rare token is far from
 // quadratic, and a saturated unit sends no delta that would reverse its step.
 func (r *Release) limitRows(step []float32, gain float64) {
-	maxScale := maxRowChange / gain * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
+	maxScale := r.computeMaxRowScale(gain)
 	for _, row := range r.Geometry.ListRows() {
-		maxNorm := max(maxScale*math.Sqrt(float64(row.End-row.Begin)), stableStepSize*math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum))/r.CoefficientSum)
-		if norm := math.Sqrt(row.ComputeDot(step, step)); norm > maxNorm {
+		if norm, maxNorm := math.Sqrt(row.ComputeDot(step, step)), r.computeMaxRowNorm(row, maxScale); norm > maxNorm {
 			tensor.Scale(float32(maxNorm/norm), step[row.Begin:row.End])
 		}
 	}
+}
+
+func (r *Release) computeMaxRowScale(gain float64) float64 {
+	return maxRowChange / gain * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
+}
+
+func (r *Release) computeMaxRowNorm(row tensor.Span, maxScale float64) float64 {
+	return max(maxScale*math.Sqrt(float64(row.End-row.Begin)), stableStepSize*math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum))/r.CoefficientSum)
 }
 
 // limitSingularValues bounds the spectral norm of each tensor's step.

@@ -945,6 +945,8 @@ type Update struct {
 	Locale string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
 	// Opaque to the ledger: set in a private task if the client is in the grouping cohort.
 	CohortMember bool `protobuf:"varint,50,opt,name=cohort_member,json=cohortMember,proto3" json:"cohort_member,omitempty"`
+	// Set by the ledger if Client.erased_epoch is.
+	WasErased bool `protobuf:"varint,51,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
 	// Set by the ledger in a client's first update: Client.former_group.
 	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1075,6 +1077,13 @@ func (x *Update) GetLocale() string {
 func (x *Update) GetCohortMember() bool {
 	if x != nil {
 		return x.CohortMember
+	}
+	return false
+}
+
+func (x *Update) GetWasErased() bool {
+	if x != nil {
+		return x.WasErased
 	}
 	return false
 }
@@ -2978,7 +2987,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06window\x182 \x01(\x04R\x06window\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xd0\x03\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xef\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -2996,7 +3005,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
 	"\tevaluator\x18\x0e \x01(\bR\tevaluator\x12\x16\n" +
 	"\x06locale\x18\f \x01(\tR\x06locale\x12#\n" +
-	"\rcohort_member\x182 \x01(\bR\fcohortMember\x12!\n" +
+	"\rcohort_member\x182 \x01(\bR\fcohortMember\x12\x1d\n" +
+	"\n" +
+	"was_erased\x183 \x01(\bR\twasErased\x12!\n" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroupB\f\n" +
 	"\n" +
 	"_alignment\"R\n" +
