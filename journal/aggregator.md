@@ -33,8 +33,20 @@ I did not separate the last figure by mechanism.
 | Lowering only the rows of each dominant client, in turn | With two clients that dominate different rows it overshot until every factor was 0. `verify` lost 7 acknowledged updates in 1 of 17 schedules. One cap always has a feasible value, and gave the same mean gaps. |
 | Migrating a buffer of 0.2.0 by reading it | During a rolling upgrade every node would read every buffer at every version. The row sums are now estimated on demand. |
 
+## What 150 histories still found
+
+| Seed | Symptom | Cause | Correction |
+|---|---|---|---|
+| 63 | A share of 0.54 | The slots add a client's deltas as parallel. If they are not, its slot is too large, and hides another client | `ParallelSums` holds the cross terms, so both limits are also checked without them. The release condition then uses the measured sum, so parallel deltas cause no delay |
+| 113 | 0.43 | With tiny deltas, the change of the trained parameters was lost in their rounding, and that of a zero parameter was not | The change is measured after rounding |
+| 90, after those | 0.41 | Lowering a row changed how it cancels with the momentum | The limit is applied until it holds |
+| 68 | An honest group's loss rose by 0.022 | Not its own step, as I had assumed. The row limit cut that step to a tenth, so the step size grew to 16, and the uncut target then justified copying 8 times as much from the prior | The target is taken within the row limit. That also ends seed 416, where a small group's loss rose from 0.19 to 1.48 |
+| | Repeated erasure gave a client a new slot each time | | The ledger marks the updates of a client that was ever erased. It continues the largest erased slot, which bounds its total and links it to no group |
+
+I rejected one shared identity for all erased clients, since a group whose clients were all erased would never release again.
+A tag from the erasure's epoch would link the client to its group, and a second erasure would replace it.
+
 ## Limits
 
-The slots add one client's deltas as if they were parallel. In 90 histories of the property test, whose deltas are not, 4 releases exceeded 0.4 of the step, with up to 0.58; each had a repeated client.
-Against the whole change, which momentum and the prior can shorten, shares reached 0.61.
+Deltas between parallel and orthogonal are not measured row by row. A client that is erased, returns in another group, and is merged back counts twice in that buffer.
 A migrated buffer does not record who used which row, so only the plain release condition protects its clients.
