@@ -10,7 +10,7 @@ import (
 
 // A reply that depends on the cached bodies reveals whether another client was assigned to the model's group.
 func TestExpiredPrivateModelIsNotServedFromTheCache(t *testing.T) {
-	runWithPrivateCluster(t, 1, testParameterCount, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
 		releaseModel := func(marker int) {
 			c.contributeUpdate(1, 0, marker)
 			c.closeWindows(4)

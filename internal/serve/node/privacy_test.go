@@ -29,7 +29,7 @@ func encodePrivateTask(parameterCount int, options *api.PrivacyOptions) []byte {
 	}))
 }
 
-func runWithPrivateCluster(t *testing.T, groupCount, parameterCount int, privacy api.PrivacyOptions, test func(*testCluster)) {
+func runWithPrivateCluster(t *testing.T, groupCount int, privacy api.PrivacyOptions, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		for id, options := range c.options {
@@ -39,7 +39,7 @@ func runWithPrivateCluster(t *testing.T, groupCount, parameterCount int, privacy
 		c.formatNodes()
 		c.startNodes()
 		var err error
-		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, encodePrivateTask(parameterCount, &privacy))
+		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, encodePrivateTask(testParameterCount, &privacy))
 		require.NoError(t, err)
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
 		test(c)
@@ -86,7 +86,7 @@ func (o *sumObserver) recoverSum(model []float32) []float32 {
 }
 
 func TestPrivateTaskAcceptsOneUpdateOfAClientInEachWindow(t *testing.T) {
-	runWithPrivateCluster(t, 2, testParameterCount, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
+	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
 		request, outdated := c.prepareUpload(1, 0, 0), c.prepareUpload(1, 0, 1)
 		if receipt := c.sendUpload(1, request); receipt.Index != 0 || receipt.Balance != 0.25 || !c.sendUpload(2, request).Duplicate {
 			c.Errorf("the receipt is %+v, expected index 0, balance 0.25, and a duplicate for a resend", receipt)
@@ -116,7 +116,7 @@ func TestPrivateTaskAcceptsOneUpdateOfAClientInEachWindow(t *testing.T) {
 }
 
 func TestPrivateRollbackRefundsNoBudgetAndRefusesDiscardedModels(t *testing.T) {
-	runWithPrivateCluster(t, 1, testParameterCount, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
 		c.contributeUpdate(1, 0, 0)
 		c.closeWindows(1)
 		c.flushEpoch(1)
@@ -137,7 +137,7 @@ func TestPrivateRollbackRefundsNoBudgetAndRefusesDiscardedModels(t *testing.T) {
 }
 
 func TestOnlyTheCohortAffectsThePrivateGroups(t *testing.T) {
-	runWithPrivateCluster(t, 1, testParameterCount, api.PrivacyOptions{ClipNorm: 0.01}, func(c *testCluster) {
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 0.01}, func(c *testCluster) {
 		readCentroid := func() []float32 {
 			c.readServedModel(1)
 			return c.getCoordinator(2).Catalog.GetLoaded().Pool.GetSeed(1).Centroid
@@ -164,7 +164,7 @@ func TestOnlyTheCohortAffectsThePrivateGroups(t *testing.T) {
 }
 
 func TestPrivateRestoreSkipsTheWindowsSinceTheBackup(t *testing.T) {
-	runWithPrivateCluster(t, 1, testParameterCount, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
 		var backup bytes.Buffer
 		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
 		c.stopNodes()
@@ -181,7 +181,7 @@ func TestPrivateRestoreSkipsTheWindowsSinceTheBackup(t *testing.T) {
 }
 
 func TestPrivateTaskHasNoCopyAndNoSuccessor(t *testing.T) {
-	runWithPrivateCluster(t, 1, testParameterCount, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
 		c.contributeUpdate(1, 0, 0)
 		var backup bytes.Buffer
 		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
@@ -219,7 +219,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 	if *isFullPrivacyTest {
 		roundCount = 100
 	}
-	runWithPrivateCluster(t, roundCount+1, testParameterCount, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+	runWithPrivateCluster(t, roundCount+1, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
 		var group, receiptCount, sequence atomic.Uint64
 		raceUploads := func(marker int) {
 			var uploads sync.WaitGroup

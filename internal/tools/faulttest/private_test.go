@@ -127,9 +127,9 @@ func (p *privateTask) readWorkingModels() (values []float32) {
 	return values
 }
 
-// splitGroup has a cohort of two communities upload zero deltas, and splits p.group between them. It returns the child and the count of receipts.
-func (p *privateTask) splitGroup(parameterCount int) (child uint64, receiptCount int) {
-	for attempt := 0; child == 0; attempt++ {
+// splitGroup has a cohort of two communities upload zero deltas, and splits p.group between them. It returns the count of receipts.
+func (p *privateTask) splitGroup(parameterCount int) (receiptCount int) {
+	for attempt := 0; ; attempt++ {
 		// A new leader may lack the signatures, and each client has only one update in the window.
 		receiptCount += len(p.uploadTwice(p.newClients(fmt.Sprintf("cohort%d-", attempt), 24, p.credentials.IssueCohortToken), func(index int) (_, _ []float32) {
 			signature := tensor.DrawNormal(rand.New(rand.NewPCG(uint64(index), 0)), privateSignatureSize, 0.02)
@@ -137,12 +137,10 @@ func (p *privateTask) splitGroup(parameterCount int) (child uint64, receiptCount
 			return signature, make([]float32, parameterCount)
 		}))
 		p.flushEpoch(0)
-		event, err := p.admin.Operate(p.ctx, api.Operation{Type: api.EventSplit, Group: p.group})
-		if child = event.Child; attempt == 20 {
-			panic(err)
+		if _, err := p.admin.Operate(p.ctx, api.Operation{Type: api.EventSplit, Group: p.group}); err == nil || attempt == 20 {
+			return require.Value(receiptCount, err)
 		}
 	}
-	return child, receiptCount
 }
 
 // auditCanaries estimates the privacy loss from the served models alone, as in Andrew et al., arXiv:2302.03098.
@@ -218,7 +216,7 @@ func auditFaults(t *testing.T, cluster processCluster) error {
 		}))
 	}
 	for round := range *privacyRoundCount {
-		_, cohortCount := p.splitGroup(parameterCount)
+		cohortCount := p.splitGroup(parameterCount)
 		windowReceiptCount := cohortCount + uploadMarks(round)
 		p.killLeaderDuring(t, p.mergeGroups)
 		windowReceiptCount += uploadMarks(round)

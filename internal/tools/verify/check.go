@@ -112,7 +112,7 @@ func (r Refusal) isPermitted() bool {
 func checkRefusals(history *History, result *CheckResult) {
 	for refusal, count := range history.Refusals {
 		result.ObservationCount += count
-		if !refusal.isPermitted() && !(history.IsPrivate && slices.Contains(privacyRefusals, refusal.Code)) {
+		if isPrivacyRefusal := history.IsPrivate && slices.Contains(privacyRefusals, refusal.Code); !refusal.isPermitted() && !isPrivacyRefusal {
 			result.addViolation("%d valid requests got %+v", count, refusal)
 		}
 	}
