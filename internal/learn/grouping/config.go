@@ -30,10 +30,6 @@ type Config struct {
 
 	// GroupCost is the held-out loss, in nats an example, that a group must save its own clients.
 	GroupCost float64 `toml:"group_cost" json:"group_cost"`
-	// SplitBenefit is the benefit that shows two sets of clients to differ, and MergeBenefit that below which a group does not.
-	// A benefit is a held-out gain beyond chance, in nats, over the square root of the number of sampled clients.
-	SplitBenefit float64 `toml:"split_benefit" json:"split_benefit"`
-	MergeBenefit float64 `toml:"merge_benefit" json:"merge_benefit"`
 	// MinGroupClients is the fewest distinct clients that a split puts on either side.
 	MinGroupClients int `toml:"min_group_clients" json:"min_group_clients"`
 
@@ -59,8 +55,6 @@ func DefaultConfig() Config {
 		RetireAfterSeconds:     7 * 24 * 3600,
 		TransitionShare:        0.75,
 		GroupCost:              0.05,
-		SplitBenefit:           20,
-		MergeBenefit:           6,
 		MinGroupClients:        8,
 		StepSize:               1.5,
 		StepDamping:            1.5,
@@ -90,8 +84,6 @@ func (c Config) Validate() error {
 		{"retire_after_s", c.RetireAfterSeconds, 1, maxSeconds},
 		{"transition_share", c.TransitionShare, 0, 1},
 		{"group_cost", c.GroupCost, 0, 1e3},
-		{"split_benefit", c.SplitBenefit, 1, 1e9},
-		{"merge_benefit", c.MergeBenefit, 1, c.SplitBenefit},
 		{"min_group_clients", float64(c.MinGroupClients), 4, 100},
 		{"step_size", c.StepSize, 1e-6, 100},
 		{"step_damping", c.StepDamping, 0.01, 1e6},

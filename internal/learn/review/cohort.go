@@ -21,8 +21,8 @@ const (
 	minVariance = 1e-24
 	// maxIndependentAffinity is the median affinity up to which clients count as independent.
 	maxIndependentAffinity = 1.3
-	// designEffectExponent is fitted: it gives about 40 in text whose clients share their topic with dozens of others.
-	designEffectExponent = 6
+	// designEffectExponent is fitted: it gives about 20 in text whose clients share their topic with dozens of others.
+	designEffectExponent = 5
 )
 
 // cohort is a set of distinct clients, prepared so that any partition of it can be cross-validated

@@ -69,13 +69,13 @@ func (r *round) compareWithGroups(members []*member, neighbors []*grouping.Seed,
 // compareWithGroup enlarges the test until it is conclusive. Only the whole sample can show that
 // an existing group fails, since the search that found the group had that much.
 func (r *round) compareWithGroup(members []*member, neighbor *grouping.Seed, required requirement) comparison {
-	others := excludeMembers(r.getSample(neighbor.ID).members, members)
+	others := r.listRepresentatives(r.getSample(neighbor.ID), members)
 	result := candidate{evidence: evidence{ClientCount: len(members), OtherClientCount: len(others), requirement: required}}
 	for sideLimit := quickTestClients; min(len(members), len(others)) >= minSideClients; sideLimit *= testSizeMultiple {
 		inside := getLatest(members, min(sideLimit, r.getCohortLimit()/2))
 		outside := getLatest(others, min(sideLimit, r.getCohortLimit()-len(inside)))
 		result = r.measurePair(inside, outside, isBroadShare(len(members), len(others)), required)
-		isConclusive := result.meetsRequirement() || required.Threshold > r.config.MergeBenefit
+		isConclusive := result.meetsRequirement() || required != getMergeRequirement(r.config)
 		if sideLimit == quickTestClients {
 			isConclusive = result.meetsRequirement() && result.Separation >= conclusiveSeparation
 		}
@@ -86,7 +86,7 @@ func (r *round) compareWithGroup(members []*member, neighbor *grouping.Seed, req
 	return comparison{result, neighbor}
 }
 
-// measurePair relabels the clients of two disjoint sets, so that misassigned ones do not hide a benefit.
+// measurePair relabels the clients of two disjoint sets, so that misassigned ones do not hide a gain.
 func (r *round) measurePair(inside, outside []*member, isBroad bool, required requirement) candidate {
 	c, start := newCohort(slices.Concat(inside, outside)), listRange(len(inside))
 	defer func() { r.work += c.work }()

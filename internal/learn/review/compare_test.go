@@ -49,16 +49,17 @@ func requireIntents(t *testing.T, r *round, expected ...api.EventType) {
 	}
 }
 
-func TestTestedGroupNeedsOnlyMergeBenefit(t *testing.T) {
+func TestTestedGroupNeedsOnlyAShareOfTheCost(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, g.drawSamples(200, nil), g.drawCommunity(20, 0.3))
 	r.testGroup(r.pool.GetSeed(2))
 	requireIntents(t, r, grouping.IntentRefit)
 	tested, _, err := r.pool.ApplyIntent(r.intents[0], 0, 0)
 	require.NoError(t, err)
+	lossGain := r.getSample(2).mergeOption.PredictedLossGain
 	for pool, expected := range map[*grouping.Pool]api.EventType{r.pool: api.EventMerge, tested: grouping.IntentRefit} {
 		r = r.newRound(pool, 0)
-		r.config.SplitBenefit = 1e6
+		r.config.GroupCost = 1.4 * lossGain
 		r.testGroup(pool.GetSeed(2))
 		requireIntents(t, r, expected)
 	}
@@ -68,8 +69,8 @@ func TestGroupIsNotMergedIntoNeighborThatHoldsSomeOfItsCommunity(t *testing.T) {
 	g := newGenerator()
 	community := g.drawCommunity(200, 2)
 	r := newTestRound(t, slices.Concat(community[60:], g.drawCommunity(120, 2), g.drawCommunity(75, 2)), community[:60])
-	if result := r.measurePair(r.getSample(2).members, r.getSample(1).members, true, r.getMergeRequirement()); !result.meetsRequirement() || result.ClientCount != len(community) {
-		t.Errorf("the evidence is %+v; expected a benefit for all %d clients of the community", result.evidence, len(community))
+	if result := r.measurePair(r.getSample(2).members, r.getSample(1).members, true, getMergeRequirement(r.config)); !result.meetsRequirement() || result.ClientCount != len(community) {
+		t.Errorf("the evidence is %+v; expected a loss gain for all %d clients of the community", result.evidence, len(community))
 	}
 }
 
@@ -93,15 +94,15 @@ func TestHalvesOfOneCommunityAreMerged(t *testing.T) {
 		})
 	}
 	r := newTestRound(t, drawHalf(1), drawHalf(-1))
-	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.getMergeRequirement()); result.meetsRequirement() {
-		t.Errorf("the evidence is %+v; expected no benefit", result.evidence)
+	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), getMergeRequirement(r.config)); result.meetsRequirement() {
+		t.Errorf("the evidence is %+v; expected no loss gain", result.evidence)
 	}
 }
 
 func TestFaintDialectIsComparedWithMoreClients(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, g.drawSamples(500, nil), g.drawCommunity(30, 0.035))
-	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), r.getMergeRequirement()); result.OtherClientCount < 3*quickTestClients {
+	if result := r.compareWithGroup(r.getSample(2).members, r.pool.GetSeed(1), getMergeRequirement(r.config)); result.OtherClientCount < 3*quickTestClients {
 		t.Errorf("the evidence is %+v; expected at least %d other clients", result.evidence, 3*quickTestClients)
 	}
 }
@@ -129,7 +130,7 @@ func TestMisassignedClientsGetNoGroup(t *testing.T) {
 	g := newGenerator()
 	community := g.drawCommunity(120, 0.5)
 	r := newTestRound(t, slices.Concat(community[:20], g.drawCommunity(200, 0.5)), community[20:])
-	r.proposeSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0], 0.1)
+	r.proposeSplit(r.pool.GetSeed(1), r.searchSample(r.getSample(1), maxCohortClients)[0], 0.1)
 	requireIntents(t, r)
 }
 
@@ -231,7 +232,7 @@ func TestSpareNeedsAConclusiveLossGain(t *testing.T) {
 	for errorCount, expected := range map[float64][]api.EventType{6: {api.EventSplit, grouping.IntentRenewSpares}, 1: nil} {
 		g := newGenerator()
 		r := newSpareRound(t, g, g.drawCommunity(16, 1))
-		r.config.GroupCost = r.compareWithOwnGroups(r.getSample(1).members[:16]).boundLossGain(-errorCount)
+		r.config.GroupCost = r.compareWithOwnGroups(r.getSample(1).members[:16]).boundLossGain(getProvisionalRequirement(r.config, errorCount))
 		r.reviewSpares()
 		requireIntents(t, r, expected...)
 	}

@@ -13,57 +13,73 @@ import (
 )
 
 const (
-	// minCutShare floors the share of the cut that ChanceGain assumes. The higher gain of a cut further out
+	// minCutShare floors the share of the cut that computeCutGain assumes. The higher gain of a cut further out
 	// would delay small dialects, which costs more than the few tails that it would reject.
 	minCutShare = 0.1
 	// overfittedCutGain replaces a cut's gain for each client if the labels are hard, or if there are more clients
 	// than dimensions. Relabeling then finds a direction in which noise has a separation of up to 3.7.
 	overfittedCutGain = 7
-	// lossPerSignatureNat and lossPerSquaredShift convert the two limits of predictLossGain to nats an example.
+	// lossPerSignatureNat and lossPerSquaredShift convert the two limits of a loss gain to nats an example.
 	// They are calibrated on next-token models and clients with several hundred tokens.
-	lossPerSignatureNat = 0.01
+	lossPerSignatureNat = 0.1
 	lossPerSquaredShift = 2
-	// confidenceErrors is the half-width of a loss gain's confidence interval, in standard errors.
-	// conclusiveErrors is that for a decision that is attempted thousands of times and may succeed at any attempt.
+	// These are the numbers of standard errors by which a loss gain must exceed the cost: to keep a group, to observe a candidate,
+	// for a split, and for a split that is attempted thousands of times and may succeed at any attempt.
+	retentionErrors  = 0.5
+	plausibleErrors  = 1.0
 	confidenceErrors = 2.0
-	conclusiveErrors = 4.0
-	// mergeCostShare is the share of group_cost that an existing group must be worth, where no confidence interval
-	// separates the split from the merge.
+	conclusiveErrors = 5.0
+	// mergeCostShare is the share of group_cost that an existing group must be worth.
 	mergeCostShare = 0.5
 )
 
-// requirement is what two sets of clients must show to be separate groups.
+// requirement is the one criterion of splits and merges: a lower bound of the loss gain exceeds a cost.
+// Decisions differ only in how cautious that bound is.
 type requirement struct {
-	// Cost is the least loss gain, in nats an example.
+	// Cost is in nats an example.
 	Cost float64 `json:"cost"`
-	// Threshold is the least Benefit.
-	Threshold float64 `json:"threshold"`
+	// errorCount is the distance from the predicted loss gain to the bound, in standard errors.
+	errorCount float64
+	// isProvisional is set if further clients may show the inside to be the tail of a topic or a sparse feature. The bound then takes
+	// the larger of the sides' deviations, since a topic's clients differ in how much of it they have, and lowers the shift too.
+	isProvisional bool
 }
 
 func getSplitRequirement(config grouping.Config) requirement {
-	return requirement{Cost: config.GroupCost, Threshold: config.SplitBenefit}
+	return requirement{Cost: config.GroupCost, errorCount: confidenceErrors}
 }
 
-// evidence holds the held-out statistics of a partition. Events record it. The loss gains say what a group is
-// worth, and Benefit says whether the sample shows a difference between the sides at all.
+// getMergeRequirement applies to a group that has passed a test. It is weaker than that of a split, so that decisions do not oscillate.
+func getMergeRequirement(config grouping.Config) requirement {
+	return requirement{Cost: mergeCostShare * config.GroupCost, errorCount: retentionErrors}
+}
+
+func getProvisionalRequirement(config grouping.Config, errorCount float64) requirement {
+	return requirement{Cost: config.GroupCost, errorCount: errorCount, isProvisional: true}
+}
+
+// evidence holds the held-out statistics of a partition. Events record its exported fields.
 type evidence struct {
 	// ClientCount is the inside's size, and OtherClientCount the outside's.
 	ClientCount      int `json:"client_count"`
 	OtherClientCount int `json:"other_client_count"`
 	// PredictedLossGain is the loss, in nats an example, that signatures predict separate models to save.
+	// LossGainBound is its lower bound under requirement.
 	PredictedLossGain float64 `json:"predicted_loss_gain"`
+	LossGainBound     float64 `json:"loss_gain_bound"`
 	// MeasuredLossGain is the loss that the inside's model saves it, if its clients have evaluated both models.
 	MeasuredLossGain *float64 `json:"measured_loss_gain,omitempty"`
 	// Separation is the gap between the sides' mean scores over the mean of their deviations.
 	Separation float64 `json:"separation"`
-	// Gain is the log-likelihood, in nats, that the independent held-out signatures gain from a centroid for each side.
-	Gain float64 `json:"gain"`
-	// ChanceGain is the Gain of a cut through one normally distributed community.
-	ChanceGain float64 `json:"chance_gain"`
-	// Benefit is Gain minus ChanceGain, over the square root of the effective client count, with which
-	// the error of that difference grows.
-	Benefit float64 `json:"benefit"`
 	requirement
+
+	leastSeparation, squaredShift float64
+	// chanceGain is the log-likelihood, in nats, that a signature gains from a cut through one community.
+	chanceGain float64
+	// effectiveCount times the squared gap is the sum of squares between the sides.
+	effectiveCount float64
+	// independentCount is effectiveCount over the design effect.
+	independentCount float64
 }
 
 func (p *partition) measureEvidence(required requirement) evidence {
@@ -72,31 +88,40 @@ func (p *partition) measureEvidence(required requirement) evidence {
 	if !p.isSeparated() || min(e.ClientCount, e.OtherClientCount) == 0 {
 		return e
 	}
-	e.PredictedLossGain = p.predictLossGain()
 	share := p.inside.count / float64(len(p.labels))
-	// The sum of squares between independent clients' sides is effectiveCount times the squared gap.
-	effectiveCount := share * p.outside.count
-	if p.cohort.designEffect > 1 && !p.hasArrivedLate() {
-		effectiveCount /= p.cohort.designEffect
+	e.effectiveCount = share * p.outside.count
+	if e.independentCount = e.effectiveCount; p.cohort.designEffect > 1 && !p.hasArrivedLate() {
+		e.independentCount /= p.cohort.designEffect
 	}
-	e.Separation = p.measureSeparation()
-	e.Gain, e.ChanceGain = effectiveCount*e.Separation*e.Separation/2, effectiveCount*computeCutGain(share)
-	if p.isHard || len(p.labels) > p.cohort.dimension {
-		e.ChanceGain = effectiveCount * overfittedCutGain
+	e.Separation, e.leastSeparation, e.squaredShift = p.measureSeparation(), p.measureLeastSeparation(), p.measureSquaredShift()
+	if e.chanceGain = overfittedCutGain; !p.isHard && len(p.labels) <= p.cohort.dimension {
+		// Along a direction that holds much of the variance, halves of one community are separated as well as a tail.
+		e.chanceGain = min(computeCutGain(share)*(1+2*e.squaredShift), computeCutGain(minCutShare))
 	}
-	e.Benefit = (e.Gain - e.ChanceGain) / math.Sqrt(effectiveCount)
+	e.PredictedLossGain, e.LossGainBound = e.boundLossGain(requirement{}), e.boundLossGain(required)
 	return e
 }
 
-// predictLossGain returns the lesser of two limits on what a model for each side can save.
+// boundLossGain returns the lesser of two limits on what a model for each side saves, with the caution of required.
 //
 //   - A gradient step lowers the loss in proportion to the squared shift between the sides' mean gradients.
 //     A sparse feature, such as one frequent token, has little shift, however clearly it shows.
-//   - One model serves a side only as far as its clients share that shift. The log-likelihood that a client's signature gains
-//     measures this, at the larger of the sides' deviations. A topic's clients differ in how much of it they have; a dialect's do not.
-func (p *partition) predictLossGain() float64 {
-	gap := max(p.inside.mean-p.outside.mean, 0)
-	return min(lossPerSquaredShift*p.measureSquaredShift(), lossPerSignatureNat*gap*gap/(2*max(p.inside.variance, p.outside.variance)))
+//   - A cut through noise also has a shift, which does not last to a client's other data. What lasts is measured
+//     by the log-likelihood that a held-out signature gains beyond chance.
+func (e evidence) boundLossGain(required requirement) float64 {
+	// The relative error of a separation is mostly that of a deviation.
+	computeDivisor := func(count float64) float64 { return 1 + required.errorCount/math.Sqrt(2*max(count, minVariance)) }
+	squaredShift, separation := e.squaredShift, e.Separation/computeDivisor(e.independentCount)
+	if required.isProvisional {
+		divisor := computeDivisor(e.effectiveCount)
+		squaredShift, separation = squaredShift/(divisor*divisor), e.leastSeparation/divisor
+	}
+	return max(min(lossPerSquaredShift*squaredShift, lossPerSignatureNat*(separation*separation/2-e.chanceGain)), 0)
+}
+
+// computeTotalGain returns the log-likelihood, in nats, that all held-out signatures gain from a centroid for each side.
+func (e evidence) computeTotalGain() float64 {
+	return e.effectiveCount * e.Separation * e.Separation / 2
 }
 
 // measureSquaredShift returns the squared distance between the sides' centroids, without their estimation
@@ -120,21 +145,19 @@ func (p *partition) measureSquaredShift() float64 {
 	return max(squaredNorm, 0) / max(weight*weight, minVariance)
 }
 
-// boundLossGain returns PredictedLossGain moved by errorCount standard errors of its logarithm, which are mostly those of a variance.
-func (e evidence) boundLossGain(errorCount float64) float64 {
-	return e.PredictedLossGain * math.Exp(errorCount*math.Sqrt(2/float64(max(min(e.ClientCount, e.OtherClientCount), 1))))
+// exceedsCost is false without a gain beyond chance, also at a cost of 0.
+func (e evidence) exceedsCost(required requirement) bool {
+	return e.boundLossGain(required) > required.Cost
 }
 
-// meetsRequirement reports whether the sides differ, and their loss gain may reach the cost.
-func (e evidence) meetsRequirement() bool {
-	return e.Benefit >= e.Threshold && e.boundLossGain(confidenceErrors) >= e.Cost
+func (e evidence) meetsRequirement() bool { return e.exceedsCost(e.requirement) }
+
+func (e evidence) isConclusive(config grouping.Config) bool {
+	return e.exceedsCost(getProvisionalRequirement(config, conclusiveErrors))
 }
 
-// exceedsCost reports whether the loss gain is errorCount standard errors above the cost.
-func (e evidence) exceedsCost(errorCount float64) bool { return e.boundLossGain(-errorCount) >= e.Cost }
-
-func (e evidence) supportsSplit(config grouping.Config) bool {
-	return min(e.ClientCount, e.OtherClientCount) >= config.MinGroupClients && e.meetsRequirement()
+func (e evidence) supportsSplit(minClientCount int) bool {
+	return min(e.ClientCount, e.OtherClientCount) >= minClientCount && e.meetsRequirement()
 }
 
 // computeCutGain returns half the squared separation of the given share of one normal distribution from the rest.

@@ -25,10 +25,10 @@ type member struct {
 	remainder      []byte
 	remainderScale float32
 	seenAt         float64
-	// residual is the squared distance from the winner when the member last competed, relative
-	// to that of the group's other clients with about the same exampleCount.
-	residual     float64
-	exampleCount uint32
+	// logDistance is the logarithm of the squared distance from the winner when the member last competed,
+	// and meanLogDistance the mean of the group's clients with about the same exampleCount at that time.
+	logDistance, meanLogDistance float64
+	exampleCount                 uint32
 	// arrivedAt is the time of the first report, or 0 for a client that had reported shortly before it entered the sample.
 	arrivedAt float64
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.

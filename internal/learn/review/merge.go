@@ -7,16 +7,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// getMergeRequirement applies to a group that has passed a test. It is weaker than that of a split, so that decisions do not oscillate.
-// A split in a fleet that exceeds the sample needs the lower bound of its loss gain at the cost, so there the same cost suffices.
-func (r *round) getMergeRequirement() requirement {
-	required := requirement{Cost: r.config.GroupCost, Threshold: r.config.MergeBenefit}
-	if r.isComplete() {
-		required.Cost *= mergeCostShare
-	}
-	return required
-}
-
 // testGroup compares group with the nearest larger groups.
 func (r *round) testGroup(group *grouping.Seed) {
 	sample := r.refreshSample(group)
@@ -27,9 +17,9 @@ func (r *round) testGroup(group *grouping.Seed) {
 	sample.pair = r.newTestRecord(group, neighbors)
 	required := getSplitRequirement(r.config)
 	if hasPassedTest(group) {
-		required = r.getMergeRequirement()
+		required = getMergeRequirement(r.config)
 	}
-	r.decideGroup(group, r.compareWithGroups(sample.members, neighbors, required))
+	r.decideGroup(group, r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required))
 }
 
 // hasPassedTest reports whether group has a fitted boundary. An inherited group has passed its test in the predecessor task.
@@ -39,16 +29,16 @@ func hasPassedTest(group *grouping.Seed) bool {
 }
 
 const (
-	// minArbitraryClients is the size from which an initial group without a benefit is not just too small to show one.
+	// minArbitraryClients is the size from which an initial group without a loss gain is not just too small to show one.
 	minArbitraryClients = quickTestClients / 2
-	// maxArbitraryGain is the evidence.Gain below which signatures do not separate two groups at all.
+	// maxArbitraryGain is the total gain, in nats, below which signatures do not separate two groups at all.
 	maxArbitraryGain = 1
 )
 
 // isArbitraryPart reports whether group and the neighbor of failed divide one population arbitrarily.
 // Any such part can fit its own model best, so no measurement vetoes its merge.
 func isArbitraryPart(group *grouping.Seed, activeCount int, failed *comparison) bool {
-	return failed.Gain < maxArbitraryGain || activeCount >= minArbitraryClients && failed.Benefit < failed.Threshold && !hasPassedTest(group)
+	return failed.computeTotalGain() < maxArbitraryGain || activeCount >= minArbitraryClients && !hasPassedTest(group)
 }
 
 // decideGroup merges group if it is not worth its cost against one of the neighbors, and gives it new boundaries otherwise.

@@ -23,24 +23,26 @@ func (r *round) applyIntents(t *testing.T) *round {
 	return r.newRound(pool, r.now)
 }
 
+// failGroupTest decides on the group id as if its predicted loss gain over group 1 were below the cost.
+func (r *round) failGroupTest(id uint64) {
+	r.decideGroup(r.pool.GetSeed(id), r.compareWithGroups(r.getSample(id).members, []*grouping.Seed{r.pool.GetSeed(1)}, requirement{Cost: 1e6}))
+}
+
 func TestGroupCostDecidesWithHysteresis(t *testing.T) {
 	g := newGenerator()
 	parent, dialect := g.drawSamples(90, nil), g.drawCommunity(80, 0.3)
 	r := newTestRound(t, parent, dialect)
 	r.testGroup(r.pool.GetSeed(2))
-	upperBound := r.getSample(2).mergeOption.boundLossGain(confidenceErrors)
+	lossGain := r.getSample(2).mergeOption.PredictedLossGain
 	tested := r.applyIntents(t)
 	for _, test := range []struct {
-		costMultiple, evictionRate float64
-		isSplit                    bool
-		expected                   api.EventType
-	}{
-		{0.7, 0, true, grouping.IntentRefit}, {1.4, 0, false, grouping.IntentRefit}, {2.8, 0, false, api.EventMerge},
-		{0.7, 1, true, grouping.IntentRefit}, {1.4, 1, false, api.EventMerge},
-	} {
+		costMultiple float64
+		isSplit      bool
+		expected     api.EventType
+	}{{0.7, true, grouping.IntentRefit}, {1.4, false, grouping.IntentRefit}, {2.8, false, api.EventMerge}} {
 		r = tested.newRound(tested.pool, 0)
-		r.config.GroupCost, r.evictionRate = test.costMultiple*upperBound, test.evictionRate
-		if isSplit := len(buildTestCohort(parent, dialect).searchCandidates(r.config)) > 0; isSplit != test.isSplit {
+		r.config.GroupCost = test.costMultiple * lossGain
+		if isSplit := len(buildTestCohort(parent, dialect).searchCandidates(getSplitRequirement(r.config), r.config.MinGroupClients)) > 0; isSplit != test.isSplit {
 			t.Errorf("the search has a candidate: %t; expected %+v", isSplit, test)
 		}
 		r.testGroup(r.pool.GetSeed(2))
@@ -68,10 +70,9 @@ func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newGenerator()
 			r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(test.clientCount, 1))
-			r.config.SplitBenefit = 1e6
 			state := r.pool.GetSeed(2).GetState()
 			state.NeighborComparison, state.ServedLoss = test.measurement, &grouping.RunningMean{Value: test.servedLoss, Mass: 1}
-			r.testGroup(r.pool.GetSeed(2))
+			r.failGroupTest(2)
 			requireIntents(t, r, test.expected)
 		})
 	}
@@ -90,8 +91,8 @@ func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	r := newTestRound(t, g.drawSamples(60, nil), g.drawCommunity(50, 1), g.drawCommunity(20, 1))
 	group := r.pool.GetSeed(3)
 	group.GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 2, MeanGain: 1}
-	comparisons := r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, r.getMergeRequirement())
-	comparisons[1].Threshold = 1e6
+	comparisons := r.compareWithGroups(r.getSample(3).members, []*grouping.Seed{r.pool.GetSeed(2), r.pool.GetSeed(1)}, getMergeRequirement(r.config))
+	comparisons[1].Cost = 1e6
 	r.decideGroup(group, comparisons)
 	requireIntents(t, r, grouping.IntentRefit)
 	r = r.applyIntents(t)
@@ -101,7 +102,7 @@ func TestRefusedMergeRequestsAMeasurementAgainstTheSuccessor(t *testing.T) {
 	}
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	r.intents, state.NeighborComparison = nil, &grouping.NeighborComparison{Neighbor: 1, StartedAt: 1}
-	r.config.SplitBenefit = 1e6
+	r.config.GroupCost = 1e3
 	r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 	requireIntents(t, r, api.EventMerge)
 }
@@ -112,8 +113,8 @@ func TestRefusedMergeDoesNotWeakenTheRequirement(t *testing.T) {
 	for _, test := range []struct {
 		meanGain float64
 		expected api.EventType
-	}{{1, grouping.IntentRefit}, {0, api.EventMerge}} {
-		r.config.SplitBenefit = 1e6
+	}{{100, grouping.IntentRefit}, {0, api.EventMerge}} {
+		r.config.GroupCost = 1.4 * r.measurePair(r.getSample(2).members, r.getSample(1).members, true, requirement{}).PredictedLossGain
 		r.pool.GetSeed(2).GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.meanGain}
 		r.testGroup(r.pool.GetSeed(2))
 		requireIntents(t, r, test.expected)

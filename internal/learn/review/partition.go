@@ -126,6 +126,11 @@ func (p *partition) measureSeparation() float64 {
 	return 2 * (p.inside.mean - p.outside.mean) / (math.Sqrt(p.inside.variance) + math.Sqrt(p.outside.variance))
 }
 
+// measureLeastSeparation returns the gap between the sides' mean scores over the larger of their deviations.
+func (p *partition) measureLeastSeparation() float64 {
+	return (p.inside.mean - p.outside.mean) / math.Sqrt(max(p.inside.variance, p.outside.variance))
+}
+
 // computeDecisionLine returns the terms of the log-likelihood ratio slope * (score - midpoint) / radius^2.
 func (p *partition) computeDecisionLine() (slope, midpoint float64) {
 	variance := (p.inside.count*p.inside.variance + p.outside.count*p.outside.variance) / float64(len(p.labels))

@@ -83,7 +83,8 @@ func buildTestCohort(samples ...[]Sample) *cohort {
 
 // findSupported returns the candidates of a search that would cause a split.
 func findSupported(c *cohort) []candidate {
-	return c.searchCandidates(grouping.DefaultConfig())
+	config := grouping.DefaultConfig()
+	return c.searchCandidates(getSplitRequirement(config), config.MinGroupClients)
 }
 
 // requireSplitOfFirst fails unless the best candidate has at most maxErrorCount clients more or fewer than the first count.
@@ -227,15 +228,15 @@ func TestLateCommunityIsFoundAmongTighterTopics(t *testing.T) {
 	}
 }
 
-func TestPredictedLossGainOfATailIsBelowTheCost(t *testing.T) {
+func TestProvisionalLossGainOfATailIsBelowTheCost(t *testing.T) {
 	g := newGenerator()
 	topic := g.drawVector(2)
 	samples := slices.Concat(g.drawTail(200, topic), g.drawSamples(800, nil))
 	getProjection := func(index int) float64 { return float64(tensor.Dot(samples[index].Signature, topic)) }
 	c := buildTestCohort(samples)
-	e := c.newPartition(selectLargest(len(samples), 60, getProjection)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
-	if e.Benefit <= 0 || e.PredictedLossGain >= e.Cost {
-		t.Errorf("the evidence is %+v; expected a positive benefit, and a loss gain below the cost", e)
+	e := c.newPartition(selectLargest(len(samples), 60, getProjection)).measureEvidence(getProvisionalRequirement(grouping.DefaultConfig(), 0))
+	if e.PredictedLossGain <= 0 || e.LossGainBound > 0 {
+		t.Errorf("the evidence is %+v; expected a predicted loss gain, and a bound of 0", e)
 	}
 }
 
@@ -249,8 +250,8 @@ func TestSparseFeatureWithLittleShiftIsNotWorthItsCost(t *testing.T) {
 		}
 	}
 	e := buildTestCohort(samples).newPartition(listRange(featureClientCount)).measureEvidence(getSplitRequirement(grouping.DefaultConfig()))
-	if e.Benefit < e.Threshold || e.meetsRequirement() {
-		t.Errorf("the evidence is %+v; expected a benefit, and a loss gain below the cost", e)
+	if e.Separation < 4 || e.meetsRequirement() {
+		t.Errorf("the evidence is %+v; expected a separation of at least 4, and a loss gain below the cost", e)
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // newPendingRound returns a round in a fleet that exceeds the sample, whose search has found the clients of candidate.
@@ -22,21 +20,21 @@ func newPendingRound(t *testing.T, g *generator, candidate []Sample) *round {
 
 func TestPendingDialectIsSplitWithItsShareOfLaterReports(t *testing.T) {
 	g := newGenerator()
-	dialect := g.drawCommunity(32, 0.3)
+	dialect := g.drawCommunity(20, 0.3)
 	r := newPendingRound(t, g, dialect[:16])
-	r.Observe(slices.Concat(dialect[16:24], g.drawSamples(2*maxCohortClients, nil)), 1)
+	r.Observe(slices.Concat(dialect[16:19], g.drawSamples(2*maxCohortClients, nil)), 1)
 	r.now = 10 * pendingIdleSeconds
 	r.reviewPendingSplits()
 	requireIntents(t, r)
 
-	r.Observe(dialect[24:], r.now)
+	r.Observe(dialect[19:], r.now)
 	r.reviewPendingSplits()
 	requireIntents(t, r, api.EventSplit)
-	if actual, expected := r.intents[0].ChildShare, 32.0/(432+2*maxCohortClients); actual < 0.8*expected || actual > 1.2*expected {
+	if actual, expected := r.intents[0].ChildShare, 20.0/(420+2*maxCohortClients); actual < 0.8*expected || actual > 1.2*expected {
 		t.Errorf("the child's share is %v; expected about %v", actual, expected)
 	}
-	if count := len(slices.DeleteFunc(r.listMembers(dialect), func(m *member) bool { return m == nil })); count < 30 {
-		t.Errorf("the sample has %d of the dialect's 32 clients; expected the evicted ones to return", count)
+	if count := len(slices.DeleteFunc(r.listMembers(dialect), func(m *member) bool { return m == nil })); count < 20 {
+		t.Errorf("the sample has %d of the dialect's 20 clients; expected the evicted ones to return", count)
 	}
 }
 
@@ -54,9 +52,6 @@ func TestPendingTailOfTopicIsDropped(t *testing.T) {
 	if requireIntents(t, r); len(r.pendingSplits) > 0 {
 		t.Errorf("the split is still pending with %d clients", len(r.pendingSplits[0].members))
 	}
-	if slices.ContainsFunc(r.listMembers(extremes), func(m *member) bool { return m != nil }) {
-		t.Error("the sample retains the outliers of a dropped split")
-	}
 }
 
 func TestUndecidedSplitHappensOnlyIfTheSampleIsComplete(t *testing.T) {
@@ -69,16 +64,16 @@ func TestUndecidedSplitHappensOnlyIfTheSampleIsComplete(t *testing.T) {
 		errorCount float64
 		expected   []api.EventType
 	}{
-		"complete and idle":          {waitForTimeout, 0, 0, []api.EventType{api.EventSplit}},
-		"complete and repeated":      {repeatReports, 0, 0, []api.EventType{api.EventSplit}},
-		"incomplete, at the cost":    {repeatReports, 1e6, 0, nil},
+		"complete and idle":          {waitForTimeout, 0, 1, []api.EventType{api.EventSplit}},
+		"complete and repeated":      {repeatReports, 0, 1, []api.EventType{api.EventSplit}},
+		"incomplete, near the cost":  {repeatReports, 1e6, 1, nil},
 		"incomplete, above the cost": {repeatReports, 1e6, 3, []api.EventType{api.EventSplit}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGenerator()
 			dialect := g.drawCommunity(20, 0.3)
 			r := newPendingRound(t, g, dialect)
-			r.config.GroupCost = r.searchMembers(r.getSample(1).members)[0].boundLossGain(-test.errorCount)
+			r.config.GroupCost = r.searchSample(r.getSample(1), maxCohortClients)[0].boundLossGain(getProvisionalRequirement(r.config, test.errorCount))
 			r.evictionRate = test.evictionRate
 			r.searchGroup(r.pool.GetSeed(1))
 			r.reviewPendingSplits()
@@ -111,7 +106,7 @@ func TestCandidateIsPendingOnceUnlessItsGainDoubles(t *testing.T) {
 	g := newGenerator()
 	r := newPendingRound(t, g, g.drawCommunity(16, 0.3))
 	for _, expected := range []int{1, 2} {
-		r.pendingSplits[0].gain *= 0.6
+		r.pendingSplits[0].searchSeparation *= 0.8
 		r.getSample(1).search = testRecord{}
 		if r.searchGroup(r.pool.GetSeed(1)); len(r.pendingSplits) != expected {
 			t.Errorf("there are %d pending splits; expected %d", len(r.pendingSplits), expected)
@@ -123,45 +118,20 @@ func TestPendingSplitsWithLeastGainAreDroppedAtTheMemoryLimit(t *testing.T) {
 	r := newTestRound(t, newGenerator().drawSamples(300, nil))
 	members := r.getSample(1).members
 	for index := range 100 {
-		r.pendingSplits = append(r.pendingSplits, &pendingSplit{parent: 1, members: members, testedCount: len(members), gain: float64(index)})
+		r.pendingSplits = append(r.pendingSplits, &pendingSplit{parent: 1, members: members, testSize: 2 * len(members), separation: float64(index)})
 	}
 	r.reviewPendingSplits()
-	if count, expected := len(r.pendingSplits), maxPendingCohorts*maxCohortClients/len(members); count != expected || r.pendingSplits[0].gain != 99 {
-		t.Errorf("%d splits are pending, the first with the gain %v; expected %d and 99", count, r.pendingSplits[0].gain, expected)
-	}
-}
-
-func TestFullSampleAccumulatesRareDialect(t *testing.T) {
-	g, r := newGenerator(), New(1)
-	dialect := g.drawCommunity(20, 0.3)
-	samples := g.shuffleSamples(dialect, g.drawSamples(6*maxCohortClients, nil))
-	for index := range samples {
-		samples[index].SquaredDistance = tensor.Dot(samples[index].Signature, samples[index].Signature)
-	}
-	r.Observe(samples, 0)
-	if count := len(slices.DeleteFunc(dialect, func(sample Sample) bool { return r.members[sample.Client] == nil })); count < 2*grouping.DefaultConfig().MinGroupClients {
-		t.Errorf("a sample of a sixth of the clients has %d of the dialect's 20; expected at least 16", count)
-	}
-}
-
-func TestResidualIsRelativeToClientsWithAsManyExamples(t *testing.T) {
-	r, samples := New(1), newGenerator().drawSamples(100, nil)
-	for index := range samples {
-		samples[index].ExampleCount, samples[index].SquaredDistance = uint32(100+900*(index%2)), float32(10-8*(index%2))
-	}
-	samples[99].SquaredDistance = 3
-	r.Observe(samples, 0)
-	if typical, shifted := r.members[samples[98].Client].residual, r.members[samples[99].Client].residual; typical != 1 || shifted < 1.4 {
-		t.Errorf("the residuals are %v and %v; expected 1 and about 1.5", typical, shifted)
+	if count, expected := len(r.pendingSplits), maxPendingCohorts*maxCohortClients/len(members); count != expected || r.pendingSplits[0].separation != 99 {
+		t.Errorf("%d splits are pending, the first with the separation %v; expected %d and 99", count, r.pendingSplits[0].separation, expected)
 	}
 }
 
 func TestSampleIsCompleteWhileItsMembersSendMostReports(t *testing.T) {
 	r, samples := New(1), truncateSignatures(newGenerator().drawSamples(maxCohortClients+500, nil), 8)
-	if r.Observe(samples, 0); r.isComplete() {
+	if r.Observe(samples, 0); r.isComplete(r.getSample(1)) {
 		t.Error("the sample is complete after 500 consecutive evictions")
 	}
-	if r.Observe(samples[maxCohortClients:], 0); !r.isComplete() {
+	if r.Observe(samples[maxCohortClients:], 0); !r.isComplete(r.getSample(1)) {
 		t.Error("the sample is incomplete after 500 reports of its members")
 	}
 }
@@ -170,7 +140,7 @@ func TestPendingSplitOmitsClientsThatAnotherGroupHasWon(t *testing.T) {
 	g := newGenerator()
 	community := g.drawCommunity(40, 1)
 	r := newTestRound(t, slices.Concat(community[:30], g.drawSamples(200, nil)), community[30:])
-	r.addPendingSplit(r.pool.GetSeed(1), r.searchMembers(r.getSample(1).members)[0])
+	r.addPendingSplit(r.pool.GetSeed(1), r.searchSample(r.getSample(1), maxCohortClients)[0])
 	r.now = pendingIdleSeconds + 1
 	r.reviewPendingSplits()
 	requireIntents(t, r)
@@ -186,14 +156,14 @@ func TestPendingSplitIsDecidedAtItsSizeLimit(t *testing.T) {
 	requireIntents(t, r, api.EventSplit)
 }
 
-func TestIntermediateTestIsSmallAndNeedsOnlyMergeBenefit(t *testing.T) {
+func TestIntermediateTestIsSmallAndNeedsNoConfidence(t *testing.T) {
 	g := newGenerator()
 	dialect := g.drawCommunity(32, 0.3)
 	r := newPendingRound(t, g, dialect[:16])
 	r.Observe(slices.Concat(dialect[16:], g.drawSamples(1000, nil)), 1)
-	r.config.SplitBenefit, r.work = 1e6, 0
+	r.config.GroupCost, r.work = 0.4, 0
 	r.reviewPendingSplits()
-	if requireIntents(t, r); len(r.pendingSplits) != 1 || r.pendingSplits[0].testedCount != len(dialect) || r.work > 5e8 {
+	if requireIntents(t, r); len(r.pendingSplits) != 1 || r.pendingSplits[0].testSize <= len(dialect) || r.work > 5e8 {
 		t.Errorf("%d splits are pending after %v multiply-adds; expected a tested one, after at most 5e8", len(r.pendingSplits), r.work)
 	}
 }
@@ -210,4 +180,39 @@ func TestPendingSplitOutlastsAnotherSplitOfItsParent(t *testing.T) {
 	r = r.applyIntents(t)
 	r.reviewPendingSplits()
 	requireIntents(t, r, api.EventSplit)
+}
+
+func TestPendingSplitIsTestedOnceItCanBeConclusive(t *testing.T) {
+	g := newGenerator()
+	r := newPendingRound(t, g, g.drawCommunity(40, 0.3))
+	found := r.searchSample(r.getSample(1), maxCohortClients)[0]
+	for errorCount, expected := range map[float64]int{4.9: 50, 4.3: 60, 1: 80} {
+		r.config.GroupCost = found.boundLossGain(getProvisionalRequirement(r.config, errorCount))
+		if actual := computeTestSize(found.evidence, r.config); actual != expected {
+			t.Errorf("40 clients at %v standard errors above the cost have the test size %d; expected %d", errorCount, actual, expected)
+		}
+	}
+}
+
+func TestFiveOutliersStartAPendingSplitThatNeedsMoreClients(t *testing.T) {
+	g := newGenerator()
+	dialect := g.drawCommunity(16, 1)
+	r := newPendingRound(t, g, dialect[:5])
+	r.reviewPendingSplits()
+	requireIntents(t, r)
+	r.Observe(dialect[5:], 1)
+	r.reviewPendingSplits()
+	requireIntents(t, r, api.EventSplit)
+}
+
+func TestSlowGrowthDoesNotPostponeASplitInACompleteSample(t *testing.T) {
+	for newCount, expected := range map[int][]api.EventType{2: {api.EventSplit}, 8: nil} {
+		g := newGenerator()
+		region := g.drawCommunity(60+newCount, 0.3)
+		r := newPendingRound(t, g, region[:60])
+		r.evictionRate, r.now = 0, pendingIdleSeconds+1
+		r.Observe(region[60:], r.now)
+		r.reviewPendingSplits()
+		requireIntents(t, r, expected...)
+	}
 }

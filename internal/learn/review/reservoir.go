@@ -15,8 +15,8 @@ const (
 	// maxCohortElements and maxCohortClients bound the matrices of one test.
 	maxCohortElements = 8 << 20
 	maxCohortClients  = 2048
-	// outlierDivisor is the ratio of a full sample to the outliers that it retains.
-	outlierDivisor = 3
+	// latestDivisor is the ratio of the cohort limit to the latest members, which no eviction removes from a larger sample.
+	latestDivisor = 4
 	// bucketsPerOctave is the resolution at which example counts are alike.
 	bucketsPerOctave = 8
 	// runningMeanMemory is the number of reports that a mean distance and the eviction rate average.
@@ -41,12 +41,35 @@ type groupSample struct {
 	screenedCount int
 	// mergeOption is nil unless the last pair test kept the group and had a neighbor.
 	mergeOption *mergeOption
-	// distanceMeans holds the mean squared distance of recent reports, by the logarithm of their example count.
+	// evictionRate is the running mean of the members evicted from this sample for each of its reports.
+	evictionRate float64
+	// support is the group's at the last review.
+	support float64
+	// distanceMeans holds the mean logarithm of recent reports' squared distances, by the logarithm of their example count.
 	distanceMeans [32*bucketsPerOctave + 1]runningMean
+	// distanceDeviation is the mean absolute deviation from those means.
+	distanceDeviation runningMean
 }
 
 func (s *groupSample) getDistanceMean(exampleCount uint32) *runningMean {
 	return &s.distanceMeans[int(bucketsPerOctave*math.Log2(float64(max(exampleCount, 1))))]
+}
+
+func computeLogDistance(squaredDistance float32) float64 {
+	return math.Log(min(max(float64(squaredDistance), minVariance), math.MaxFloat32))
+}
+
+func (s *groupSample) addDistance(squaredDistance float32, exampleCount uint32) {
+	mean, logDistance := s.getDistanceMean(exampleCount), computeLogDistance(squaredDistance)
+	mean.addValue(logDistance)
+	s.distanceDeviation.addValue(math.Abs(logDistance - mean.value))
+}
+
+// computePriority returns how much m can show of a rare dialect. The odds that it belongs to one rise with the number of deviations
+// by which it fits worse than clients with as many examples. Their precision counts too, since a signature of little data hardly shows a direction.
+// The deviation varies, so only priorities of the same moment are comparable.
+func (s *groupSample) computePriority(m *member) float64 {
+	return m.logDistance - m.meanLogDistance - s.distanceDeviation.value*m.meanLogDistance
 }
 
 // runningMean averages about the last runningMeanMemory values.
@@ -57,28 +80,39 @@ func (m *runningMean) addValue(value float64) {
 	m.value += (value - m.value) / m.count
 }
 
-// isComplete reports whether the sample holds most of the clients that report.
-func (r *reservoir) isComplete() bool { return r.evictionRate <= maxCompleteEvictionRate }
-
-// listOutliers returns the oldest members, among which evictMember chooses. The sample must not be empty.
-func (s *groupSample) listOutliers() []*member { return s.members[:1+len(s.members)/outlierDivisor] }
-
-// evictMember removes the best-fitting of sample's oldest members, so that the worst-fitting of all clients accumulate there.
-func (r *reservoir) evictMember(sample *groupSample) {
-	r.removeMember(slices.MinFunc(sample.listOutliers(), func(a, b *member) int { return cmp.Compare(a.residual, b.residual) }))
-	r.evictionRate += 1.0 / runningMeanMemory
+// isComplete reports whether the reservoir holds most of the clients that report. The sample of a large group stays
+// incomplete while only small groups report, as in their night.
+func (r *reservoir) isComplete(sample *groupSample) bool {
+	return r.evictionRate <= maxCompleteEvictionRate && sample.evictionRate <= 1-maxCompleteEvictionRate
 }
 
-// evictOutliers removes those of members that sample retains as outliers.
-func (r *reservoir) evictOutliers(sample *groupSample, members []*member) {
-	if r.isComplete() {
-		return
+// listOutliers returns the members among which evictMember chooses: all but the latest. The sample must not be empty.
+func (r *reservoir) listOutliers(sample *groupSample) []*member {
+	return sample.members[:max(len(sample.members)-r.getLatestLimit(), 1)]
+}
+
+// listRepresentatives returns a copy of sample's members without excluded, and without the outliers, which would bias a centroid or a loss gain.
+func (r *reservoir) listRepresentatives(sample *groupSample, excluded []*member) []*member {
+	members := excludeMembers(sample.members, excluded)
+	if r.isComplete(sample) {
+		return members
 	}
-	for _, m := range slices.Clone(sample.listOutliers()) {
-		if slices.Contains(members, m) {
-			r.removeMember(m)
-		}
-	}
+	return getLatest(members, max(r.getLatestLimit(), quickTestClients))
+}
+
+// getLatestLimit returns the number of latest members that each group keeps. In all they take at most three quarters of MaxSampleBytes.
+func (r *reservoir) getLatestLimit() int {
+	meanMemberBytes := max(r.byteCount/max(len(r.members), 1), 1)
+	return min(r.getCohortLimit()/latestDivisor, MaxSampleBytes/4*3/len(r.groups)/meanMemberBytes)
+}
+
+// evictMember removes the outlier of sample with the least priority, so that the clients of a rare dialect accumulate.
+func (r *reservoir) evictMember(sample *groupSample) {
+	r.removeMember(slices.MinFunc(r.listOutliers(sample), func(a, b *member) int {
+		return cmp.Compare(sample.computePriority(a), sample.computePriority(b))
+	}))
+	r.evictionRate += 1.0 / runningMeanMemory
+	sample.evictionRate += 1.0 / runningMeanMemory
 }
 
 // isMostlyWithin reports whether more than half of members are among others.
@@ -100,8 +134,9 @@ func excludeMembers(members, excluded []*member) []*member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return isExcluded[m] })
 }
 
-// reservoir is a bounded sample of distinct clients. When it is full it evicts an old member of the
-// largest group, so every small group is held whole.
+// reservoir is a bounded sample of distinct clients. Each group keeps its latest members, which represent it, so a small group
+// is held whole. The remaining memory holds outliers: older members with the highest priority. It is divided by support,
+// so that a dialect of a given size is retained as well in a large group as in a small one.
 type reservoir struct {
 	members       map[grouping.ClientKey]*member
 	groups        map[uint64]*groupSample
@@ -149,9 +184,10 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 		m.addRemainder(sample, r.buffer)
 	}
 	m.seenAt, m.exampleCount = seenAt, sample.ExampleCount
-	r.getSample(sample.Group).getDistanceMean(m.exampleCount).addValue(float64(sample.SquaredDistance))
+	r.getSample(sample.Group).addDistance(sample.SquaredDistance, m.exampleCount)
 	r.storeMember(m, sample.Outcome)
 	r.evictionRate *= 1 - 1.0/runningMeanMemory
+	r.getSample(sample.Group).evictionRate *= 1 - 1.0/runningMeanMemory
 	return m
 }
 
@@ -163,14 +199,18 @@ func (r *reservoir) storeMember(m *member, outcome grouping.Outcome) {
 	}
 	r.assignMember(m, outcome)
 	for r.byteCount > MaxSampleBytes {
-		r.evictMember(r.findLargestSample())
+		r.evictMember(r.findMostSampledGroup())
 	}
 }
 
 // assignMember moves m into the sample of outcome's group.
 func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
 	sample := r.getSample(outcome.Group)
-	m.spare, m.residual = 0, float64(outcome.SquaredDistance)/max(sample.getDistanceMean(m.exampleCount).value, minVariance)
+	mean := sample.getDistanceMean(m.exampleCount)
+	if mean.count == 0 {
+		sample.addDistance(outcome.SquaredDistance, m.exampleCount)
+	}
+	m.spare, m.logDistance, m.meanLogDistance = 0, computeLogDistance(outcome.SquaredDistance), mean.value
 	if outcome.Winner != outcome.Group {
 		m.spare = outcome.Winner
 	}
@@ -205,12 +245,13 @@ func (r *reservoir) competeMember(pool *grouping.Pool, m *member) grouping.Outco
 	return pool.AssignClient(r.buffer, m.group)
 }
 
-func (r *reservoir) findLargestSample() *groupSample {
+// findMostSampledGroup returns the sample with the most outliers for its group's support. byteCount must exceed MaxSampleBytes.
+func (r *reservoir) findMostSampledGroup() *groupSample {
 	var largestID uint64
-	largestCount := 0
+	largestRatio, latestLimit := 0.0, r.getLatestLimit()
 	for id, sample := range r.groups {
-		if count := len(sample.members); count > largestCount || count == largestCount && id < largestID {
-			largestID, largestCount = id, count
+		if ratio := float64(len(sample.members)-latestLimit) / (sample.support + 1); ratio > largestRatio || ratio == largestRatio && id < largestID {
+			largestID, largestRatio = id, ratio
 		}
 	}
 	return r.groups[largestID]

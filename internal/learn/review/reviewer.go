@@ -119,6 +119,9 @@ func (r *Reviewer) applyEvents(pool *grouping.Pool) {
 
 func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
 	r.applyEvents(pool)
+	for _, group := range pool.ListGroups() {
+		r.getSample(group.ID).support = group.GetState().Support
+	}
 	return &round{
 		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
 		largestGroup: pool.GetSeed(pool.GetDefaultGroup()),

@@ -6,15 +6,14 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
-	// A search starts from neighborhoodStarts sets of startClients similar clients, each of which is reselected refinementPasses times.
-	startClients       = 12
+	// A search starts from neighborhoodStarts sets of startClients similar clients. Each grows from one client, by growthClients in each pass.
+	startClients       = 9
 	neighborhoodStarts = 32
-	refinementPasses   = 2
+	growthClients      = 3
 	// A search grows a broad region from the neighborhoods of broadStarts evenly spaced clients, and from componentStarts components.
 	broadStarts     = 32
 	componentStarts = 12
@@ -29,16 +28,16 @@ type candidate struct {
 	evidence
 }
 
-// searchCandidates returns the partitions that support a split, with the smaller side inside. They are in
-// descending order of gain, so that regions are split off before the most distinct parts of them.
-func (c *cohort) searchCandidates(config grouping.Config) []candidate {
+// searchCandidates returns the partitions that meet required and have minClientCount clients on each side, with the smaller side inside.
+// They are in descending order of their total gain, so that regions are split off before the most distinct parts of them.
+func (c *cohort) searchCandidates(required requirement, minClientCount int) []candidate {
 	var narrow, broad []candidate
 	addCandidate := func(p *partition, isBroad bool) {
 		if p.inside.count > p.outside.count {
 			p.swapSides()
 		}
-		switch e := p.measureEvidence(getSplitRequirement(config)); {
-		case !e.supportsSplit(config):
+		switch e := p.measureEvidence(required); {
+		case !e.supportsSplit(minClientCount):
 		case isBroadShare(e.ClientCount, e.OtherClientCount):
 			broad = append(broad, candidate{p, e})
 		case !isBroad: // A broad fit overstates a small side.
@@ -49,7 +48,7 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 		addCandidate(c.fitPartition(start, false, maxRelabelPasses), false)
 	}
 	for index := range broadStarts {
-		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 2*startClients), true, maxRelabelPasses), true)
+		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 3*startClients), true, maxRelabelPasses), true)
 	}
 	// A faint region shows in no neighborhood. These starts come last, since they also cut across distinct regions.
 	for index := 0; index < componentStarts && len(broad) == 0; index++ {
@@ -57,18 +56,18 @@ func (c *cohort) searchCandidates(config grouping.Config) []candidate {
 		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
 	}
 	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.Gain, a.Gain) })
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.computeTotalGain(), a.computeTotalGain()) })
 	return candidates
 }
 
-// excludeCrossedCandidates omits a candidate if a fifth of its clients are also in unrelated ones with at least two thirds
-// of its loss gain. A client has one community but many sparse features, whose combinations would need exponentially many groups.
+// excludeCrossedCandidates omits a candidate if a fifth of its clients are also in unrelated ones with at least four fifths
+// of its separation. A client has one community but many sparse features, whose combinations would need exponentially many groups.
 func excludeCrossedCandidates(candidates []candidate) []candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool {
 		inside := c.listInside()
 		exclusive := inside
 		for _, other := range candidates {
-			if others := other.listInside(); 3*other.PredictedLossGain >= 2*c.PredictedLossGain && !isMostlyWithin(inside, others) && !isMostlyWithin(others, inside) {
+			if others := other.listInside(); 5*other.leastSeparation >= 4*c.leastSeparation && !isMostlyWithin(inside, others) && !isMostlyWithin(others, inside) {
 				exclusive = excludeMembers(exclusive, others)
 			}
 		}
@@ -81,27 +80,19 @@ func (c *cohort) listNearest(center, count int) []int {
 	return selectLargest(len(c.members), min(count, len(c.members)/3+1), func(index int) float64 { return float64(c.gram[center][index]) })
 }
 
-// listNeighborhoodStarts covers the cohort with sets of nearest neighbors, refines each, and returns those with the
-// most loss gain. The tightest sets would all be the extremes of a few topics.
+// listNeighborhoodStarts grows a set from each client, and returns the most distinct ones. The tightest sets would all be
+// the extremes of a few topics. A rare dialect's client has few others among its nearest neighbors, so the sets grow gradually.
 func (c *cohort) listNeighborhoodStarts() (starts [][]int) {
-	var sets [][]int
-	var gains []float64
-	isCovered := make([]bool, len(c.members))
+	sets, separations := make([][]int, len(c.members)), make([]float64, len(c.members))
 	for center := range c.members {
-		if isCovered[center] {
-			continue
+		set := c.listNearest(center, growthClients)
+		for range startClients / growthClients {
+			set = c.newPartition(set).selectTypical(min(len(set)+growthClients, startClients, len(c.members)/3+1))
 		}
-		set := c.listNearest(center, startClients)
-		coverClients(isCovered, set)
-		p := c.newPartition(set)
-		for range refinementPasses {
-			set = p.selectTypical(len(set))
-			p = c.newPartition(set)
-		}
-		sets, gains = append(sets, set), append(gains, p.predictLossGain())
+		sets[center], separations[center] = set, c.newPartition(set).measureLeastSeparation()
 	}
-	clear(isCovered)
-	for _, index := range slices.Backward(sortIndexes(gains)) {
+	isCovered := make([]bool, len(c.members))
+	for _, index := range slices.Backward(sortIndexes(separations)) {
 		if len(starts) < neighborhoodStarts && 2*coverClients(isCovered, sets[index]) > len(sets[index]) {
 			starts = append(starts, sets[index])
 		}

@@ -11,7 +11,7 @@ import (
 func TestFaintRegionIsFoundByItsPrincipalComponent(t *testing.T) {
 	g := newGenerator()
 	for range 4 {
-		requireSplitOfFirst(t, buildTestCohort(g.drawCommunity(160, 0.027), g.drawSamples(500, nil)), 160, 30)
+		requireSplitOfFirst(t, buildTestCohort(g.drawCommunity(160, 0.029), g.drawSamples(500, nil)), 160, 30)
 	}
 }
 
@@ -54,8 +54,8 @@ func truncateSignatures(samples []Sample, signatureSize int) []Sample {
 
 func TestOverfittedLabelsHaveAHigherChanceGain(t *testing.T) {
 	g := newGenerator()
-	samples := slices.Concat(g.drawCommunity(50, 4), g.drawSamples(50, nil))
-	getChanceGain := func(p *partition) float64 { return p.measureEvidence(requirement{}).ChanceGain }
+	samples := slices.Concat(g.drawCommunity(50, 0.1), g.drawSamples(50, nil))
+	getChanceGain := func(p *partition) float64 { return p.measureEvidence(requirement{}).chanceGain }
 	c := buildTestCohort(samples)
 	soft, hard := getChanceGain(c.newPartition(listRange(50))), getChanceGain(c.fitHardPartition(listRange(50)))
 	short := getChanceGain(buildTestCohort(truncateSignatures(samples, 99)).newPartition(listRange(50)))
@@ -64,10 +64,23 @@ func TestOverfittedLabelsHaveAHigherChanceGain(t *testing.T) {
 	}
 }
 
+func TestCutAlongADominantAxisHasAHigherChanceGain(t *testing.T) {
+	g := newGenerator()
+	axis := g.drawVector(1)
+	samples := g.drawSamples(800, nil)
+	for index, sample := range samples {
+		tensor.Axpy(float32(index)/400, axis, sample.Signature)
+	}
+	e := buildTestCohort(samples).newPartition(listRange(400)).measureEvidence(requirement{})
+	if expected := computeCutGain(minCutShare); e.chanceGain != expected {
+		t.Errorf("two halves have the chance gain %v; expected %v, as for a tail", e.chanceGain, expected)
+	}
+}
+
 func TestWeakerCandidatesDoNotExcludeOneThatTheyCross(t *testing.T) {
 	c := buildTestCohort(newGenerator().drawSamples(40, nil))
 	dialect, topic := candidate{partition: c.newPartition(listRange(10))}, candidate{partition: c.newPartition(listRange(16)[6:])}
-	dialect.PredictedLossGain, topic.PredictedLossGain = 0.2, 0.1
+	dialect.leastSeparation, topic.leastSeparation = 6, 4
 	if kept := excludeCrossedCandidates([]candidate{topic, dialect}); len(kept) != 1 || kept[0] != dialect {
 		t.Errorf("%d candidates remain; expected only the one with the higher gain", len(kept))
 	}

@@ -10,11 +10,11 @@ import (
 const (
 	// minSpareSupport is the support below which a spare has faded.
 	minSpareSupport = 0.25
-	// A spare that has no benefit with spareClientMultiple times min_group_clients is taken to follow an existing group.
+	// A spare that has earned no group with spareClientMultiple times min_group_clients is taken to follow an existing group.
 	spareClientMultiple = 3
 )
 
-// reviewSpares gives a group to the clients of a spare if that has a benefit. A spare collects a new
+// reviewSpares gives a group to the clients of a spare if that is worth its cost. A spare collects a new
 // community from all groups, when none of them has enough of its clients for a search. The spares that
 // have faded or failed are replaced, which keeps the pool over-specified.
 func (r *round) reviewSpares() {
@@ -76,8 +76,8 @@ func (r *round) compareWithOwnGroups(members []*member) candidate {
 
 func (r *round) promoteSpare(members []*member) bool {
 	found := r.compareWithOwnGroups(members)
-	// A spare wins the extremes of far more clients than the cohort has, which ChanceGain does not allow for.
-	if !found.supportsSplit(r.config) || !found.exceedsCost(conclusiveErrors) {
+	// A spare wins the extremes of far more clients than the cohort has, which the chance gain does not allow for.
+	if !found.supportsSplit(r.config.MinGroupClients) || !found.isConclusive(r.config) {
 		return false
 	}
 	parent := r.pool.FindNearestGroup(estimateMembers(found.listInside()).Centroid, func(*grouping.Seed) bool { return true })
@@ -86,6 +86,6 @@ func (r *round) promoteSpare(members []*member) bool {
 	}
 	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate
 	remaining := r.getSample(parent.ID).members
-	return found.supportsSplit(r.config) && len(excludeMembers(remaining, found.listInside())) >= r.config.MinGroupClients &&
+	return found.supportsSplit(r.config.MinGroupClients) && len(excludeMembers(remaining, found.listInside())) >= r.config.MinGroupClients &&
 		r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
 }

@@ -14,17 +14,17 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	sample := r.getSample(group.ID)
 	sample.screenedCount = sample.arrivalCount
 	// A dialect that reports while its parent does not would take days to make a full search due.
-	if r.measureFullSearchUrgency(group) < 1 && len(r.searchMembers(getLatest(sample.members, quickTestClients))) == 0 {
+	if r.measureFullSearchUrgency(group) < 1 && len(r.searchSample(sample, quickTestClients)) == 0 {
 		return
 	}
 	r.refreshSample(group)
 	sample.search = r.newTestRecord(group, nil)
 	var rejected []*member
-	for _, found := range r.searchMembers(sample.members) {
+	for _, found := range r.searchSample(sample, len(sample.members)) {
 		inside := found.listInside()
 		switch {
 		case isMostlyWithin(inside, rejected) || r.isPending(found):
-		case !r.isComplete() || !found.exceedsCost(conclusiveErrors):
+		case !r.isComplete(sample) || !found.isConclusive(r.config):
 			r.addPendingSplit(group, found)
 		case r.proposeSplit(group, found, r.measureSampledShare(group, found)):
 			return
@@ -34,12 +34,18 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	}
 }
 
-func (r *round) searchMembers(members []*member) []candidate {
+// searchSample returns the candidates among the latest memberLimit members of sample.
+func (r *round) searchSample(sample *groupSample, memberLimit int) []candidate {
+	members := getLatest(sample.members, memberLimit)
 	if len(members) < 2*r.config.MinGroupClients || r.config.MaxGroups == 1 {
 		return nil
 	}
 	c := newCohort(slices.Clone(members))
-	candidates := c.searchCandidates(r.config)
+	required, minClientCount := getSplitRequirement(r.config), r.config.MinGroupClients
+	if !r.isComplete(sample) { // A pending split of a rare dialect costs little, and finds clients that the sample would not retain.
+		required, minClientCount = getProvisionalRequirement(r.config, plausibleErrors), minSideClients
+	}
+	candidates := c.searchCandidates(required, minClientCount)
 	r.work += c.work
 	return candidates
 }
@@ -51,7 +57,7 @@ func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) floa
 
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
-	intent, lossGain := r.makeSplit(parent, found, childShare), found.boundLossGain(-confidenceErrors)
+	intent, lossGain := r.makeSplit(parent, found, childShare), found.LossGainBound
 	if r.isRefuted(intent, lossGain) {
 		return false
 	}
@@ -63,8 +69,8 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		return other == parent || len(r.getSample(other.ID).members) >= min(found.ClientCount, quickTestClients)
 	})
 	neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent })
-	required := r.getMergeRequirement()
-	required.Threshold = (r.config.SplitBenefit + r.config.MergeBenefit) / 2
+	required := getMergeRequirement(r.config)
+	required.errorCount = plausibleErrors
 	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], required)
 	if findFailure(comparisons) != nil || !r.reserveGroup(parent, lossGain) {
 		return false
@@ -104,12 +110,12 @@ func (r *round) endAnchoring(group, parent *grouping.Seed, newMembers []*member)
 	neighbors := slices.DeleteFunc(r.listLargerNeighbors(group), func(other *grouping.Seed) bool { return other == parent })
 	neighbors = slices.Insert(neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], 0, parent)
 	members := slices.Concat(excludeMembers(r.getSample(group.ID).members, newMembers), newMembers)
-	r.decideGroup(group, r.compareWithGroups(members, neighbors, r.getMergeRequirement()))
+	r.decideGroup(group, r.compareWithGroups(members, neighbors, getMergeRequirement(r.config)))
 }
 
 func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare float64) grouping.Intent {
 	inside := found.listInside()
-	remaining := excludeMembers(r.getSample(parent.ID).members, inside)
+	remaining := r.listRepresentatives(r.getSample(parent.ID), inside)
 	return grouping.Intent{
 		Type: api.EventSplit, Group: parent.ID, Revision: parent.GetState().Revision,
 		Evidence:      encodeEvidence(found.evidence),
@@ -120,7 +126,7 @@ func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare flo
 	}
 }
 
-// ForceSplit returns the best split of the group that has a benefit, or else halves the group.
+// ForceSplit returns the best split of the group that is worth its cost, or else halves the group.
 // Unless the operator pins the child, a later review may merge it again.
 func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, error) {
 	group := pool.GetSeed(id)
@@ -132,8 +138,8 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	if len(sample.members) < 2*minSideClients {
 		return grouping.Intent{}, fmt.Errorf("group %d has %d sampled clients; a split needs at least %d", id, len(sample.members), 2*minSideClients)
 	}
-	c := newCohort(slices.Clone(sample.members))
-	if candidates := c.searchCandidates(current.config); len(candidates) > 0 {
+	c := newCohort(r.listRepresentatives(sample, nil))
+	if candidates := c.searchCandidates(getSplitRequirement(current.config), current.config.MinGroupClients); len(candidates) > 0 {
 		return current.makeSplit(group, candidates[0], current.measureSampledShare(group, candidates[0])), nil
 	}
 	if group.GetState().Composite {

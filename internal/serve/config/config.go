@@ -174,11 +174,11 @@ func Load(path string) (Config, error) {
 	return c, nil
 }
 
-// isRemovedSetting reports whether failure names a threshold that every file of release 0.1 has, and that no longer has an effect.
+// isRemovedSetting reports whether failure names a threshold that every file of release 0.1 or 0.2 has, and that no longer has an effect.
 func isRemovedSetting(failure toml.DecodeError) bool {
 	return slices.Contains([]string{
-		"grouping.split_separation", "grouping.split_evidence", "grouping.split_effect_size",
-		"grouping.merge_separation", "grouping.merge_evidence", "grouping.merge_effect_size",
+		"grouping.split_separation", "grouping.split_evidence", "grouping.split_effect_size", "grouping.split_benefit",
+		"grouping.merge_separation", "grouping.merge_evidence", "grouping.merge_effect_size", "grouping.merge_benefit",
 	}, strings.Join(failure.Key(), "."))
 }
 

@@ -50,7 +50,7 @@ func TestEquivalentFilesGiveTheSameConfig(t *testing.T) {
 	}
 }
 
-func TestRemovedThresholdsOfRelease01AreIgnored(t *testing.T) {
+func TestRemovedThresholdsOfEarlierReleasesAreIgnored(t *testing.T) {
 	c, err := loadText(t, t.TempDir(), minimalFile+`[grouping]
 split_separation = 4.0
 merge_separation = 3.4
@@ -58,6 +58,8 @@ split_evidence = 16.5
 merge_evidence = 13.0
 split_effect_size = 0.25
 merge_effect_size = 0.18
+split_benefit = 20.0
+merge_benefit = 6.0
 min_group_clients = 9`)
 	require.NoError(t, err)
 	expected := NewDefault().Grouping

@@ -24,9 +24,10 @@ type eventEvidence struct {
 	Benefit          *float64 `json:"benefit"`
 	// Threshold is the limit that Benefit, ClientCount or IdleSeconds was compared with. Release 0.1.x did not store it.
 	Threshold *float64 `json:"threshold"`
-	// Cost is what the loss gains were compared with. Releases before 0.3.0 stored none of the three.
+	// Cost is what the loss gains were compared with. Releases before 0.3.0 stored none of the four.
 	Cost              *float64 `json:"cost"`
 	PredictedLossGain float64  `json:"predicted_loss_gain"`
+	LossGainBound     float64  `json:"loss_gain_bound"`
 	MeasuredLossGain  *float64 `json:"measured_loss_gain"`
 
 	Cause                api.EventType `json:"cause"`
@@ -157,9 +158,9 @@ func (e eventEvidence) describeReason(eventType api.EventType) string {
 		return "it found no boundary between " + clients + " and the successor's"
 	case e.Reason != "":
 		return e.Reason
-	case e.Cost != nil && eventType == api.EventSplit:
+	case e.Cost != nil && (eventType == api.EventSplit || e.PredictedLossGain == 0):
 		return comparison + ": " + e.describeLossGain()
-	case e.Cost != nil && e.Benefit != nil && e.Threshold != nil && *e.Benefit >= *e.Threshold:
+	case e.Cost != nil:
 		return e.describeLossGain()
 	case e.Benefit != nil:
 		return comparison + ": a separate group had a benefit of " + formatStatistic(*e.Benefit) + describeThreshold(formatStatistic)
@@ -170,11 +171,13 @@ func (e eventEvidence) describeReason(eventType api.EventType) string {
 }
 
 func (e eventEvidence) describeLossGain() string {
-	source, gain := "predicted", e.PredictedLossGain
+	source, gain := "predicted", formatStatistic(e.PredictedLossGain)
 	if e.MeasuredLossGain != nil {
-		source, gain = "measured", *e.MeasuredLossGain
+		source, gain = "measured", formatStatistic(*e.MeasuredLossGain)
+	} else if e.LossGainBound < e.PredictedLossGain {
+		gain += ", with a lower bound of " + formatStatistic(e.LossGainBound)
 	}
-	return fmt.Sprintf("a separate group had a %s loss gain of %s (cost %s)", source, formatStatistic(gain), formatStatistic(*e.Cost))
+	return fmt.Sprintf("a separate group had a %s loss gain of %s (cost %s)", source, gain, formatStatistic(*e.Cost))
 }
 
 // describeSeparationTests compares evidence of release 0.1.x with that release's default thresholds.

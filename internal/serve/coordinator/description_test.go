@@ -27,11 +27,11 @@ func TestReviewerEventsStateTheirThreshold(t *testing.T) {
 		eventType        api.EventType
 		evidence, reason string
 	}{
-		{api.EventSplit, counts + `"benefit":30,"threshold":20,"predicted_loss_gain":0.1234,"cost":0.05}`,
-			"18 sampled clients differed from the other 271: a separate group had a predicted loss gain of 0.123 (cost 0.05)"},
-		{api.EventMerge, counts + `"benefit":30,"threshold":6,"predicted_loss_gain":0.1,"measured_loss_gain":0.004,"cost":0.025}`,
+		{api.EventSplit, counts + `"predicted_loss_gain":0.1234,"loss_gain_bound":0.08,"cost":0.05}`,
+			"18 sampled clients differed from the other 271: a separate group had a predicted loss gain of 0.123, with a lower bound of 0.08 (cost 0.05)"},
+		{api.EventMerge, counts + `"predicted_loss_gain":0.1,"measured_loss_gain":0.004,"cost":0.025}`,
 			"a separate group had a measured loss gain of 0.004 (cost 0.025)"},
-		{api.EventMerge, counts + `"benefit":2,"threshold":6,"predicted_loss_gain":0.03,"cost":0.025}`, indistinct + "a separate group had a benefit of 2 (threshold 6)"},
+		{api.EventMerge, counts + `"predicted_loss_gain":0,"loss_gain_bound":0,"cost":0.025}`, indistinct + "a separate group had a predicted loss gain of 0 (cost 0.025)"},
 		{api.EventSplit, counts + `"benefit":1.4321,"threshold":1}`, "18 sampled clients differed from the other 271: a separate group had a benefit of 1.43 (threshold 1)"},
 		{api.EventMerge, counts + `"benefit":0,"threshold":0.8}`, indistinct + "a separate group had a benefit of 0 (threshold 0.8)"},
 		{api.EventMerge, `{"client_count":0,"benefit":0,"threshold":20}`, "none of its sampled clients differed from the successor's: a separate group had a benefit of 0 (threshold 20)"},
