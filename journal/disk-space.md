@@ -67,6 +67,39 @@ Compaction used to append to the active file. Once epochs outlast the 8 s delay,
 
 Turning a whole copy into a fragment locally would cost no traffic. It was not built, because a change of the voters relies on whole copies, and would need a new fence against it.
 
+## A task that has run for days
+
+With 5 of 12 nodes down the formula gave 10.8 GB, and 12.9 GB once a node had stored every blob whole. Each change, computed for that case:
+
+| Change | Saves, GB |
+|---|---|
+| Checkpoints are fragments, without an owner's copy | 0.8; 1.3 if they precede the outage |
+| Snapshots have 16 bits a value | 0.9 |
+| Replaced fragments stay 5 s instead of an epoch | 0.3 |
+| Repairs, restores and changes of the voters store fragments | 2.1 |
+| Payloads are compressed | 0.6 |
+
+The old formula omitted the replaced versions, the previous candidate and garbage. It counted the second epoch's reserve beside the payloads that offset it, and assumed epochs of 20 s; the VMs' apply lag gives 16.
+
+`benchmarks/disk/run` checked the new one with 50 groups of 262,144 parameters at 100 a second, in a build whose release budget was scaled down with the model. The largest blob directory, in MB:
+
+| After | Formula | Measured |
+|---|---|---|
+| 4 days of task time, 12 up | 545 | 579 |
+| Then 10 minutes with 5 down | 610 to 880, by the `k` of the older blobs | 852 |
+| 4 days with 5 down, 51 groups; file sizes scaled too, and 12 s between epochs | 842 | 847, of which 740 were live |
+
+The first two had 1 s between epochs, so several epochs' garbage awaited removal. That run ended when the nodes got too little CPU time to keep a quorum.
+A backup from it held, for each group: 3.5 whole models, 3.8 other vectors, 11.2 snapshots, 4.7 checkpoints and 0.4 models of merges. Payloads at the full rate were not measured again.
+
+| Rejected | Why |
+|---|---|
+| Snapshots in bfloat16 | Its error is 0.2% of a weight, more than a step of fine-tuning. The effect of 16-bit offsets on a loss is not measured |
+| A rejoining node writes each blob anew | It would fill the disks of the nodes that carry the load |
+| It restores the shard index that it had | Unknown once the voters have changed. Shards do not depend on the shard count, so it takes an index that no write uses |
+
+The ledger's reserve assumed two write-ahead logs. Pebble has six, of 35 MiB each, after its first few megabytes. With 1,000 clients its directory peaked at 395 MiB, and with 2 million at 567.
+
 ## What is not guaranteed
 
 - The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies.
