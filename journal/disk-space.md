@@ -86,7 +86,7 @@ The old formula omitted the replaced versions, the previous candidate and garbag
 | After | Formula | Measured |
 |---|---|---|
 | 4 days of task time, 12 up | 545 | 579 |
-| Then 10 minutes with 5 down | 610 to 880, by the `k` of the older blobs | 852 |
+| Then 10 minutes with 5 down | 640 to 880, by the `k` of the older blobs | 852 |
 | 4 days with 5 down, 51 groups; file sizes scaled too, and 12 s between epochs | 842 | 847, of which 740 were live |
 
 The first two had 1 s between epochs, so several epochs' garbage awaited removal. That run ended when the nodes got too little CPU time to keep a quorum.
