@@ -9,14 +9,18 @@ import (
 const (
 	// DefaultThreshold is the similarity at which, to second order, a converged model and the initial one have equal losses.
 	DefaultThreshold = 0.5
-	// TypicalSimilarity is the highest threshold. A sampled client below it also evaluates the initial model.
+	// maxThreshold bounds the clients from which noisy or false reports can withdraw the model.
+	maxThreshold = 0.65
+	// TypicalSimilarity is the similarity below which a sampled client also evaluates the initial model.
 	TypicalSimilarity = 0.8
+	// harmWeight is the number of helped clients that offset a harmed one.
+	harmWeight = 2
 )
 
 // ComputeThreshold returns the similarity from which the served model covers a client of its group.
 //
 // It lies halfway between the least similar client that the model has helped, and the next one that it has harmed,
-// or else 0. If the two kinds overlap, it is the highest one that misjudges the fewest clients.
+// or else 0. If the two kinds overlap, it is the highest one with the best balance of the clients above it.
 func (s *State) ComputeThreshold() (threshold float64) {
 	if s.Unproven {
 		return math.Inf(1)
@@ -24,21 +28,15 @@ func (s *State) ComputeThreshold() (threshold float64) {
 	gains := slices.SortedStableFunc(slices.Values(s.InitialGains), func(left, right *Gain) int { return cmp.Compare(right.Similarity, left.Similarity) })
 	// The trials have shown a gain at the centroid, whose similarity is 1.
 	gains = slices.Concat([]*Gain{{Similarity: 1}}, gains, []*Gain{{}})
-	// A balance is the number of helped clients above a threshold, minus that of the harmed ones.
-	var balance, bestBalance, defaultBalance float64
+	balance, bestBalance := 0, 0
 	for index, gain := range gains[:len(gains)-1] {
-		if balance += math.Copysign(1, float64(gain.Value)); balance > bestBalance {
+		if gain.Value < 0 {
+			balance -= harmWeight
+		} else if balance++; balance > bestBalance {
 			bestBalance, threshold = balance, float64(min(gain.Similarity, (gain.Similarity+max(gains[index+1].Similarity, 0))/2))
 		}
-		if gain.Similarity >= DefaultThreshold {
-			defaultBalance = balance
-		}
 	}
-	// One report is too noisy to withdraw the model from other clients.
-	if bestBalance-defaultBalance <= 1 {
-		return min(threshold, DefaultThreshold)
-	}
-	return min(threshold, TypicalSimilarity)
+	return min(threshold, maxThreshold)
 }
 
 // MoveCoverage records that the served model has passed for a centroid that its former one did not cover.

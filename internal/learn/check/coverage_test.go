@@ -28,9 +28,8 @@ func TestThresholdSeparatesHelpedFromHarmedClients(t *testing.T) {
 		"helped":                   {helped: []float32{0.7, 0.4}, expected: 0.2},
 		"helped and harmed":        {helped: []float32{0.7, 0.4}, harmed: []float32{0.3}, expected: 0.35},
 		"one helped outlier":       {helped: []float32{0.6, 0.1}, harmed: []float32{0.2, 0.15}, expected: 0.4},
-		"one harmed outlier":       {harmed: []float32{0.7}, expected: 0.5},
-		"harmed minority":          {helped: []float32{0.75}, harmed: []float32{0.65, 0.6}, expected: 0.7},
-		"all harmed":               {harmed: []float32{0.79, 0.78, 0.77}, expected: TypicalSimilarity},
+		"harmed minority":          {helped: []float32{0.65, 0.52}, harmed: []float32{0.55}, expected: 0.6},
+		"all harmed":               {harmed: []float32{0.79, 0.78, 0.77}, expected: maxThreshold},
 		"centroid near the origin": {helped: []float32{0.2, -0.5}, expected: -0.5},
 	} {
 		state := &State{}

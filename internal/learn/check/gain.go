@@ -23,8 +23,7 @@ func (s *State) recordGains(report Report, releasedMass float64) Report {
 	for index, source := range sources {
 		losses[source] = clampLoss(report.Losses[offset+index])
 	}
-	// A gain of 0 compares two copies of one model.
-	if value := losses[SubstituteSource] - losses[OwnSource]; route.Substitute != 0 && value != 0 {
+	if value := losses[SubstituteSource] - losses[OwnSource]; route.Substitute != 0 {
 		s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return report.TaskTime-float64(gain.RequestedAt) > gainMemorySeconds })
 		s.SubstituteGains = addGain(s.SubstituteGains, &Gain{Client: report.Client, Value: value, Substitute: route.Substitute, RequestedAt: float32(report.TaskTime)})
 	}

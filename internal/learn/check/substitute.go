@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// minGainClientCount clients can show that the served model is better than a substitute. It has already passed a trial, so they need no quorum.
+// minGainClientCount clients can show that the served model is at least as good as a substitute. It has already passed a trial, so they need no quorum.
 // Dropping a retained model is final, and takes minFinalClientCount.
 const minGainClientCount, minFinalClientCount = 3, 8
 
@@ -20,7 +20,7 @@ func (s *State) estimateSubstitute(substitute uint64) Estimate {
 }
 
 func (e Estimate) favorsServedModel(minClientCount int) bool {
-	return e.ClientCount >= minClientCount && e.Mean > e.StandardError
+	return e.ClientCount >= minClientCount && e.Mean >= e.StandardError
 }
 
 // favorsSubstitute requires significance and a quorum. A majority of the group's groupClientCount clients is one.
@@ -51,7 +51,7 @@ func (s *State) AddRetainedModel(retained *RetainedModel) {
 	s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return gain.Substitute == retained.Group })
 }
 
-// IsSuperseded reports whether the clients of a retained model have found the served model better.
+// IsSuperseded reports whether the clients of a retained model have found the served model at least as good.
 func (s *State) IsSuperseded(retained *RetainedModel) bool {
 	return s.estimateSubstitute(retained.Group).favorsServedModel(minFinalClientCount)
 }

@@ -13,6 +13,9 @@ const (
 	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
 	// Below that, the boundaries between the groups are more precise than the distances.
 	defaultScoreMultiple = 2
+	// A centroid near the origin wins the atypical clients of every community. So for a group's clients, a model with
+	// distantNormMultiple times its squared norm covers down to its measured threshold, though not below minSubstituteThreshold.
+	distantNormMultiple, minSubstituteThreshold = 4, 0.3
 )
 
 // Router selects the model that a check-in returns. It is immutable.
@@ -59,7 +62,7 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 			modelName, coverageName := formatRetainedNames(retained.Group)
 			router.models = append(router.models, &routedModel{
 				coverage: reader.readVector(group.Vectors[coverageName]), group: retained.Group, holder: seed.ID, vector: group.Vectors[modelName],
-				squaredNorm: retained.SquaredCentroidNorm, support: retained.Support,
+				squaredNorm: retained.SquaredCentroidNorm, threshold: check.DefaultThreshold, support: retained.Support,
 			})
 		}
 	}
@@ -91,7 +94,7 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	if own != nil {
 		similarity := own.measureSimilarity(signature)
 		if similarity >= own.threshold {
-			ownScore = own.computeScore(signature)
+			ownScore = own.computeScore(signature, check.DefaultThreshold)
 		} else {
 			route.Deployed = check.InitialSource
 		}
@@ -99,7 +102,7 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	}
 	if substitute, score := r.findSubstitute(id, signature, ownScore); substitute != nil {
 		route.Substitute, deployment.models[check.SubstituteSource] = substitute.group, substitute.vector
-		if ownScore <= 0 || group.Check.PrefersSubstitute(substitute.group, substitute.isDefaultFor(own, score/ownScore)) {
+		if own == nil || route.Deployed == check.InitialSource || r.prefersSubstitute(own, substitute, ownScore, score) {
 			route.Deployed = check.SubstituteSource
 		}
 	}
@@ -112,30 +115,40 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	return deployment
 }
 
-// computeScore returns how much nearer signature is to the model's centroid than to the origin, in squared distance.
-func (m *routedModel) computeScore(signature []float32) float64 {
-	score := 2*float64(tensor.Dot(signature, m.getCentroid())) - m.squaredNorm
+// computeScore is positive if the projection of signature on the centroid exceeds threshold. At check.DefaultThreshold,
+// it is how much nearer signature is to the centroid than to the origin, in squared distance.
+func (m *routedModel) computeScore(signature []float32, threshold float64) float64 {
+	score := 2 * (float64(tensor.Dot(signature, m.getCentroid())) - threshold*m.squaredNorm)
 	if m.isTrailing {
 		score *= trailingScoreShare
 	}
 	return score
 }
 
-// isDefaultFor reports whether the substitute m replaces own until reports favor own. scoreRatio is the score of m over that of own.
-func (m *routedModel) isDefaultFor(own *routedModel, scoreRatio float64) bool {
-	return m.holder == own.group || scoreRatio > defaultScoreMultiple || scoreRatio > 1 && own.isTrailing && m.support > own.support
+// prefersSubstitute decides between two models that both cover a client.
+func (r *Router) prefersSubstitute(own, substitute *routedModel, ownScore, score float64) bool {
+	// The group's reports are no evidence for a client that is nearer to the origin than to its centroid.
+	if ownScore <= 0 {
+		return substitute.squaredNorm > own.squaredNorm || substitute.holder == own.group
+	}
+	isDefault := substitute.holder == own.group || score > defaultScoreMultiple*ownScore || score > ownScore && own.isTrailing && substitute.support > own.support
+	return r.state.Groups[own.group].Check.PrefersSubstitute(substitute.group, isDefault)
 }
 
 // findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.
 // A retained model must also exceed ownScore, so that the clients of its successor do not judge it.
 func (r *Router) findSubstitute(id uint64, signature []float32, ownScore float64) (best *routedModel, bestScore float64) {
-	isPaused := r.state.Groups[id].Check.Paused
+	own, isPaused := r.servedModels[id], r.state.Groups[id].Check.Paused
 	for _, model := range r.models {
 		if model.group == id || isPaused && !r.state.Groups[model.holder].Check.Paused {
 			continue
 		}
-		score := model.computeScore(signature)
-		if score > bestScore && (model.group == model.holder || score > ownScore) && model.measureSimilarity(signature) >= max(model.threshold, check.DefaultThreshold) {
+		threshold := check.DefaultThreshold
+		if own != nil && !model.isTrailing && model.squaredNorm > distantNormMultiple*own.squaredNorm {
+			threshold = min(max(model.threshold, minSubstituteThreshold), threshold)
+		}
+		score := model.computeScore(signature, threshold)
+		if score > bestScore && (model.group == model.holder || score > ownScore) && model.measureSimilarity(signature) >= max(model.threshold, threshold) {
 			best, bestScore = model, score
 		}
 	}

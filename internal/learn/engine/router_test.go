@@ -213,3 +213,14 @@ func TestGroupWhoseClientsASpareWinsServesItsModel(t *testing.T) {
 		}
 	}
 }
+
+func TestAtypicalClientKeepsItsModelWhenAGroupNearTheOriginWinsIt(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{0, 1})
+	c.addCommunity(2, 6, nil, 0, 1)
+	atypical := c.addCommunity(1, 1, c.addCommunity(1, 12, nil, 10, 0).optimum, 4, 0.4)
+	c.runRoutedEpochs(20)
+	atypical.signature = []float32{4, 1}
+	for _, atypical.group = range []uint64{1, 2} {
+		c.expectModelOf(atypical, 1)
+	}
+}
