@@ -1,9 +1,16 @@
 package epoch
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/cluster/transport/memnet"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func TestOwnerRequestsPartialSumsInTurnAtABoundedRate(t *testing.T) {
@@ -49,4 +56,22 @@ func TestSummationIsDelayedOnlyUnderHeavyLoadAndWithinALimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOwnerWaitsForTheFetchTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := require.Value(transport.New(transport.Options{ClusterID: "test", NodeID: 1, ListenAddress: "host", Network: memnet.New(1).GetHost("host")}))
+		defer peers.Close()
+		fetchTime := time.Now().Add(time.Second)
+		var requestTime time.Time
+		peers.Handle(methodGetPartialSums, func(context.Context, uint64, []byte) ([]byte, error) {
+			requestTime = time.Now()
+			return nil, nil
+		})
+		runner := &Runner{Options: Options{Transport: peers}, arithmetic: semaphore.NewWeighted(1)}
+		require.Value(runner.gatherPartialSums(t.Context(), &sealedEpoch{}, map[uint64]uint64{2: 1}, nil, map[uint64]time.Time{2: fetchTime}))
+		if !requestTime.Equal(fetchTime) {
+			t.Errorf("the request arrived at %v, expected %v", requestTime, fetchTime)
+		}
+	})
 }

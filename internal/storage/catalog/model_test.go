@@ -44,3 +44,11 @@ func TestTasksShareTheCapacityForBasesButNoBody(t *testing.T) {
 		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false", isVisibleToOwner, isVisibleToOther, isKept)
 	}
 }
+
+// A node of release 0.2.0 sends other bytes under the quoted name, and a client must not append a range to them.
+func TestPackedETagDiffersFromThatOfEarlierReleases(t *testing.T) {
+	name := "model" + packedNameSuffix
+	if etag := (bodyKey{name: name}).formatETag(); etag == fmt.Sprintf("%q", name) {
+		t.Errorf("the ETag %s has no body version", etag)
+	}
+}
