@@ -44,7 +44,7 @@ With 2M phones and 40,000 updates a minute, 70% of the check-ins come after a me
 | A daily base beneath the hourly one | By that power law, no smaller than the whole model for a phone that comes once a day |
 | One hourly base | Chosen. The checkpoints already exist, so the ledger is unchanged |
 
-Only the last was built. Steps are powers of two that depend on nothing but the model and the task, so the rounded model is a pure function of the release, and differences are exact.
+Only the last was built, and [direct differences](client-bytes.md) later replaced it. Steps are powers of two that depend on nothing but the model and the task, so the rounded model is a pure function of the release, and differences are exact.
 
 How to round, in entropy of the whole model and nats, after 100 to 400 releases at rates 0.003 and 0.01:
 
@@ -74,7 +74,7 @@ How to round, in entropy of the whole model and nats, after 100 to 400 releases 
 ## Reference, frozen tensors and caches
 
 F16 weights would shrink the reference from 10 to 8 bytes a parameter. They changed signatures by 2 parts in 10,000, which would differ systematically between client versions, so the compact form is lossless.
-The buckets cannot be derived on the phone without Go's variant of ChaCha8.
+The buckets cannot be derived on the phone without Go's variant of ChaCha8, which the clients [later got](client-bytes.md#the-first-download).
 
 A node keeps the frozen tensors in memory, and stores the task in parts of 4 MiB. With 1 GiB of BF16 and an adapter of 8,192 parameters, on three nodes of one loaded machine: creating the task took 30 s,
 a Python device's first round 24 s and its next 10 s, with 25 KB of bodies. Nodes had 2.6 to 5.3 GB resident, and the device 4.9 GB.

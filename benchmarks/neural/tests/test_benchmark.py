@@ -117,8 +117,8 @@ def test_packed_encoding_learns_with_fewer_bytes_than_parameters(
     )
     _, _, loss, *_ = last_hour
     _, _, sent_bytes, received_bytes, reference_bytes = total
-    test_sequences = np.concatenate([data.test for data in dataset.clients])
-    assert loss < compute_mean_loss(dataset.load_base(), test_sequences)
+    test_sequences = np.concatenate([data.test[:1] for data in dataset.clients])
+    assert loss < compute_mean_loss(dataset.load_base(), test_sequences) - 0.01
     assert 0 < sent_bytes < len(dataset.base)
     assert 0 < received_bytes < len(dataset.base) < reference_bytes
 
