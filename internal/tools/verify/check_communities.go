@@ -15,6 +15,8 @@ const (
 	minCommunityUpdates = 8
 	// minCommunityClients is the fewest distinct clients with which a community gains a group. The reviewer retires a group with fewer.
 	minCommunityClients = 4
+	// minSplitClients is the default min_group_clients. A community with fewer must share some group, and takes it from nobody.
+	minSplitClients = 8
 	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
 	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower
 	// threshold absorbs sampling noise, and the smaller of any two merged communities still falls below it.
@@ -43,6 +45,19 @@ func newWindow(updates []*Update) window {
 	return result
 }
 
+func (w window) excludeCommunities(isExcluded func(community int) bool) window {
+	result := window{w.firstEpoch, w.lastEpoch, map[uint64]*[communityCount]int{}}
+	for group, counts := range w.counts {
+		result.counts[group] = new(*counts)
+		for community := range communityCount {
+			if isExcluded(community) {
+				result.counts[group][community] = 0
+			}
+		}
+	}
+	return result
+}
+
 // computeShare returns the community's share of the group's updates.
 func (w window) computeShare(community int, group uint64) float64 {
 	counts, groupCount := w.counts[group], 0
@@ -52,7 +67,7 @@ func (w window) computeShare(community int, group uint64) float64 {
 	for _, count := range counts {
 		groupCount += count
 	}
-	return float64(counts[community]) / float64(groupCount)
+	return float64(counts[community]) / float64(max(groupCount, 1))
 }
 
 // countUpdates returns a community's updates to groups in which it has minShare, and to all groups.
@@ -134,6 +149,7 @@ func checkCommunities(history *History, result *CheckResult) {
 	var clientCounts [communityCount]int
 	hasReported := map[int]bool{}
 	for chunk := range slices.Chunk(updates, communityWindowSize) {
+		earlierClientCounts := clientCounts
 		for _, update := range chunk {
 			if !hasReported[update.Client] {
 				hasReported[update.Client] = true
@@ -144,7 +160,9 @@ func checkCommunities(history *History, result *CheckResult) {
 		for community := range communityCount {
 			pair := windowPair{previous, current, community}
 			ownCount, totalCount := current.countUpdates(community, ownedShare)
-			keptCount, _ := current.countUpdates(community, keptShare)
+			keptCount, _ := current.excludeCommunities(func(other int) bool {
+				return other != community && earlierClientCounts[other] < minSplitClients
+			}).countUpdates(community, keptShare)
 			switch {
 			case pair.hasEvent(history.Events, pair.isOperatorMerge):
 				ownedSince[community] = 0

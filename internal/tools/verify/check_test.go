@@ -170,15 +170,17 @@ func TestMisappliedUpdateIsFoundInParameters(t *testing.T) {
 	}
 }
 
-func TestDilutedGroupIsLostUnlessItIsUnreviewed(t *testing.T) {
+func TestDilutedGroupIsLostIfAReviewCouldSeparateIt(t *testing.T) {
 	const group = communityCount
 	for name, test := range map[string]struct {
 		event       api.Event
+		clientCount int
 		isViolation bool
 	}{
-		"before the first review": {api.Event{Type: api.EventRetire, Version: testEpochCount, Group: 99, Successor: 1}, false},
-		"after the first review":  {api.Event{Type: api.EventRetire, Version: testEpochCount - 1, Group: 99, Successor: 1}, true},
-		"by the first review":     {api.Event{Type: api.EventMerge, Version: testEpochCount, Group: 99, Successor: group}, true},
+		"before the first review": {api.Event{Type: api.EventRetire, Version: testEpochCount, Group: 99, Successor: 1}, minSplitClients, false},
+		"after the first review":  {api.Event{Type: api.EventRetire, Version: testEpochCount - 1, Group: 99, Successor: 1}, minSplitClients, true},
+		"by too few clients":      {api.Event{Type: api.EventRetire, Version: 1, Group: 99, Successor: 1}, minSplitClients - 1, false},
+		"by the first review":     {api.Event{Type: api.EventMerge, Version: testEpochCount, Group: 99, Successor: group}, minSplitClients, true},
 	} {
 		builder := newHistoryBuilder()
 		builder.chooseGroup = func(community int, epoch uint64) uint64 {
@@ -189,6 +191,9 @@ func TestDilutedGroupIsLostUnlessItIsUnreviewed(t *testing.T) {
 		}
 		history := builder.buildHistory()
 		history.Events = append(history.Events, test.event)
+		for _, update := range history.Updates {
+			update.Client %= communityCount * test.clientCount
+		}
 		if failed := listFailedChecks(history); slices.Contains(failed, CheckCommunities) != test.isViolation {
 			t.Errorf("%s: failed checks are %v; a violation of %s is expected: %t", name, failed, CheckCommunities, test.isViolation)
 		}
@@ -218,7 +223,9 @@ func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 			}
 			history := builder.buildHistory()
 			for _, update := range history.Updates {
-				update.Client %= communityCount * test.clientCount
+				if update.Community == community {
+					update.Client %= communityCount * test.clientCount
+				}
 			}
 			if test.isMerged {
 				history.Events = append(history.Events, api.Event{Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1})
