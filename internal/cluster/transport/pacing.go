@@ -25,7 +25,7 @@ const (
 	// A heavily loaded node uses these two instead, except for Broadcast calls: few nodes make them in a period, and their bytes
 	// cannot be predicted. All nodes send the others at the same time.
 	minLoadedBytesPerSecond = 16 << 20
-	loadedPeriodDuration    = SteadyPacingDuration
+	loadedPeriodDuration    = 5 * time.Second
 	// foregroundTimeout is the time after a bulk call for which background frames are paced.
 	foregroundTimeout = 200 * time.Millisecond
 	// backgroundCallFlag marks the ID of a Background call, so that its reply is paced too.
@@ -77,7 +77,8 @@ func (t *Transport) BeginBackgroundPeriod(slowdown float64) {
 	minRate, targetDuration := float64(minPacedBytesPerSecond), targetPeriodDuration
 	t.pacer.beginPeriod(periodKey{t.scope.getPeriodIndex(), true}, minRate, targetDuration, slowdown)
 	if t.IsHeavilyLoaded() {
-		minRate, targetDuration = minLoadedBytesPerSecond, loadedPeriodDuration
+		// slowdown does not lengthen loadedPeriodDuration, because the payloads of a longer epoch need more disk space.
+		minRate, targetDuration = minLoadedBytesPerSecond, max(targetDuration, time.Duration(float64(loadedPeriodDuration)/slowdown))
 	}
 	t.pacer.beginPeriod(periodKey{t.scope.getPeriodIndex(), false}, minRate, targetDuration, slowdown)
 }
