@@ -57,8 +57,8 @@ type Update struct {
 	// Staleness is the released mass that the model of BaseVersion lacks.
 	Staleness   float64
 	BaseVersion uint64
-	// IsBaseLagging becomes Base.Lagging.
-	IsBaseLagging bool
+	// These become Base.Lagging and Base.Initial.
+	IsBaseLagging, IsBaseInitial bool
 	// IsExcluded marks a delta that says nothing about the served model, and IsMisaligned one that is probably negated or random.
 	IsExcluded, IsMisaligned bool
 	// WasErased is set if the client was ever erased, so that the buffer may hold a contribution of it without its key.

@@ -48,7 +48,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	m.buffer.UpdateCount += added.UpdateCount
 	m.buffer.MaxNorm = max(m.buffer.MaxNorm, added.MaxNorm)
 	for _, base := range added.Bases {
-		m.buffer.Bases = append(m.buffer.Bases, &Base{Version: base.Version, Weight: weight * base.Weight, Lagging: base.Lagging})
+		m.buffer.Bases = append(m.buffer.Bases, &Base{Version: base.Version, Weight: weight * base.Weight, Lagging: base.Lagging, Initial: base.Initial})
 	}
 	var segmentTotals [maxSegmentCount]float64
 	for index, slot := range added.Slots {

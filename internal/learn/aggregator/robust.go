@@ -151,7 +151,7 @@ func (b *Buffer) addUpdate(update plannedUpdate) (slotGrowth float64) {
 	b.Mass += update.weight
 	b.CoefficientSum += update.coefficient
 	b.MaxNorm = max(b.MaxNorm, norm)
-	b.Bases = append(b.Bases, &Base{Version: update.BaseVersion, Weight: update.coefficient, Lagging: update.IsBaseLagging})
+	b.Bases = append(b.Bases, &Base{Version: update.BaseVersion, Weight: update.coefficient, Lagging: update.IsBaseLagging, Initial: update.IsBaseInitial})
 	return b.addContribution(update.slotIndex, update.Client, update.coefficient*norm)
 }
 

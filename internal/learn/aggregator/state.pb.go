@@ -423,10 +423,12 @@ func (x *Slot) GetParallelSquaredNorm() float64 {
 
 // Base is a weight of the group's candidate at a version, or of its served model if that was lagging.
 type Base struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Weight        float64                `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
-	Lagging       bool                   `protobuf:"varint,4,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Weight  float64                `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	Lagging bool                   `protobuf:"varint,4,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// Set for the task's initial model, whatever the version.
+	Initial       bool `protobuf:"varint,5,opt,name=initial,proto3" json:"initial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *Base) GetWeight() float64 {
 func (x *Base) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *Base) GetInitial() bool {
+	if x != nil {
+		return x.Initial
 	}
 	return false
 }
@@ -676,11 +685,12 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
 	"\x13other_squared_norms\x18\x03 \x01(\x01R\x11otherSquaredNorms\x122\n" +
-	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\"X\n" +
+	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\"r\n" +
 	"\x04Base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x18\n" +
-	"\alagging\x18\x04 \x01(\bR\alaggingJ\x04\b\x01\x10\x02\"\xa7\x01\n" +
+	"\alagging\x18\x04 \x01(\bR\alagging\x12\x18\n" +
+	"\ainitial\x18\x05 \x01(\bR\ainitialJ\x04\b\x01\x10\x02\"\xa7\x01\n" +
 	"\fRecentUpdate\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x02R\x04norm\x12#\n" +

@@ -46,8 +46,20 @@ func TestVerdicts(t *testing.T) {
 		"no change":  {[]float64{0, 0, 0}, &Result{ClientCount: maxClientCount}},
 	} {
 		result := runTrial(&State{}, func(client int) Report { return newReport(client, test.differences...) })
-		if result.LossChange, result.StandardError, result.Version = 0, 0, 0; !proto.Equal(result, test.expected) {
+		if result.LossChange, result.StandardError, result.BestFraction, result.Version = 0, 0, 0, 0; !proto.Equal(result, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, result, test.expected)
+		}
+	}
+}
+
+func TestBestFractionIsTheMinimumOfAQuadraticLoss(t *testing.T) {
+	for _, test := range []struct{ slope, curvature, expected float64 }{{-0.25, 1, 0.125}, {-1.5, 0.25, 3}, {-1, 0, math.Inf(1)}, {1, 1, 0}, {1, -0.5, 0}} {
+		var differences []float64
+		for _, fraction := range Fractions {
+			differences = append(differences, fraction*(test.slope+fraction*test.curvature))
+		}
+		if result := runTrial(&State{}, func(client int) Report { return newReport(client, differences...) }); result.BestFraction != test.expected {
+			t.Errorf("the best fraction of %+v is %v", test, result.BestFraction)
 		}
 	}
 }

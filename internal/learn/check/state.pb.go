@@ -857,7 +857,9 @@ type Result struct {
 	LossChange    float64 `protobuf:"fixed64,5,opt,name=loss_change,json=lossChange,proto3" json:"loss_change,omitempty"`
 	StandardError float64 `protobuf:"fixed64,6,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
 	// The version at which the trial ended.
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// The fraction with the lowest loss on a parabola through the points. It is infinite if the loss falls at an undiminished rate.
+	BestFraction  float64 `protobuf:"fixed64,8,opt,name=best_fraction,json=bestFraction,proto3" json:"best_fraction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,13 @@ func (x *Result) GetStandardError() float64 {
 func (x *Result) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Result) GetBestFraction() float64 {
+	if x != nil {
+		return x.BestFraction
 	}
 	return 0
 }
@@ -1029,7 +1038,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +
 	"servedLoss\x12 \n" +
 	"\vdifferences\x18\x03 \x03(\x02R\vdifferences\x12!\n" +
-	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\"\xc7\x02\n" +
+	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\"\xec\x02\n" +
 	"\x06Result\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.acfl.check.Result.VerdictR\averdict\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1a\n" +
@@ -1038,7 +1047,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\vloss_change\x18\x05 \x01(\x01R\n" +
 	"lossChange\x12%\n" +
 	"\x0estandard_error\x18\x06 \x01(\x01R\rstandardError\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"J\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12#\n" +
+	"\rbest_fraction\x18\b \x01(\x01R\fbestFraction\"J\n" +
 	"\aVerdict\x12\x18\n" +
 	"\x14VERDICT_INCONCLUSIVE\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_PASSED\x10\x01\x12\x11\n" +

@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // minUndecidedVoteCount votes are the fewest that reach a quorum despite one dissent.
 const minUndecidedVoteCount = 8
@@ -50,7 +53,7 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 // judgePoints passes the winner among Fractions. Without one, the candidate is worse if that is significant and no point can still pass.
 func (p *poll) judgePoints() *Result {
 	candidate := p.estimates[len(Fractions)-1]
-	result := &Result{ClientCount: uint32(len(p.votes)), LossChange: candidate.Mean, StandardError: candidate.StandardError}
+	result := &Result{ClientCount: uint32(len(p.votes)), LossChange: candidate.Mean, StandardError: candidate.StandardError, BestFraction: p.estimateBestFraction()}
 	if index := p.findWinner(); index >= 0 {
 		result.Verdict, result.Fraction = Result_VERDICT_PASSED, Fractions[index]
 		result.LossChange, result.StandardError = p.estimates[index].Mean, p.estimates[index].StandardError
@@ -62,4 +65,18 @@ func (p *poll) judgePoints() *Result {
 		}
 	}
 	return result
+}
+
+// estimateBestFraction returns Result.BestFraction, from the served model and the last two points.
+func (p *poll) estimateBestFraction() float64 {
+	fraction, candidateChange := Fractions[len(Fractions)-2], p.estimates[len(Fractions)-1].Mean
+	curvature := (candidateChange - p.estimates[len(Fractions)-2].Mean/fraction) / (1 - fraction)
+	switch {
+	case curvature > 0:
+		return max((curvature-candidateChange)/(2*curvature), 0)
+	case candidateChange < 0:
+		return math.Inf(1)
+	default:
+		return 0
+	}
 }

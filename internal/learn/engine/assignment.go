@@ -30,7 +30,7 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 	}
 	if assignment.Base.IsLagging {
 		assignment.TrainingModel, assignment.Base.IsLagging = group.Vectors[CandidateModel], false
-		assignment.Base.Mass = s.Pool.GetSeed(id).GetReleasedMass()
+		assignment.Base.Mass = s.getCandidateMass(id)
 	}
 	assignment.Request = new(group.Check.BuildRequest(id, applicant.Client, s.TaskTime))
 	if assignment.Request.Trial != 0 {

@@ -49,6 +49,7 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
 		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
+		IsBaseInitial: update.BaseGroup != seed.ID && update.BaseMass == initialModelMass,
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,
 		WasErased:  update.WasErased,

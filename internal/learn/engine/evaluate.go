@@ -2,6 +2,9 @@ package engine
 
 import "github.com/acfl/acfl/internal/learn/grouping"
 
+// initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
+const initialModelMass = -1
+
 // Base identifies the model that a client trains from. It travels in the client's ticket.
 type Base struct {
 	Group, Version uint64
@@ -16,9 +19,21 @@ type Base struct {
 // GetBase returns the Base of the model that the live group serves.
 func (s *State) GetBase(group uint64) Base {
 	if lag := s.Groups[group].Check.Lag; lag != nil {
-		return Base{Group: group, Version: s.Version, Mass: lag.ServedMass, IsLagging: true}
+		return Base{Group: group, Version: s.Version, Mass: selectBaseMass(lag.ServedMass, s.Groups[group].ReleasedVersion), IsLagging: true}
 	}
-	return Base{Group: group, Version: s.Version, Mass: s.Pool.GetSeed(group).GetReleasedMass()}
+	return Base{Group: group, Version: s.Version, Mass: s.getCandidateMass(group)}
+}
+
+func (s *State) getCandidateMass(group uint64) float64 {
+	return selectBaseMass(s.Pool.GetSeed(group).GetReleasedMass(), s.Groups[group].Check.CandidateVersion)
+}
+
+// selectBaseMass returns the Base.Mass of a model that holds mass, and last changed at changedVersion.
+func selectBaseMass(mass float64, changedVersion uint64) float64 {
+	if mass == 0 && changedVersion == 0 {
+		return initialModelMass
+	}
+	return mass
 }
 
 // Upload is a validated update, without its delta.

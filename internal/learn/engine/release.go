@@ -22,7 +22,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 }
 
 func (e *Epoch) readRelease(reader *vectorReader, seed *grouping.Seed, group *Group, aggregate *aggregator.Aggregate) *optimizer.Release {
-	geometry, base := e.previous.Layout.Geometry, group.computeMeanBase(reader, seed.GetState().Optimizer, aggregate)
+	geometry, base := e.previous.Layout.Geometry, group.computeMeanBase(reader, seed.GetState().Optimizer, aggregate, e.previous.InitialModel)
 	return &optimizer.Release{
 		Aggregate: aggregate, Geometry: geometry, Base: base,
 		Served: reader.readVector(group.Vectors[CandidateModel]), Trailing: reader.readVector(group.Vectors[trailingModel], Values(base)),

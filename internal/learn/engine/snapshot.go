@@ -91,11 +91,21 @@ func (g *Group) replaceCandidate(state *optimizer.State, model Vector, version u
 //
 // An update that was trained from another group's model counts as trained from this group's of the same version. That is exact
 // for the child of a split, which has its parent's snapshots. Otherwise it keeps a faulty group's model out of this one.
+// The initial model stays a base of its own: a new community's first updates come from it, and it cannot be faulty.
 func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Base) (kept []*aggregator.Base) {
+	initial := &aggregator.Base{Initial: true}
+	for _, base := range bases {
+		if base.Initial {
+			initial.Weight += base.Weight
+		}
+	}
+	if initial.Weight > 0 {
+		kept = append(kept, initial)
+	}
 	for _, isLagging := range []bool{false, true} {
 		history, weights := g.getHistory(state, isLagging), map[uint64]float64{}
 		for _, base := range bases {
-			if base.Lagging == isLagging {
+			if base.Lagging == isLagging && !base.Initial {
 				history.snapshots.InterpolateModel(base.Version, history.currentVersion, func(firstVersion uint64, share float64) { weights[firstVersion] += share * base.Weight })
 			}
 		}
@@ -107,15 +117,17 @@ func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Bas
 }
 
 // computeMeanBase returns the mean of the models that the aggregated updates were trained from.
-func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, aggregate *aggregator.Aggregate) []float32 {
+func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, aggregate *aggregator.Aggregate, initialModel Vector) []float32 {
 	mean := make([]float32, len(aggregate.DeltaSum))
 	for _, base := range g.interpolateBases(state, aggregate.Bases) {
 		history := g.getHistory(state, base.Lagging)
-		name := history.formatSnapshotName(base.Version)
-		if base.Version == history.currentVersion {
-			name = history.currentName
+		model := g.Vectors[history.formatSnapshotName(base.Version)]
+		if base.Initial {
+			model = initialModel
+		} else if base.Version == history.currentVersion {
+			model = g.Vectors[history.currentName]
 		}
-		reader.addVector(base.Weight/aggregate.CoefficientSum, g.Vectors[name], mean)
+		reader.addVector(base.Weight/aggregate.CoefficientSum, model, mean)
 	}
 	return mean
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/optimizer"
 )
 
 // Point is the Vector at Fraction of the way from From to To. It is computed on demand, identically on every processor.
@@ -135,7 +136,11 @@ func (g *Group) closeTrial() {
 // applyResult releases the winning point of a trial that has ended, and resets a diverged candidate.
 func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Group, trial *check.Trial, result *check.Result) error {
 	state := group.Check
-	if result.Verdict == check.Result_VERDICT_PASSED {
+	feedback := optimizer.Trial{
+		BestFraction: result.BestFraction, Mass: trial.Mass - state.Lag.GetServedMass(),
+		HasPassed: result.Verdict == check.Result_VERDICT_PASSED, HasDiverged: result.Diverged,
+	}
+	if feedback.HasPassed {
 		model := group.getTrialPoint(result.Fraction)
 		if point, isComputed := model.(Point); isComputed {
 			values, err := point.ReadValues(ctx)
@@ -151,7 +156,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			}
 		}
 	}
-	if seed.GetState().Optimizer.AdaptToTrial(result.Verdict == check.Result_VERDICT_PASSED, result.Diverged) {
+	if seed.GetState().Optimizer.AdaptToTrial(feedback) {
 		delete(group.Vectors, trailingModel)
 	}
 	if group.closeTrial(); result.Diverged {

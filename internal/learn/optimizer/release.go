@@ -34,6 +34,9 @@ type Release struct {
 	Support float64
 	// TaskStepSize is the result of PoolStepSizes.
 	TaskStepSize float64
+
+	// velocityFactor is the multiple of the recent velocity that this release adds to the target.
+	velocityFactor float32
 }
 
 // Release takes the step of the aggregated updates.
@@ -42,12 +45,17 @@ func (s *State) Release(settings Settings, r *Release) {
 	// The harmonic mean, over the updates, of the mass that a base model lacks, the buffer's included.
 	staleness := max(r.Mass/r.CoefficientSum-s.GetFreshDivisor(settings), 0) + r.Mass
 	gain := r.Mass / (s.Damping + staleness)
+	// The way from Trailing to Base is the group's own movement only as far as Base holds the group's releases.
+	// In a first night of stale updates it holds none, and the way is merely the reverse of the prior's movement.
+	seenShare := max(1-(staleness-r.Mass)/max(s.ReleasedMass, math.SmallestNonzeroFloat64), 0)
+	// The velocity also bridges the part of a step that Base lacks, so that a delay does not hold back a steady movement.
+	r.velocityFactor = float32(seenShare * (momentum + (staleness-r.Mass)/(s.Damping+staleness)))
 	// The deltas can be too small for their squares to be represented.
 	if deltaScale := s.updateMoments(r); deltaScale > 0 {
 		stepSize := s.selectStepSize(settings, r, deltaScale)
 		priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
 		step := r.computeStep(stepSize, priorPrecision)
-		r.limitStep(step, stepSize, gain, staleness/r.Mass)
+		r.limitStep(step, stepSize, gain, staleness/r.Mass, s.Expansion)
 		tensor.Scale(s.getBackoffFactor(), step)
 		// A lowered row can cancel with the momentum more than before, so the change is measured again.
 		for range maxDominancePassCount {
@@ -55,7 +63,7 @@ func (s *State) Release(settings Settings, r *Release) {
 				break
 			}
 		}
-		cosine := r.measureCosine(step, gain)
+		cosine := seenShare * r.measureCosine(step, gain)
 		r.moveModel(step, priorMovement, float32(gain))
 		r.restartMomentum(cosine, r.Mass/staleness)
 		s.adaptToCosine(settings, r, cosine, staleness)
@@ -97,7 +105,7 @@ func (r *Release) computeVelocity(index int) float32 {
 
 // computeChange returns the move of one parameter of Served: by gain toward the target, which is Base plus step and the momentum.
 func (r *Release) computeChange(index int, step, priorMovement []float32, gain float32) float32 {
-	return gain*(r.Base[index]-r.Served[index]+step[index]+momentum*r.computeVelocity(index)) + priorMovement[index]
+	return gain*(r.Base[index]-r.Served[index]+step[index]+r.velocityFactor*r.computeVelocity(index)) + priorMovement[index]
 }
 
 func (r *Release) moveModel(step, priorMovement []float32, gain float32) {

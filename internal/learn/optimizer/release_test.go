@@ -41,8 +41,8 @@ func TestBackoffIsBoundedAndEndsWithPassedTrials(t *testing.T) {
 	}{{0, 1, 1}, {1, 0, 0.5}, {50, 0, 1.0 / 16}, {50, 3, 0.5}, {50, 9, 1}} {
 		g := newTestGroup(1, 0.1, 0.1, 0)
 		for index := range test.divergedCount + test.passedCount {
-			g.AdaptToTrial(index >= test.divergedCount, index < test.divergedCount)
-			g.AdaptToTrial(false, false)
+			g.AdaptToTrial(Trial{HasPassed: index >= test.divergedCount, HasDiverged: index < test.divergedCount})
+			g.AdaptToTrial(Trial{})
 		}
 		g.runReleases(1)
 		// A full step is the product of the gain, the step size, the client rate and the error.
@@ -66,4 +66,27 @@ func TestCosineWeighsRowsByTheirCurvature(t *testing.T) {
 	release.Base[0]++
 	release.Base[testColumnCount]++
 	expectWithin(t, "the cosine", release.measureCosine(step, 0), -0.901, -0.899)
+}
+
+func TestStaleUpdatesDoNotSlowASteadyMovement(t *testing.T) {
+	// measureSpeed returns the last release's movement for each unit of gain.
+	measureSpeed := func(delayCount int) float64 {
+		g := newTestGroup(1, 10, 1e-4, 0)
+		var models [][]float32
+		for index := range 300 {
+			models = append(models, slices.Clone(g.release.Served))
+			g.releaseFrom(models[max(index-delayCount, 0)], float64(testClientCount*min(index, delayCount)))
+		}
+		return measureDistance(g.release.Served, models[len(models)-1]) * (g.Damping/testClientCount + float64(1+delayCount))
+	}
+	expectWithin(t, "the relative speed", measureSpeed(3)/measureSpeed(0), 0.9, 1.2)
+}
+
+func TestFirstStaleNightDoesNotMistakeThePriorsMovementForAnOvershoot(t *testing.T) {
+	g := newTestGroup(1, 0.1, 0.1, 0.1)
+	g.release.Prior = &Prior{Prediction: g.optimum, Model: slices.Clone(g.release.Served), Share: 1}
+	g.runStaleNight(10)
+	expectWithin(t, "the damping", g.Damping, 0.99*initialDamping, 1.01*initialDamping)
+	expectWithin(t, "the step size", g.StepSize, testSettings.InitialStepSize, 5)
+	expectWithin(t, "the velocity's factor", float64(g.release.velocityFactor), 0, 0.01)
 }

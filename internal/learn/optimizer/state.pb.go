@@ -32,6 +32,8 @@ type State struct {
 	StepSizeEvidence float64 `protobuf:"fixed64,7,opt,name=step_size_evidence,json=stepSizeEvidence,proto3" json:"step_size_evidence,omitempty"`
 	// The number of times that diverged candidates have halved the steps.
 	Backoff uint32 `protobuf:"varint,15,opt,name=backoff,proto3" json:"backoff,omitempty"`
+	// The number of times, from 0 to 2, that trials have doubled the radius of the singular values.
+	Expansion float64 `protobuf:"fixed64,16,opt,name=expansion,proto3" json:"expansion,omitempty"`
 	// The root mean square of the deltas of the last release.
 	DeltaScale float64 `protobuf:"fixed64,8,opt,name=delta_scale,json=deltaScale,proto3" json:"delta_scale,omitempty"`
 	// The mass that the served model counts for against fresh updates.
@@ -107,6 +109,13 @@ func (x *State) GetStepSizeEvidence() float64 {
 func (x *State) GetBackoff() uint32 {
 	if x != nil {
 		return x.Backoff
+	}
+	return 0
+}
+
+func (x *State) GetExpansion() float64 {
+	if x != nil {
+		return x.Expansion
 	}
 	return 0
 }
@@ -212,13 +221,14 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\x8e\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xac\x03\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
 	"\tstep_size\x18\x06 \x01(\x01R\bstepSize\x12,\n" +
 	"\x12step_size_evidence\x18\a \x01(\x01R\x10stepSizeEvidence\x12\x18\n" +
-	"\abackoff\x18\x0f \x01(\rR\abackoff\x12\x1f\n" +
+	"\abackoff\x18\x0f \x01(\rR\abackoff\x12\x1c\n" +
+	"\texpansion\x18\x10 \x01(\x01R\texpansion\x12\x1f\n" +
 	"\vdelta_scale\x18\b \x01(\x01R\n" +
 	"deltaScale\x12\x18\n" +
 	"\adamping\x18\t \x01(\x01R\adamping\x12\x1d\n" +

@@ -8,8 +8,6 @@ const (
 	adaptationRate = 2
 	// toleratedCosine is the reversal that noise causes at the optimum. Only a stronger one lowers the step size.
 	toleratedCosine = 0.15
-	// staleCosineMargin is the further cosine that stale updates need to raise the step size, since they reveal an excessive one only late.
-	staleCosineMargin = 0.6
 	// A step size of 1 applies a typical delta at its own length. At the minimum, no row moves further than its mean delta.
 	minStepSize = momentFloor
 	// These are fitted to the best step sizes of three architectures.
@@ -57,9 +55,7 @@ func (s *State) adaptToCosine(settings Settings, r *Release, cosine, staleness f
 	roundShare := r.Mass / s.RoundMass
 	// A reversal shows an excessive step size as far as stale updates outweigh the damping, and noise otherwise.
 	evidence := roundShare * staleness / (s.Damping + staleness)
-	margin := staleCosineMargin * (staleness - r.Mass) / (s.Damping + staleness)
-	excess := cosine + toleratedCosine
-	s.StepSize = max(s.StepSize*math.Exp(adaptationRate*evidence*(excess-min(max(excess, 0), margin))), minStepSize)
+	s.StepSize = max(s.StepSize*math.Exp(adaptationRate*evidence*(cosine+toleratedCosine)), minStepSize)
 	s.StepSizeEvidence += evidence
 	s.Damping = max(min(s.Damping*math.Exp(-adaptationRate*roundShare*cosine), initialDamping+r.Support), settings.MinDamping)
 }

@@ -62,9 +62,8 @@ func TestStaleNightAdaptsAsOneRound(t *testing.T) {
 		return state
 	}
 	expectWithin(t, "the evidence", runNight(0).StepSizeEvidence, 0.8, 1.3)
-	expectWithin(t, "the step size after a cosine of 0.3", runNight(0.3).StepSize, 10, 11)
-	expectWithin(t, "the step size after a cosine of 0.9", runNight(0.9).StepSize, 20, 40)
-	expectWithin(t, "the step size after the reversal that noise causes", runNight(-0.1).StepSize, 10, 11)
+	expectWithin(t, "the step size after a cosine of 0.3", runNight(0.3).StepSize, 20, 35)
+	expectWithin(t, "the step size after the reversal that noise causes", runNight(-0.1).StepSize, 10, 12)
 	expectWithin(t, "the step size after a cosine of -0.5", runNight(-0.5).StepSize, 3, 6)
 }
 

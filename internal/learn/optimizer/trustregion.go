@@ -10,7 +10,7 @@ import (
 const (
 	// trustRadius bounds the sum, over a model's matrices, of a step's spectral norm relative to the matrix's.
 	trustRadius = 0.3
-	// maxWidening bounds the factor by which the averaging of several releases widens the radius.
+	// maxWidening bounds the factor by which the averaging of several releases widens either limit.
 	maxWidening = 4
 	// maxRowChange bounds the change of one row in one release, relative to the scale of the parameters.
 	maxRowChange = 0.1
@@ -19,9 +19,10 @@ const (
 )
 
 // limitStep projects step onto the trust region. releaseCount is the number of releases that are averaged before clients see one.
-func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount float64) {
+func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount, expansion float64) {
+	// This limit is first, since it derives its lower bound from the unlimited step.
+	r.limitSingularValues(step, stepSize, min((1+releaseCount)/2, maxWidening)*math.Exp2(expansion))
 	r.limitRows(step, gain)
-	r.limitSingularValues(step, stepSize, releaseCount)
 }
 
 // limitRows bounds the rows that the preconditioner amplifies most. The loss of a rare token is far from
@@ -36,7 +37,7 @@ func (r *Release) limitRows(step []float32, gain float64) {
 }
 
 func (r *Release) computeMaxRowScale(gain float64) float64 {
-	return maxRowChange / gain * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
+	return maxRowChange * min(1/gain, maxWidening) * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
 }
 
 func (r *Release) computeMaxRowNorm(row tensor.Span, maxScale float64) float64 {
@@ -52,11 +53,11 @@ func (r *Release) computeMaxRowNorm(row tensor.Span, maxScale float64) float64 {
 // A layer's output changes by at most the spectral norm of its step, and the relative changes of layers add up.
 // So each matrix gets an equal part of trustRadius, times the spectral norm of a random matrix of its scale.
 // A tensor that starts at zero, such as a LoRA factor, has at least the model's scale. Any tensor may move as far as at stableStepSize.
-func (r *Release) limitSingularValues(step []float32, stepSize, releaseCount float64) {
+func (r *Release) limitSingularValues(step []float32, stepSize, radiusFactor float64) {
 	if stepSize <= stableStepSize {
 		return
 	}
-	relativeRadius := trustRadius * min((1+releaseCount)/2, maxWidening) / float64(max(r.Geometry.CountMatrices(), 1))
+	relativeRadius := trustRadius * radiusFactor / float64(max(r.Geometry.CountMatrices(), 1))
 	modelScale := r.Geometry.MeasureScale(r.Base)
 	for matrix := range r.Geometry.ListTensors() {
 		values := step[matrix.Begin:matrix.End]

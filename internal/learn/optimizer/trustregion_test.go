@@ -15,7 +15,7 @@ func TestStiffDirectionNeitherOvershootsNorSlowsTheOthers(t *testing.T) {
 	g.releaseFrom(g.release.Served, 0)
 	step := make([]float32, testParameterCount)
 	tensor.Axpy(float32(20/g.release.CoefficientSum), g.release.DeltaSum, step)
-	g.release.limitStep(step, 20, 1e-3, 1)
+	g.release.limitStep(step, 20, 1e-3, 1, 0)
 	tensor.Axpy(1, g.release.Base, step)
 	expectWithin(t, "the error of the target", measureDistance(step, g.optimum), 0, 0.07)
 }
@@ -36,6 +36,7 @@ func TestRadiusFollowsTheDepthAndTheAveragedReleases(t *testing.T) {
 	expectWithin(t, "the factor for 2 matrices", measureFirstStep(2, 0, keepDefaults)/radius, 3, 5)
 	expectWithin(t, "the factor for 3 releases from one base", measureFirstStep(8, 2*testClientCount, keepDefaults)/radius, 1.95, 2.05)
 	expectWithin(t, "the factor for 101 releases from one base", measureFirstStep(8, 100*testClientCount, keepDefaults)/radius, 3.8, 4.05)
+	expectWithin(t, "the factor for one expansion", measureFirstStep(8, 0, func(g *testGroup) { g.Expansion = 1 })/radius, 1.95, 2.05)
 	zeroStep := measureFirstStep(8, 0, func(g *testGroup) {
 		for _, model := range [][]float32{g.release.Served, g.release.Trailing, g.optimum} {
 			clear(model)
@@ -57,10 +58,22 @@ func TestRowMovesAtMostATenthOfTheParameterScale(t *testing.T) {
 	g := newTestGroup(1, 0.03, 0, 0)
 	g.getClientRate = func(row, _ int) float64 { return max(1-float64(row), 0) }
 	g.runReleases(1)
-	step := slices.Clone(g.release.DeltaSum)
-	tensor.Scale(1000, step)
-	g.release.limitStep(step, 1000, 0.5, 1)
-	expectWithin(t, "the row's change", 0.5*measureDistance(step[:testColumnCount], make([]float32, testColumnCount)), 0.095, 0.105)
+	for gain, expected := range map[float64]float64{0.5: 0.1, 0.025: 0.01} {
+		step := slices.Clone(g.release.DeltaSum)
+		tensor.Scale(1000, step)
+		g.release.limitStep(step, 1000, gain, 1, 0)
+		expectWithin(t, "the row's change", gain*measureDistance(step[:testColumnCount], make([]float32, testColumnCount)), 0.95*expected, 1.05*expected)
+	}
+}
+
+// The deltas are as large as the parameters, as those of a LoRA factor are.
+func TestBothLimitsTogetherAllowTwiceTheMeanDelta(t *testing.T) {
+	g := newTestGroup(8, 10, 0.1, 0)
+	g.runReleases(1)
+	step := make([]float32, testParameterCount)
+	tensor.Axpy(float32(20/g.release.CoefficientSum), g.release.DeltaSum, step)
+	g.release.limitStep(step, 20, 1, 1, 0)
+	expectWithin(t, "the step's scale", g.release.Geometry.MeasureScale(step), 1.9, 2.1)
 }
 
 // Each of 5 clients changes its own matrix, and the last matrix has both the smallest moment and the largest radius.
@@ -77,7 +90,7 @@ func TestNeitherPreconditionerNorClippingMakesAClientDominant(t *testing.T) {
 	aggregate := aggregator.Robust{Geometry: geometry, MinReleaseClients: clientCount}.
 		Release(state, aggregator.Sums{aggregator.DeltaSum: slices.Clone(step), aggregator.SlotSums: slotSums})
 	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Served: base, Trailing: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
-	release.limitStep(step, 20, 1, 1)
+	release.limitStep(step, 20, 1, 1, 0)
 	release.restoreDominanceLimit(step, make([]float32, len(step)), 1)
 	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, 0)} {
 		lastStep := step[len(step)-length:]
