@@ -49,10 +49,11 @@ func TestCompareRanksTheMethodsOnDistinctCommunities(t *testing.T) {
 	}
 }
 
-func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
+// measureNegationRegrets returns the loss that negated deltas add, without and with the alignment check.
+func measureNegationRegrets(t *testing.T, seed uint64) (unchecked, checked float64) {
 	m := workload.ResizeMixture(1)
 	m.ClientCount, m.VocabularySize, m.CheckInCount, m.DurationHours, m.StaleShare = 1000, 128, 1000, 2, 0
-	w := require.Value(workload.Generate(m, 1))
+	w := require.Value(workload.Generate(m, seed))
 	for index := 0; index < len(w.Clients); index += 7 {
 		w.Clients[index].Behavior = workload.SignFlip
 	}
@@ -65,7 +66,16 @@ func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
 		return simulate.NewReport(w, require.Value(e.replayTrace(t.Context(), "global", backend, excludeFaulty)), nil).MeanLoss
 	}
 	honestLoss := measureLoss(nil, true)
-	uncheckedRegret, checkedRegret := measureLoss(nil, false)-honestLoss, measureLoss(e.Population.Task.SketchDelta, false)-honestLoss
+	return measureLoss(nil, false)-honestLoss, measureLoss(e.Population.Task.SketchDelta, false)-honestLoss
+}
+
+// The ratio of a single workload varies from 0 to a half.
+func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
+	var uncheckedRegret, checkedRegret float64
+	for seed := range uint64(3) {
+		unchecked, checked := measureNegationRegrets(t, seed+1)
+		uncheckedRegret, checkedRegret = uncheckedRegret+unchecked, checkedRegret+checked
+	}
 	if !(uncheckedRegret > 0 && checkedRegret < uncheckedRegret/3) {
 		t.Errorf("the regret is %g with the alignment check and %g without; expected less than a third", checkedRegret, uncheckedRegret)
 	}
