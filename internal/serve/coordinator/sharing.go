@@ -55,6 +55,8 @@ type requestQueue struct {
 	executingLoad *semaphore.Weighted
 	// lastRequestTime is nil before the first request.
 	lastRequestTime atomic.Pointer[time.Time]
+	// isEnded is set if the last request found the task ended. Outdated apps call such a task for months, and must not limit the others.
+	isEnded atomic.Bool
 }
 
 func newRequestQueue() *requestQueue {
@@ -64,7 +66,7 @@ func newRequestQueue() *requestQueue {
 
 func (c *Coordinator) isOtherTaskActive(now time.Time) bool {
 	for other := range c.listOtherTasks {
-		if last := other.queue.lastRequestTime.Load(); last != nil && now.Sub(*last) < activeTaskDuration {
+		if last := other.queue.lastRequestTime.Load(); last != nil && now.Sub(*last) < activeTaskDuration && !other.queue.isEnded.Load() {
 			return true
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 func addCoordinator(tasks *TaskGroup) *Coordinator {
@@ -50,4 +52,17 @@ func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRequestsOfAnEndedTaskLimitNoOtherTask(t *testing.T) {
+	var tasks TaskGroup
+	current, former := addCoordinator(&tasks), addCoordinator(&tasks)
+	for _, isEnded := range []bool{true, false} {
+		_, end := former.beginRequest(t.Context(), nil)
+		refusal := former.checkNotEnded(&catalog.State{Settings: catalog.Settings{Ended: isEnded}})
+		end()
+		if isActive := current.isOtherTaskActive(time.Now()); isActive == isEnded {
+			t.Errorf("after a request with the refusal %v, isOtherTaskActive returns %t", refusal, isActive)
+		}
+	}
 }

@@ -101,8 +101,9 @@ func assignClient(state *catalog.State, client *ledgerpb.Client, signature []flo
 	return state.Pool.AssignClient(signature, state.View.ResolveFormerGroup(client.FormerGroup))
 }
 
-// checkNotEnded refuses a check-in or a new update after an operator has ended the task.
+// checkNotEnded refuses a check-in or a new update after an operator has ended the task, and records that for the TaskGroup.
 func (c *Coordinator) checkNotEnded(state *catalog.State) error {
+	c.queue.isEnded.Store(state.Settings.Ended)
 	if state.Settings.Ended {
 		return api.NewProblem(api.CodeTaskEnded, "an operator has ended task %q; the app must be updated to a current task", c.TaskName)
 	}
