@@ -37,7 +37,7 @@ func (e *sealedEpoch) orderReleasesFirst(seeds []uint64) []uint64 {
 func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 	var chunks [][]uint64
 	var chunkBytes int
-	for _, seed := range seeds {
+	for _, seed := range e.orderReleasesFirst(seeds) {
 		seedBytes := e.changedBytes[seed]
 		if chunkBytes += seedBytes; len(chunks) == 0 || (seedBytes > 0 && chunkBytes > maxChunkBytes) {
 			chunks, chunkBytes = append(chunks, nil), seedBytes
@@ -52,7 +52,7 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 	if err != nil {
 		return nil, err
 	}
-	chunks := sealed.splitIntoChunks(sealed.orderReleasesFirst(request.Seeds))
+	chunks := sealed.splitIntoChunks(request.Seeds)
 	pacer, slots := newFetchPacer(sealed, r.NodeID, request.Seeds, r.computeLoadFactor()), make(chan struct{}, concurrentChunkCount)
 	replies := make([]*epochpb.AdvanceSeedsReply, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)

@@ -2,11 +2,14 @@ package epoch
 
 import (
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -21,5 +24,21 @@ func TestRepeatedAttemptReusesAStepOnlyForTheSameVoters(t *testing.T) {
 	}
 	if _, remainingSeeds := sealed.findSteps(seeds, []uint64{1, 2, 4}); !slices.Equal(remainingSeeds, seeds) {
 		t.Errorf("seeds %v remain for other voters, expected %v", remainingSeeds, seeds)
+	}
+}
+
+func TestOwnerAdvancesReleasedGroupsFirst(t *testing.T) {
+	parsed := sumTestSlice(t, 0, testUpdateCount).sealed.state.Task
+	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
+	// Only group 3 has enough clients for a release.
+	var updates []grouping.Update
+	for index, group := range []uint64{1, 2, 3, 3, 3, 3, 3, 3} {
+		updates = append(updates, grouping.Update{
+			Client: grouping.ComputeClientKey(strconv.Itoa(index)), Outcome: grouping.Outcome{Group: group}, Balance: grouping.BalanceOne, DeltaNorm: 1,
+		})
+	}
+	sealed := &sealedEpoch{plan: state.PlanEpoch(updates, nil, 0), changedBytes: map[uint64]int{1: maxChunkBytes, 2: maxChunkBytes, 3: maxChunkBytes}}
+	if chunks, expected := sealed.splitIntoChunks([]uint64{1, 2, 3}), [][]uint64{{3}, {1}, {2}}; !slices.EqualFunc(chunks, expected, slices.Equal) {
+		t.Errorf("the chunks are %v, expected %v", chunks, expected)
 	}
 }

@@ -14,7 +14,7 @@ const (
 
 // fetchPacer spreads an owner's requests for partial sums over time. The transport limits only what each node sends, so
 // simultaneous replies of all workers would saturate the owner's link, and every upload waits for that link.
-// A limit on the concurrent requests would make the epoch's duration depend on the round trip time. See journal/epoch-traffic.md.
+// A limit on the concurrent requests would make the epoch's duration depend on the round trip time. See journal/epoch-bursts.md.
 type fetchPacer struct {
 	// replyBytes estimates the partial sum of each seed, by ingress.
 	replyBytes map[uint64]map[uint64]int
