@@ -34,6 +34,8 @@ type Router struct {
 	models  []*routedModel
 	// servedModels has the elements of models that live groups serve.
 	servedModels map[uint64]*routedModel
+	// centroids has a row for each of models. It excludes most of them as substitutes at a quarter of the cost of their scores.
+	centroids *tensor.QuantizedMatrix
 }
 
 // routedModel is a served or a retained model.
@@ -66,7 +68,15 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 			})
 		}
 	}
-	return router, reader.err
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	centroids := make([][]float32, len(router.models))
+	for index, model := range router.models {
+		centroids[index] = model.getCentroid()
+	}
+	router.centroids = tensor.NewQuantizedMatrix(centroids)
+	return router, nil
 }
 
 // Deployment is the model that a check-in returns to a client of Group.
@@ -138,14 +148,21 @@ func (r *Router) prefersSubstitute(own, substitute *routedModel, ownScore, score
 // findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.
 // A retained model must also exceed ownScore, so that the clients of its successor do not judge it.
 func (r *Router) findSubstitute(id uint64, signature []float32, ownScore float64) (best *routedModel, bestScore float64) {
+	if len(r.models) == 0 {
+		return nil, 0
+	}
 	own, isPaused := r.servedModels[id], r.state.Groups[id].Check.Paused
-	for _, model := range r.models {
+	productBounds := r.centroids.AppendUpperBounds(nil, signature)
+	for index, model := range r.models {
 		if model.group == id || isPaused && !r.state.Groups[model.holder].Check.Paused {
 			continue
 		}
 		threshold := check.DefaultThreshold
 		if own != nil && !model.isTrailing && model.squaredNorm > distantNormMultiple*own.squaredNorm {
 			threshold = min(max(model.threshold, minSubstituteThreshold), threshold)
+		}
+		if productBounds[index] <= threshold*model.squaredNorm {
+			continue
 		}
 		score := model.computeScore(signature, threshold)
 		if score > bestScore && (model.group == model.holder || score > ownScore) && model.measureSimilarity(signature) >= max(model.threshold, threshold) {
