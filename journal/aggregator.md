@@ -48,5 +48,11 @@ A tag from the erasure's epoch would link the client to its group, and a second 
 
 ## Limits
 
+On nightly `languages`, in process with seed 1, these changed the mean and worst gap from 0.184 and 0.525 to 0.183 and 0.524; without loss reports, from 0.185 and 0.398 to 0.187 and 0.418.
+
+With `-histories 500` at commit `3df2819`, no release exceeds the share. Nine histories fail otherwise, eight of which failed before. In seven, one release of updates
+from bases far behind the model, mostly a small group's old buffer after a merge, raises the loss by 0.02 to 0.065. In one, a small group follows a worse prediction, and in one a group buffers 186 updates.
+No client reports losses in that test, so no trial holds those candidates.
+
 Deltas between parallel and orthogonal are not measured row by row. A client that is erased, returns in another group, and is merged back counts twice in that buffer.
 A migrated buffer does not record who used which row, so only the plain release condition protects its clients.

@@ -51,22 +51,63 @@ with 500 and 50 clients and 1,600 times the ρ. Losses on day 28:
 
 Large groups need a larger step and small ones do not, so the divisor is now `max(mass, 4√P)`, with step size 2.4. That is 2.6 times the former step at 20,000 clients, and 1.3 times at 2,000.
 It also scaled a sum by the mean mass alone, so an empty window of a large group added all its noise, and the model of an ended task drifted.
-Only the mass above two deviations counts now, in the window and in the mean. The manual's run preceded that change, which alters its steps by under 0.5%.
+Only the mass above two deviations counts now, in the window and in the mean. 
 The other constants are those of the first design. All of this is one model family, with one run a row.
+
+## A second step
+
+That step gave the large dialect 57% of the gain over its language's model without privacy. A full run takes hours, so I emulated it: the mean of 24 to 128 real deltas a window,
+scaled to the mass of 20,000 clients, plus the real noise. I used seed 11, which the manual's runs do not. Without privacy its dialect reaches 3.267, and 75% of the gain is 3.314.
+
+| Change, with 48 deltas | Dialect on day 30 | Kept |
+|---|---|---|
+| The former step | 3.356 | |
+| Twice the step, with a direct term that damps the momentum | 3.357 | Yes |
+| And annealing | 3.335 | Yes |
+| And row scales before the noise, from the earlier noisy sums | 3.323 to 3.326 | Yes |
+| And a pull of 2% toward the language | 3.315 | Yes |
+| Row scales after the noise instead | 3.340 to 3.346, against 3.339 without | No: they scale the noise too |
+| Row scales from separately released row norms (128 deltas) | 3.325, against 3.321 from the sums | No: they also cost budget |
+| Shrinking the singular values of the total change at the known noise level | 3.331 to 3.336, against 3.339 | No: a decomposition for little gain, on languages that are generated with a low rank |
+| Decay toward zero, or toward the initial model | 3.339 to 3.379, against 3.339 | No |
+| A weight of a half for stale deltas | 0.003 better | No: less stable |
+
+The pull helps small groups most: two related groups of 2,000 clients gain 0.07. Between two unrelated languages, or two rotations of Fashion-MNIST, it costs at most 0.003.
+
+The larger step was fitted to one model, and oscillated on the perceptron: 0.51 against 0.38 with 200,000 clients. The backoff corrects that (0.39 to 0.40), and rarely acts on text.
+As the only annealing, or with a restart of the momentum, it was 0.01 worse. Final losses of the perceptron with 20,000 clients, under constants near the final ones:
+
+| Share of deltas from the previous window | Former step | Now |
+|---|---|---|
+| 16% | 0.403 | 0.384 |
+| 50% | 0.465 | 0.390 |
+| 100% | 1.25 | 0.51, after oscillating for 60 windows |
+
+The backoff does not see that last oscillation, since the delayed sums agree with the velocity.
 
 ## Acceptance tests
 
-| Test | Result |
+They first ran on a simulated network and disk, and planted their failures by changing a node's decoded state. The manual has their results on real processes.
+
+| Test on simulated nodes, with the former step | Result |
 |---|---|
 | Accountant | ρ = 0.81 gives 8.92, and 0.125 gives 3.24 |
 | Sampler, 10⁷ values (`-privacy.samples`) | Variance 0.9999, kurtosis 3.001 |
-| Canary audit on three nodes, 1,000 clients, 120 windows (`-privacy.full`) | 0.507 ± 0.03, where the spent ε allows 0.500. Halved noise: 0.982. Two updates a window: 0.963 |
+| Canary audit | 0.507 ± 0.03, where the spent ε allows 0.500. Halved noise: 0.982. Two updates a window: 0.963 |
 | Faults (`-privacy.full`) | 200 leader restarts during an epoch, 100 merges, 50 restores: one update a client and window, and no sum in two releases |
-| 96 empty groups of 1.4 million parameters, three node processes | All released 120 s after the window, 6 in each epoch, without an alarm |
 
-The audit first failed now and then: it read the limit from the same decoded state in which it had halved the noise.
+On three node processes, 96 empty groups of 1.4 million parameters were all released 120 s after the window, 6 in each epoch, without an alarm.
+
+An observer can no longer invert the step from its constants. The audit instead takes the part of each model that is orthogonal to the earlier ones, which works for any linear step.
+
+`acfl verify` failed on its first private run. The child of a split copied the parent's unreleased sums into its working model, and a merge adds such sums instead of mixing them.
+So an update could count 1.5 times in that audit record. No served model was affected.
+
+A restore still drops the unreleased sums. Storing the noise with them is unsound: the original may add updates after the backup, and the two releases would differ by exactly those.
+Adding noise at each backup is sound, but every backup would then cost a window's noise.
 
 ## Open
 
 With a tenth of the scaled noise (`-clients 500 -epsilon 22000 -cohort-stride 1 -seed 2`), the dialect of 50 clients ended at 3.766, against 3.693 under its parent's model.
-I did not separate overfitting from an oscillation of the copied step. Nightly participation and neural models are not measured.
+I did not separate overfitting from an oscillation of the copied step. Nightly participation and neural language models are not measured.
+A small dialect is best with a smaller step than a small language, by about 0.01. An annealed step rises again only if the group grows, so it follows a drift slowly.
