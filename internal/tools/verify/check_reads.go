@@ -52,7 +52,29 @@ func checkReads(history *History, result *CheckResult) {
 		}
 	}
 	checkModelBodies(history, result)
+	checkRoutes(history, result)
 	checkFinalSubstitutes(history, result)
+}
+
+// checkRoutes verifies that all nodes select the same model for a client of a group at one version. A client's signature never changes.
+func checkRoutes(history *History, result *CheckResult) {
+	type checkIn struct {
+		groupEpoch
+		client int
+	}
+	firstReads := map[checkIn]Read{}
+	for _, read := range history.Reads {
+		if read.RequestedGroup != 0 {
+			continue
+		}
+		key := checkIn{groupEpoch{read.Group, read.Version}, read.Client}
+		if first, found := firstReads[key]; !found {
+			firstReads[key] = read
+		} else if first.getModelGroup() != read.getModelGroup() {
+			result.addViolation("endpoints %d and %d gave client %d the models of groups %d and %d at version %d",
+				first.EndpointIndex, read.EndpointIndex, read.Client, first.getModelGroup(), read.getModelGroup(), read.Version)
+		}
+	}
 }
 
 // checkFinalSubstitutes verifies the substitutes that no live group serves: the initial model is that of
@@ -93,6 +115,10 @@ func checkModelBodies(history *History, result *CheckResult) {
 	lastVersions := map[modelBody]uint64{}
 	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
+		// A reply without a model would have the key of the initial model.
+		if read.Group == 0 {
+			continue
+		}
 		key := model{read.getModelGroup(), read.Kind}
 		previous, found := latest[key]
 		lastVersion, isReplaced := lastVersions[modelBody{key, read.BodyDigest}]

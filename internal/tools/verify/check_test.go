@@ -319,6 +319,19 @@ func TestReplacedModelReturnsOnlyAfterReportsOfItsGroup(t *testing.T) {
 	}
 }
 
+func TestNodesSelectTheSameModelForOneClient(t *testing.T) {
+	for client, expectedCount := range []int{1, 0} {
+		history := &History{
+			GroupLists: []api.GroupList{{}},
+			Reads:      []Read{{Group: 1, Version: 2, BodyDigest: 21}, {Group: 1, Version: 2, Client: client, Substitute: new(uint64(0)), BodyDigest: 10}},
+		}
+		var result CheckResult
+		if checkReads(history, &result); result.ViolationCount != expectedCount {
+			t.Errorf("client %d: got %+v, expected %d violations", client, result, expectedCount)
+		}
+	}
+}
+
 // Group 1 has the initial model 10. Group 2 serves 20 and then 23. Group 3 is merged at version 2, with the model 32.
 func TestSubstituteIsTheCurrentModelOfItsGroup(t *testing.T) {
 	for _, test := range []struct {
@@ -331,7 +344,7 @@ func TestSubstituteIsTheCurrentModelOfItsGroup(t *testing.T) {
 			Reads: []Read{
 				{Group: 1, Version: 1, BodyDigest: 10}, {Group: 2, Version: 1, BodyDigest: 20}, {Group: 2, Version: 2, BodyDigest: 23},
 				{Group: 1, Version: 2, Substitute: new(uint64(3)), BodyDigest: 32},
-				{Group: 1, Version: 3, Substitute: &test.substitute, BodyDigest: test.digest},
+				{Group: 1, Version: 3, Substitute: &test.substitute, BodyDigest: test.digest}, {Version: 3},
 			},
 		}
 		var result CheckResult
