@@ -68,7 +68,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		decoded := Update{Client: expected.Client, Outcome: Outcome{Group: expected.Group}, Balance: expected.Balance, Alignment: expected.Alignment}
 		decoded.BaseVersion, decoded.IsBaseDiscarded, decoded.FormerGroup = expected.BaseVersion, expected.IsBaseDiscarded, expected.FormerGroup
 		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
-		decoded.IsProtected = expected.IsProtected
+		decoded.IsProtected, decoded.WasErased = expected.IsProtected, expected.WasErased
 		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics(rapid.Bool().Draw(t, "isCompact"))); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)
 		}
