@@ -9,21 +9,27 @@ import (
 const (
 	// DefaultThreshold is the similarity at which, to second order, a converged model and the initial one have equal losses.
 	DefaultThreshold = 0.5
-	// maxThreshold bounds the clients from which noisy or false reports can withdraw the model.
-	maxThreshold = 0.65
+	// The threshold is maxThreshold while most clients from minBorderSimilarity to there are harmed.
+	minBorderSimilarity, maxThreshold = 0.4, 0.65
 	// TypicalSimilarity is the similarity below which a sampled client also evaluates the initial model.
 	TypicalSimilarity = 0.8
-	// harmWeight is the number of helped clients that offset a harmed one.
-	harmWeight = 2
 )
 
 // ComputeThreshold returns the similarity from which the served model covers a client of its group.
 //
-// It lies halfway between the least similar client that the model has helped, and the next one that it has harmed,
-// or else 0. If the two kinds overlap, it is the highest one with the best balance of the clients above it.
-func (s *State) ComputeThreshold() (threshold float64) {
+// Reports lower it to halfway between the least similar client that the model has helped, and the next one that it has harmed,
+// or else 0. If the two kinds overlap, it is the highest one that misjudges the fewest clients. Raising it takes a majority.
+// If isNoisy, the group's own clients often have a low similarity. It is then never raised, and a helped client counts three times.
+func (s *State) ComputeThreshold(isNoisy bool) (threshold float64) {
 	if s.Unproven {
 		return math.Inf(1)
+	}
+	border := estimateGain(slices.DeleteFunc(slices.Clone(s.InitialGains), func(gain *Gain) bool { return gain.Similarity < minBorderSimilarity || gain.Similarity >= maxThreshold }))
+	helpedWeight := 1
+	if isNoisy {
+		helpedWeight = 3
+	} else if border.Mean < 0 && 2*border.BetterCount > max(border.ClientCount, minGainClientCount) {
+		return maxThreshold
 	}
 	gains := slices.SortedStableFunc(slices.Values(s.InitialGains), func(left, right *Gain) int { return cmp.Compare(right.Similarity, left.Similarity) })
 	// The trials have shown a gain at the centroid, whose similarity is 1.
@@ -31,12 +37,12 @@ func (s *State) ComputeThreshold() (threshold float64) {
 	balance, bestBalance := 0, 0
 	for index, gain := range gains[:len(gains)-1] {
 		if gain.Value < 0 {
-			balance -= harmWeight
-		} else if balance++; balance > bestBalance {
+			balance--
+		} else if balance += helpedWeight; balance > bestBalance {
 			bestBalance, threshold = balance, float64(min(gain.Similarity, (gain.Similarity+max(gains[index+1].Similarity, 0))/2))
 		}
 	}
-	return min(threshold, maxThreshold)
+	return min(threshold, DefaultThreshold)
 }
 
 // MoveCoverage records that the served model has passed for a centroid that its former one did not cover.

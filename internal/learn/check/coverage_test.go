@@ -8,7 +8,7 @@ import (
 
 // reportInitialGain adds the report of a client that was given the initial model.
 func reportInitialGain(state *State, client int, similarity, gain float32, releasedMass float64) {
-	request := Request{Route: Route{Deployed: InitialSource, Similarity: similarity, NeedsInitialLoss: true}}
+	request := Request{Route: Route{Deployed: InitialSource, Similarity: similarity, Position: Uncovered}}
 	state.AddReport(Report{Request: request, Client: uint64(client), ServedLoss: testServedLoss, Losses: []float32{testServedLoss - gain}}, releasedMass, 0)
 }
 
@@ -22,14 +22,17 @@ func isAnyGroup(uint64) bool { return true }
 func TestThresholdSeparatesHelpedFromHarmedClients(t *testing.T) {
 	for name, test := range map[string]struct {
 		helped, harmed []float32
+		isNoisy        bool
 		expected       float64
 	}{
 		"no report":                {expected: 0.5},
 		"helped":                   {helped: []float32{0.7, 0.4}, expected: 0.2},
 		"helped and harmed":        {helped: []float32{0.7, 0.4}, harmed: []float32{0.3}, expected: 0.35},
 		"one helped outlier":       {helped: []float32{0.6, 0.1}, harmed: []float32{0.2, 0.15}, expected: 0.4},
-		"harmed minority":          {helped: []float32{0.65, 0.52}, harmed: []float32{0.55}, expected: 0.6},
-		"all harmed":               {harmed: []float32{0.79, 0.78, 0.77}, expected: maxThreshold},
+		"one harmed client":        {harmed: []float32{0.6}, expected: 0.5},
+		"harmed minority":          {helped: []float32{0.6, 0.55, 0.52}, harmed: []float32{0.62, 0.61}, expected: 0.26},
+		"harmed majority":          {helped: []float32{0.52}, harmed: []float32{0.6, 0.55}, expected: maxThreshold},
+		"noisy similarities":       {helped: []float32{0.1}, harmed: []float32{0.6, 0.55}, isNoisy: true, expected: 0.05},
 		"centroid near the origin": {helped: []float32{0.2, -0.5}, expected: -0.5},
 	} {
 		state := &State{}
@@ -39,7 +42,7 @@ func TestThresholdSeparatesHelpedFromHarmedClients(t *testing.T) {
 		for index, similarity := range test.harmed {
 			reportInitialGain(state, 100+index, similarity, -1, 0)
 		}
-		if actual := state.ComputeThreshold(); math.Abs(actual-test.expected) > 1e-6 {
+		if actual := state.ComputeThreshold(test.isNoisy); math.Abs(actual-test.expected) > 1e-6 {
 			t.Errorf("%s: the threshold is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -53,9 +56,9 @@ func TestGainOfAMinorityLastsUntilTheMassDoublesOrItIsErased(t *testing.T) {
 			reportInitialGain(state, 1+client, 0.75, 1, 150)
 		}
 		state.ReviewCoverage(200)
-		before := state.ComputeThreshold()
-		if removeGain(state); before != 0.125 || state.ComputeThreshold() != 0.375 || len(state.InitialGains) != maxStratumGainCount {
-			t.Errorf("the threshold went from %v to %v with %d gains, expected 0.125, 0.375 and one full stratum", before, state.ComputeThreshold(), len(state.InitialGains))
+		before := state.ComputeThreshold(false)
+		if removeGain(state); before != 0.125 || state.ComputeThreshold(false) != 0.375 || len(state.InitialGains) != maxStratumGainCount {
+			t.Errorf("the threshold went from %v to %v with %d gains, expected 0.125, 0.375 and one full stratum", before, state.ComputeThreshold(false), len(state.InitialGains))
 		}
 	}
 }
@@ -69,7 +72,7 @@ func TestFalseReportsDoNotTakeAGroupsModelFromItsClients(t *testing.T) {
 			gain = -1
 		}
 		reportSubstituteGain(state, client, gain, 0)
-		if state.ReviewTrailing(isAnyGroup, Population{EstimatedCount: 1000}); state.PrefersSubstitute(2, state.Trailing) {
+		if state.ReviewTrailing(isAnyGroup, Population{EstimatedCount: 1000}); state.PrefersSubstitute(Route{Substitute: 2}, state.Trailing, 15) {
 			substitutedCount++
 		}
 	}
@@ -88,7 +91,7 @@ func TestRemainingClientsOfAShrunkenGroupMoveToABetterSubstitute(t *testing.T) {
 	}
 	for _, clientCount := range []float64{20, 3} {
 		state.ReviewTrailing(isAnyGroup, Population{EstimatedCount: clientCount})
-		if actual := state.PrefersSubstitute(2, state.Trailing); actual != (clientCount == 3) {
+		if actual := state.PrefersSubstitute(Route{Substitute: 2}, state.Trailing, 15); actual != (clientCount == 3) {
 			t.Errorf("that 2 of %v clients choose the substitute is %t", clientCount, actual)
 		}
 	}

@@ -23,11 +23,17 @@ func (s *State) recordGains(report Report, releasedMass float64) Report {
 	for index, source := range sources {
 		losses[source] = clampLoss(report.Losses[offset+index])
 	}
-	if value := losses[SubstituteSource] - losses[OwnSource]; route.Substitute != 0 {
+	if route.Substitute != 0 {
+		value := losses[SubstituteSource] - losses[OwnSource]
+		if route.Position == Uncovered {
+			value = losses[SubstituteSource] - losses[InitialSource]
+		}
 		s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return report.TaskTime-float64(gain.RequestedAt) > gainMemorySeconds })
-		s.SubstituteGains = addGain(s.SubstituteGains, &Gain{Client: report.Client, Value: value, Substitute: route.Substitute, RequestedAt: float32(report.TaskTime)})
+		s.SubstituteGains = addGain(s.SubstituteGains, &Gain{
+			Client: report.Client, Value: value, Substitute: route.Substitute, RequestedAt: float32(report.TaskTime), Outlier: route.Position.isOutlier(),
+		})
 	}
-	if value := losses[InitialSource] - losses[OwnSource]; route.NeedsInitialLoss {
+	if value := losses[InitialSource] - losses[OwnSource]; route.Position != Typical {
 		s.InitialGains = addGain(s.InitialGains, &Gain{Client: report.Client, Value: value, Similarity: route.Similarity, Mass: float32(releasedMass)})
 	}
 	report.ServedLoss, report.Losses = losses[OwnSource], report.Losses[:offset]
@@ -41,11 +47,12 @@ func removeGain(gains []*Gain, client uint64) []*Gain {
 // stratum identifies the clients that one gain is evidence for.
 type stratum struct {
 	substitute      uint64
+	isOutlier       bool
 	similarityIndex float64
 }
 
 func (g *Gain) getStratum() stratum {
-	return stratum{g.Substitute, math.Floor(max(float64(g.Similarity), 0) / similarityStratumWidth)}
+	return stratum{g.Substitute, g.Outlier, math.Floor(max(float64(g.Similarity), 0) / similarityStratumWidth)}
 }
 
 // addGain replaces the client's earlier gain. It evicts the oldest gain of the largest stratum, so a majority cannot displace the evidence of a minority.
@@ -66,7 +73,7 @@ func addGain(gains []*Gain, added *Gain) []*Gain {
 // advanceGains makes the gains of the voters describe the trial's point at pointIndex, which has passed.
 func (s *State) advanceGains(votes []*Vote, pointIndex int) {
 	for _, gain := range slices.Concat(s.InitialGains, s.SubstituteGains) {
-		if index := slices.IndexFunc(votes, func(vote *Vote) bool { return vote.Client == gain.Client }); index >= 0 && !s.Paused {
+		if index := slices.IndexFunc(votes, func(vote *Vote) bool { return vote.Client == gain.Client }); index >= 0 && !s.Paused && !gain.Outlier {
 			gain.Value -= votes[index].Differences[pointIndex]
 		}
 	}

@@ -335,8 +335,10 @@ type Gain struct {
 	Similarity float32 `protobuf:"fixed32,3,opt,name=similarity,proto3" json:"similarity,omitempty"`
 	Mass       float32 `protobuf:"fixed32,4,opt,name=mass,proto3" json:"mass,omitempty"`
 	// Against a substitute: the group whose model that was, and the time of the check-in.
-	Substitute    uint64  `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
-	RequestedAt   float32 `protobuf:"fixed32,6,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	Substitute  uint64  `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
+	RequestedAt float32 `protobuf:"fixed32,6,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	// Set for a client far from the centroid. If the served model does not cover it, the initial model takes its place in value.
+	Outlier       bool `protobuf:"varint,7,opt,name=outlier,proto3" json:"outlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Gain) GetRequestedAt() float32 {
 		return x.RequestedAt
 	}
 	return 0
+}
+
+func (x *Gain) GetOutlier() bool {
+	if x != nil {
+		return x.Outlier
+	}
+	return false
 }
 
 // RetainedModel describes the last served model of a group that was folded into this one.
@@ -990,7 +999,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
 	"\btrailing\x18# \x01(\bR\btrailingB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_since\"\xab\x01\n" +
+	"\x11_unreported_since\"\xc5\x01\n" +
 	"\x04Gain\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
@@ -1001,7 +1010,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	"substitute\x18\x05 \x01(\x04R\n" +
 	"substitute\x12!\n" +
-	"\frequested_at\x18\x06 \x01(\x02R\vrequestedAt\"\x90\x01\n" +
+	"\frequested_at\x18\x06 \x01(\x02R\vrequestedAt\x12\x18\n" +
+	"\aoutlier\x18\a \x01(\bR\aoutlier\"\x90\x01\n" +
 	"\rRetainedModel\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x122\n" +
 	"\x15squared_centroid_norm\x18\x02 \x01(\x01R\x13squaredCentroidNorm\x12\x18\n" +

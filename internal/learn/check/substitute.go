@@ -9,14 +9,10 @@ import (
 // Dropping a retained model is final, and takes minFinalClientCount.
 const minGainClientCount, minFinalClientCount = 3, 8
 
-// estimateSubstitutes summarizes the latest gains against the groups that satisfy isSelected.
-func (s *State) estimateSubstitutes(isSelected func(group uint64) bool) Estimate {
-	gains := slices.DeleteFunc(slices.Clone(s.SubstituteGains), func(gain *Gain) bool { return !isSelected(gain.Substitute) })
+// estimateSubstitutes summarizes the latest gains that satisfy isSelected.
+func (s *State) estimateSubstitutes(isSelected func(*Gain) bool) Estimate {
+	gains := slices.DeleteFunc(slices.Clone(s.SubstituteGains), func(gain *Gain) bool { return !isSelected(gain) })
 	return estimateGain(listLatest(gains, maxStratumGainCount))
-}
-
-func (s *State) estimateSubstitute(substitute uint64) Estimate {
-	return s.estimateSubstitutes(func(group uint64) bool { return group == substitute })
 }
 
 func (e Estimate) favorsServedModel(minClientCount int) bool {
@@ -29,19 +25,20 @@ func (e Estimate) favorsSubstitute(groupClientCount float64) bool {
 		(2*float64(e.BetterCount) > max(groupClientCount, float64(e.ClientCount)) || computeFalseProbability(e.BetterCount, e.ClientCount) <= maxFalseProbability)
 }
 
-// PrefersSubstitute reports whether the clients that both models cover get the model of the group substitute.
-// isDefault is the answer while their reports favor neither.
-func (s *State) PrefersSubstitute(substitute uint64, isDefault bool) bool {
-	estimate := s.estimateSubstitute(substitute)
+// PrefersSubstitute reports whether a client gets the substitute of its route, in a group with recentClientCount recent clients.
+// isDefault is the answer while the reports of similar clients favor neither model.
+func (s *State) PrefersSubstitute(route Route, isDefault bool, recentClientCount int) bool {
+	isOutlier := route.Position.isOutlier()
+	estimate := s.estimateSubstitutes(func(gain *Gain) bool { return gain.Substitute == route.Substitute && gain.Outlier == isOutlier })
 	if isDefault {
-		return !estimate.favorsServedModel(minGainClientCount)
+		return !estimate.favorsServedModel(min(max(recentClientCount, 1), minGainClientCount))
 	}
 	return estimate.favorsSubstitute(math.Inf(1))
 }
 
 // ReviewTrailing updates Trailing from the gains against the groups that satisfy isLarger. Between the two verdicts it keeps its value.
 func (s *State) ReviewTrailing(isLarger func(group uint64) bool, population Population) {
-	estimate := s.estimateSubstitutes(isLarger)
+	estimate := s.estimateSubstitutes(func(gain *Gain) bool { return !gain.Outlier && isLarger(gain.Substitute) })
 	s.Trailing = s.Trailing && estimate.ClientCount > 0 && !estimate.favorsServedModel(minGainClientCount) || estimate.favorsSubstitute(population.EstimatedCount)
 }
 
@@ -53,5 +50,5 @@ func (s *State) AddRetainedModel(retained *RetainedModel) {
 
 // IsSuperseded reports whether the clients of a retained model have found the served model at least as good.
 func (s *State) IsSuperseded(retained *RetainedModel) bool {
-	return s.estimateSubstitute(retained.Group).favorsServedModel(minFinalClientCount)
+	return s.estimateSubstitutes(func(gain *Gain) bool { return gain.Substitute == retained.Group }).favorsServedModel(minFinalClientCount)
 }

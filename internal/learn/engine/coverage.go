@@ -52,15 +52,11 @@ func (c coverage) measureSimilarity(signature []float32) float64 {
 // stepCoverage follows the releases of an epoch. It gives a new served model its coverage, and drops outdated gains and retained models.
 func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, population check.Population, isChecked bool) error {
 	state, pool := group.Check, e.previous.Pool
-	switch {
-	case !isChecked:
-		delete(group.Vectors, servedCoverage)
-		state.Unproven = false
-	case group.ReleasedVersion == 0:
+	if group.ReleasedVersion == 0 {
 		state.Trailing = true
-	// Spares can win all clients of a group, whose centroid is then still random.
-	case group.Vectors[servedCoverage] == nil && seed.GetState().CentroidMass > 0:
-		if err := e.addCoverage(ctx, seed, group); err != nil {
+	}
+	if isChecked {
+		if err := group.addCoverage(ctx, e.previous.Layout, seed, e.previous.Groups[seed.ID].Vectors[servedCoverage]); err != nil {
 			return err
 		}
 	}
@@ -75,24 +71,46 @@ func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Gr
 	return nil
 }
 
-// addCoverage does nothing for a centroid that is too near to the origin, or too far from it, to have a finite direction.
-func (e *Epoch) addCoverage(ctx context.Context, seed *grouping.Seed, group *Group) error {
+// addCoverages gives the models that an operation has released their coverage. formerGroups holds those whose clients the operation has kept.
+func (e *Editor) addCoverages(ctx context.Context, formerGroups map[uint64]*Group) error {
+	for id, group := range e.state.Groups {
+		if group.Vectors[servedCoverage] != nil || !e.state.isChecked(group) {
+			continue
+		}
+		var former Vector
+		if formerGroups[id] != nil {
+			former = formerGroups[id].Vectors[servedCoverage]
+		}
+		e.state.Groups[id] = group.clone()
+		if err := e.state.Groups[id].addCoverage(ctx, e.state.Layout, e.state.Pool.GetSeed(id), former); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addCoverage gives a released model that lacks a coverage one around the centroid of seed. formerCoverage may be nil.
+// It skips a centroid without a finite direction, and one that is still random because spares have won all of the group's clients.
+func (g *Group) addCoverage(ctx context.Context, layout Layout, seed *grouping.Seed, formerCoverage Vector) error {
+	if g.Vectors[servedCoverage] != nil || g.ReleasedVersion == 0 || seed.GetState().CentroidMass == 0 {
+		return nil
+	}
 	reader, centroid := &vectorReader{ctx: ctx}, seed.GetCentroid()
-	former, model := coverage(reader.readVector(e.previous.Groups[seed.ID].Vectors[servedCoverage])), reader.readVector(group.Vectors[ServedModel])
+	former, model := coverage(reader.readVector(formerCoverage)), reader.readVector(g.Vectors[ServedModel])
 	if reader.err != nil {
 		return reader.err
 	}
 	if former != nil && former.measureSimilarity(centroid) < check.DefaultThreshold {
-		group.Check.MoveCoverage()
+		g.Check.MoveCoverage()
 	}
 	var descent []float32
-	if sketchDescent := e.previous.Layout.SketchDescent; sketchDescent != nil {
-		descent = sketchDescent(model)
+	if layout.SketchDescent != nil {
+		descent = layout.SketchDescent(model)
 	}
 	squaredNorm := float64(tensor.Dot(centroid, centroid))
 	squaredNorm -= min(seed.GetState().CentroidNoise, maxNoiseShare*squaredNorm)
 	if added := newCoverage(seed, squaredNorm, descent); tensor.IsFinite(added) && !math.IsInf(squaredNorm, 0) {
-		group.Vectors[servedCoverage], group.Check.SquaredCentroidNorm = Values(added), squaredNorm
+		g.Vectors[servedCoverage], g.Check.SquaredCentroidNorm = Values(added), squaredNorm
 	}
 	return nil
 }

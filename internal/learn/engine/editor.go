@@ -64,7 +64,12 @@ type SplitFinder func(pool *grouping.Pool, group uint64) (grouping.Intent, error
 // ApplyOperation carries out an operator's request on a group. It returns at least one event, unless it fails or is a rename.
 func (e *Editor) ApplyOperation(ctx context.Context, operation api.Operation, findSplit SplitFinder) ([]Event, error) {
 	if operation.Type.IsReleaseControl() && (operation.Group == 0 || e.state.Groups[operation.Group] != nil) {
-		return e.controlReleases(operation)
+		formerGroups := maps.Clone(e.state.Groups)
+		events, err := e.controlReleases(operation)
+		if err != nil {
+			return nil, err
+		}
+		return events, e.addCoverages(ctx, formerGroups)
 	}
 	if e.state.Groups[operation.Group] == nil {
 		return nil, newRejection("group %d is not a live group", operation.Group)

@@ -55,7 +55,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 			return nil, err
 		}
 	}
-	return r.events, nil
+	return r.events, e.addCoverages(ctx, nil)
 }
 
 func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, evidence []byte) {

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// Similarities are noisy if the squared norm of a centroid is below maxNoisyNormShare of its clients' squared distance from it.
+	maxNoisyNormShare = 0.03
 	// trailingScoreShare multiplies the score of a trailing model.
 	trailingScoreShare = 0.25
 	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
@@ -24,10 +26,10 @@ const (
 // for clients like its voters. So the group decides where an update goes, while the model to deploy is the first of these:
 //
 //  1. The group's served model, if it covers the client, and the reports do not prefer the substitute.
-//  2. The substitute, which is the nearest other model that covers the client. A folded group's model still counts.
+//  2. The substitute, which is the nearest other model that covers the client, unless the reports reject it. A folded group's model still counts.
 //  3. The initial model.
 //
-// An unchecked group has no coverage, and all its clients get its served model.
+// A model that was released without a check has no coverage, and all clients of its group get it.
 type Router struct {
 	state   *State
 	traffic check.Traffic
@@ -54,9 +56,10 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
 		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
+			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
 			model := &routedModel{
 				coverage: values, group: seed.ID, holder: seed.ID, vector: group.Vectors[ServedModel], squaredNorm: group.Check.SquaredCentroidNorm,
-				threshold: group.Check.ComputeThreshold(), support: seed.GetState().Support, isTrailing: group.Check.Trailing,
+				threshold: group.Check.ComputeThreshold(isNoisy), support: seed.GetState().Support, isTrailing: group.Check.Trailing,
 			}
 			router.models, router.servedModels[seed.ID] = append(router.models, model), model
 		}
@@ -96,23 +99,27 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	group, own := r.state.Groups[id], r.servedModels[id]
 	deployment := Deployment{Group: id, Base: r.state.GetBase(id)}
 	deployment.models[check.OwnSource], deployment.models[check.InitialSource] = group.Vectors[ServedModel], r.state.InitialModel
-	if signature == nil || own == nil && (group.ReleasedVersion > 0 || !r.state.isChecked(group)) {
+	if signature == nil || own == nil && group.ReleasedVersion > 0 {
 		return deployment
 	}
 	// ownScore stays 0 for a client that the group's model does not cover.
 	route, ownScore := &deployment.route, 0.0
 	if own != nil {
 		similarity := own.measureSimilarity(signature)
-		if similarity >= own.threshold {
-			ownScore = own.computeScore(signature, check.DefaultThreshold)
-		} else {
-			route.Deployed = check.InitialSource
+		route.Similarity, ownScore = float32(similarity), own.computeScore(signature, check.DefaultThreshold)
+		switch {
+		case similarity < own.threshold:
+			route.Position, route.Deployed, ownScore = check.Uncovered, check.InitialSource, 0
+		case ownScore <= 0:
+			route.Position = check.Remote
+		case similarity < check.TypicalSimilarity:
+			route.Position = check.Atypical
 		}
-		route.Similarity, route.NeedsInitialLoss = float32(similarity), route.Deployed == check.InitialSource || similarity < check.TypicalSimilarity
 	}
 	if substitute, score := r.findSubstitute(id, signature, ownScore); substitute != nil {
 		route.Substitute, deployment.models[check.SubstituteSource] = substitute.group, substitute.vector
-		if own == nil || route.Deployed == check.InitialSource || r.prefersSubstitute(own, substitute, ownScore, score) {
+		isDefault := own == nil || route.Position == check.Uncovered || substitute.isDefaultOver(own, score, ownScore)
+		if group.Check.PrefersSubstitute(*route, isDefault, len(r.state.Pool.GetSeed(id).GetState().Aggregator.RecentUpdates)) {
 			route.Deployed = check.SubstituteSource
 		}
 	}
@@ -135,14 +142,10 @@ func (m *routedModel) computeScore(signature []float32, threshold float64) float
 	return score
 }
 
-// prefersSubstitute decides between two models that both cover a client.
-func (r *Router) prefersSubstitute(own, substitute *routedModel, ownScore, score float64) bool {
-	// The group's reports are no evidence for a client that is nearer to the origin than to its centroid.
-	if ownScore <= 0 {
-		return substitute.squaredNorm > own.squaredNorm || substitute.holder == own.group
-	}
-	isDefault := substitute.holder == own.group || score > defaultScoreMultiple*ownScore || score > ownScore && own.isTrailing && substitute.support > own.support
-	return r.state.Groups[own.group].Check.PrefersSubstitute(substitute.group, isDefault)
+// isDefaultOver reports whether the substitute m replaces own, which also covers the client, until reports favor own.
+func (m *routedModel) isDefaultOver(own *routedModel, score, ownScore float64) bool {
+	isFarNearer := score > defaultScoreMultiple*ownScore && m.squaredNorm > own.squaredNorm
+	return m.holder == own.group || isFarNearer || score > ownScore && own.isTrailing && m.support > own.support
 }
 
 // findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.
@@ -151,10 +154,10 @@ func (r *Router) findSubstitute(id uint64, signature []float32, ownScore float64
 	if len(r.models) == 0 {
 		return nil, 0
 	}
-	own, isPaused := r.servedModels[id], r.state.Groups[id].Check.Paused
+	own := r.servedModels[id]
 	productBounds := r.centroids.AppendUpperBounds(nil, signature)
 	for index, model := range r.models {
-		if model.group == id || isPaused && !r.state.Groups[model.holder].Check.Paused {
+		if model.group == id {
 			continue
 		}
 		threshold := check.DefaultThreshold

@@ -181,16 +181,41 @@ func TestReportsExtendTheCoverageOnlyToClientsThatGain(t *testing.T) {
 	c.expectModelOf(harmed, 0)
 }
 
-func TestPausedGroupGetsNoReleaseOfAnotherGroup(t *testing.T) {
+func TestOperationsAndIdlenessChangeNoRoute(t *testing.T) {
 	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
-	idle := c.addCommunity(2, 0, c.addCommunity(1, 6, nil, 10, 0).optimum, 10, 1)
-	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
-	c.runRoutedEpochs(20)
-	if group := c.checkIn(idle).Base.Group; group != 2 {
-		t.Errorf("a client of the paused group 2 gets the model of group %d", group)
+	follower, foreign := c.addCommunity(2, 0, c.addCommunity(1, 6, nil, 10, 0).optimum, 10, 1), c.addCommunity(1, 0, nil, 1, 10)
+	c.runRoutedEpochs(40)
+	expectRoutes := func() {
+		t.Helper()
+		c.expectModelOf(follower, 1)
+		c.expectModelOf(foreign, 0)
 	}
-	c.applyOperation(api.Operation{Type: api.EventResume, Group: 2})
-	c.expectModelOf(idle, 1)
+	checkpoints := c.Groups[1].Checkpoints
+	for _, operation := range []api.Operation{
+		{Type: api.EventPause, Group: 2}, {Type: api.EventApprove, Group: 1, IsForced: true}, {Type: api.EventRollback, Group: 1, Version: checkpoints[len(checkpoints)-1].Version},
+	} {
+		c.applyOperation(operation)
+		expectRoutes()
+	}
+	c.TaskTime += 8 * secondsPerDay
+	c.runEpoch(nil)
+	expectRoutes()
+}
+
+func TestReportsRejectAHarmfulSubstitute(t *testing.T) {
+	const untrained, unrelated = 2, 3
+	for _, group := range []uint64{untrained, unrelated} {
+		c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{0, 10})
+		c.addCommunity(1, 6, nil, 10, 0)
+		c.addCommunity(unrelated, 12, nil, 0, 10)
+		c.runRoutedEpochs(20)
+		harmed := c.addCommunity(group, 1, nil, 10, 1)
+		harmed.lowestError = math.Inf(1)
+		before := c.checkIn(harmed).Base.Group
+		if c.runRoutedEpochs(3); before != 1 || c.checkIn(harmed).Base.Group == 1 {
+			t.Errorf("a client of group %d got the models of groups %d and %d, expected that of group 1 only at first", group, before, c.checkIn(harmed).Base.Group)
+		}
+	}
 }
 
 func TestDescentExcludesAClientThatOnlyTheCentroidWouldCover(t *testing.T) {

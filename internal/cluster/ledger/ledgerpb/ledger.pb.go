@@ -1162,7 +1162,7 @@ type Report struct {
 	DeployedSource uint32                 `protobuf:"varint,9,opt,name=deployed_source,json=deployedSource,proto3" json:"deployed_source,omitempty"`
 	Substitute     uint64                 `protobuf:"varint,10,opt,name=substitute,proto3" json:"substitute,omitempty"`
 	Similarity     float32                `protobuf:"fixed32,11,opt,name=similarity,proto3" json:"similarity,omitempty"`
-	HasInitialLoss bool                   `protobuf:"varint,12,opt,name=has_initial_loss,json=hasInitialLoss,proto3" json:"has_initial_loss,omitempty"`
+	Position       uint32                 `protobuf:"varint,12,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1274,11 +1274,11 @@ func (x *Report) GetSimilarity() float32 {
 	return 0
 }
 
-func (x *Report) GetHasInitialLoss() bool {
+func (x *Report) GetPosition() uint32 {
 	if x != nil {
-		return x.HasInitialLoss
+		return x.Position
 	}
-	return false
+	return 0
 }
 
 // Seal fixes the set of updates and reports in the open epoch.
@@ -3013,7 +3013,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xf1\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xe3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -3033,8 +3033,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"substitute\x12\x1e\n" +
 	"\n" +
 	"similarity\x18\v \x01(\x02R\n" +
-	"similarity\x12(\n" +
-	"\x10has_initial_loss\x18\f \x01(\bR\x0ehasInitialLoss\"O\n" +
+	"similarity\x12\x1a\n" +
+	"\bposition\x18\f \x01(\rR\bposition\"O\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +
