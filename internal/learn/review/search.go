@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// A search starts from neighborhoodStarts sets of startClients similar clients. Each grows from one client, by growthClients in each pass.
-	startClients       = 9
+	// A search starts from neighborhoodStarts sets of up to startClients similar clients.
+	startClients       = 12
 	neighborhoodStarts = 32
-	growthClients      = 3
 	// A search grows a broad region from the neighborhoods of broadStarts evenly spaced clients, and from componentStarts components.
 	broadStarts     = 32
 	componentStarts = 12
@@ -44,11 +43,11 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 			narrow = append(narrow, candidate{p, e})
 		}
 	}
-	for _, start := range c.listNeighborhoodStarts() {
+	for _, start := range c.listNeighborhoodStarts(required.isProvisional) {
 		addCandidate(c.fitPartition(start, false, maxRelabelPasses), false)
 	}
 	for index := range broadStarts {
-		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 3*startClients), true, maxRelabelPasses), true)
+		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 2*startClients), true, maxRelabelPasses), true)
 	}
 	// A faint region shows in no neighborhood. These starts come last, since they also cut across distinct regions.
 	for index := 0; index < componentStarts && len(broad) == 0; index++ {
@@ -80,18 +79,31 @@ func (c *cohort) listNearest(center, count int) []int {
 	return selectLargest(len(c.members), min(count, len(c.members)/3+1), func(index int) float64 { return float64(c.gram[center][index]) })
 }
 
-// listNeighborhoodStarts grows a set from each client, and returns the most distinct ones. The tightest sets would all be
-// the extremes of a few topics. A rare dialect's client has few others among its nearest neighbors, so the sets grow gradually.
-func (c *cohort) listNeighborhoodStarts() (starts [][]int) {
-	sets, separations := make([][]int, len(c.members)), make([]float64, len(c.members))
-	for center := range c.members {
-		set := c.listNearest(center, growthClients)
-		for range startClients / growthClients {
-			set = c.newPartition(set).selectTypical(min(len(set)+growthClients, startClients, len(c.members)/3+1))
-		}
-		sets[center], separations[center] = set, c.newPartition(set).measureLeastSeparation()
+// listNeighborhoodStarts covers the cohort with sets of nearest neighbors, reselects the clients of each, and returns
+// the most distinct sets. The tightest ones would all be the extremes of a few topics.
+//
+// A rare dialect's client has few others among its nearest neighbors, so isExhaustive grows a set gradually from every client.
+// That also finds chance clusters of a few clients, and suits only candidates that later clients will test.
+func (c *cohort) listNeighborhoodStarts(isExhaustive bool) (starts [][]int) {
+	setSizes := []int{startClients, startClients, startClients}
+	if isExhaustive {
+		setSizes = []int{3, 6, 9, 9}
 	}
+	var sets [][]int
+	var separations []float64
 	isCovered := make([]bool, len(c.members))
+	for center := range c.members {
+		if isCovered[center] && !isExhaustive {
+			continue
+		}
+		set := c.listNearest(center, setSizes[0])
+		coverClients(isCovered, set)
+		for _, size := range setSizes[1:] {
+			set = c.newPartition(set).selectTypical(min(size, len(c.members)/3+1))
+		}
+		sets, separations = append(sets, set), append(separations, c.newPartition(set).measureLeastSeparation())
+	}
+	clear(isCovered)
 	for _, index := range slices.Backward(sortIndexes(separations)) {
 		if len(starts) < neighborhoodStarts && 2*coverClients(isCovered, sets[index]) > len(sets[index]) {
 			starts = append(starts, sets[index])

@@ -32,6 +32,28 @@ func TestRegionIsFoundFromTheNeighborhoodsOfOrdinaryClients(t *testing.T) {
 	}
 }
 
+func TestExhaustiveSearchFindsMoreRareDialects(t *testing.T) {
+	const dialectCount, dialectSize = 12, 9
+	g := newGenerator()
+	var dialects []Sample
+	for range dialectCount {
+		dialects = append(dialects, g.drawCommunity(dialectSize, 0.11)...)
+	}
+	c := buildTestCohort(g.drawSamples(1000, nil), dialects)
+	countFound := func(required requirement) (count int) {
+		candidates := c.searchCandidates(required, minSideClients)
+		for dialect := range slices.Chunk(c.members[1000:], dialectSize) {
+			if slices.ContainsFunc(candidates, func(found candidate) bool { return isMostlyWithin(found.listInside(), dialect) }) {
+				count++
+			}
+		}
+		return count
+	}
+	if exhaustive, covering := countFound(requirement{isProvisional: true}), countFound(requirement{}); exhaustive < dialectCount*3/4 || covering > exhaustive-3 {
+		t.Errorf("a provisional search finds %d of %d dialects, and another %d; expected at least 9, and 3 fewer", exhaustive, dialectCount, covering)
+	}
+}
+
 func TestManyEqualCommunitiesAreSplit(t *testing.T) {
 	g := newGenerator()
 	for _, signatureSize := range []int{16, 64} {
