@@ -1,5 +1,7 @@
 package check
 
+import "slices"
+
 const (
 	// comparisonClientCount is the number of reports that finish a comparison in which no model is better than the served one.
 	comparisonClientCount = 12
@@ -59,7 +61,10 @@ func (s *State) DecideComparison(population Population, now float64) *Comparison
 	result := &ComparisonResult{Comparison: comparison, Estimates: poll.estimates}
 	// Losses have the precision of float32, so a smaller difference between two means is a rounding error.
 	if index := poll.findWinner(); index >= 0 && float32(poll.estimates[index].Mean) < float32(comparison.ServedChange) {
-		result.Winner = new(Alternative(index))
+		// Uncovered clients already get another model, and must not take the served one from those that it suits.
+		if covered := slices.DeleteFunc(slices.Clone(poll.votes), (*Vote).GetUncovered); 2*len(covered) > len(poll.votes) {
+			result.Winner = new(Alternative(index))
+		}
 	} else if len(poll.votes) < requiredCount && !poll.isExhausted {
 		return nil
 	}

@@ -96,3 +96,30 @@ func TestRemainingClientsOfAShrunkenGroupMoveToABetterSubstitute(t *testing.T) {
 		}
 	}
 }
+
+func TestReleaseWithdrawsTheModelFromAMinorityThatItHarms(t *testing.T) {
+	state := &State{}
+	reportInitialGain(state, 0, 0.25, 0.1, 0)
+	before := state.ComputeThreshold(false)
+	result := runTrial(state, func(client int) Report {
+		if client == 0 {
+			return newReport(client, 0.05, 0.1, 0.2)
+		}
+		return newReport(client, -0.1, -0.2, -0.3)
+	})
+	if after := state.ComputeThreshold(false); result.Fraction != 1 || before > 0.25 || after <= 0.25 {
+		t.Errorf("the result %v moved the threshold from %v to %v, expected a release that raises it above 0.25", result, before, after)
+	}
+}
+
+func TestUncoveredClientsCannotReplaceTheServedModel(t *testing.T) {
+	for _, position := range []Position{Atypical, Uncovered} {
+		state := &State{Comparison: &Comparison{Version: 7}}
+		for client := range maxClientCount {
+			state.AddReport(Report{Request: Request{Comparison: 7, Route: Route{Position: position}}, Client: uint64(client), ServedLoss: 4, Losses: []float32{3, 3}}, 0, 0)
+		}
+		if result := state.DecideComparison(Population{}, 0); (result.Winner != nil) != (position == Atypical) {
+			t.Errorf("position %d: the winner is %v", position, result.Winner)
+		}
+	}
+}

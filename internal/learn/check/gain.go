@@ -40,6 +40,11 @@ func (s *State) recordGains(report Report, releasedMass float64) Report {
 	return report
 }
 
+// ClearGains drops the gains and their verdicts, which do not describe a model that was released without a check.
+func (s *State) ClearGains() {
+	s.InitialGains, s.SubstituteGains, s.Unproven, s.Trailing = nil, nil, false, false
+}
+
 func removeGain(gains []*Gain, client uint64) []*Gain {
 	return slices.DeleteFunc(gains, func(gain *Gain) bool { return gain.Client == client })
 }

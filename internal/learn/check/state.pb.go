@@ -790,7 +790,9 @@ type Vote struct {
 	ServedLoss  float32                `protobuf:"fixed32,2,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
 	Differences []float32              `protobuf:"fixed32,3,rep,packed,name=differences,proto3" json:"differences,omitempty"`
 	// The time of the client's check-in.
-	RequestedAt   float64 `protobuf:"fixed64,4,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	RequestedAt float64 `protobuf:"fixed64,4,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	// Set if the served model did not cover the client.
+	Uncovered     bool `protobuf:"varint,5,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Vote) GetRequestedAt() float64 {
 		return x.RequestedAt
 	}
 	return 0
+}
+
+func (x *Vote) GetUncovered() bool {
+	if x != nil {
+		return x.Uncovered
+	}
+	return false
 }
 
 // Result is the outcome of a trial.
@@ -1042,13 +1051,14 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12#\n" +
 	"\rserved_change\x18\b \x01(\x01R\fservedChange\x12!\n" +
-	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\x84\x01\n" +
+	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\xa2\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +
 	"servedLoss\x12 \n" +
 	"\vdifferences\x18\x03 \x03(\x02R\vdifferences\x12!\n" +
-	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\"\xec\x02\n" +
+	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\x12\x1c\n" +
+	"\tuncovered\x18\x05 \x01(\bR\tuncovered\"\xec\x02\n" +
 	"\x06Result\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.acfl.check.Result.VerdictR\averdict\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1a\n" +

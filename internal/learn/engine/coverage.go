@@ -59,6 +59,8 @@ func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Gr
 		if err := group.addCoverage(ctx, e.previous.Layout, seed, e.previous.Groups[seed.ID].Vectors[servedCoverage]); err != nil {
 			return err
 		}
+	} else if group.ReleasedVersion == e.version {
+		state.ClearGains()
 	}
 	state.ReviewCoverage(seed.GetReleasedMass())
 	state.ReviewTrailing(func(id uint64) bool {

@@ -133,11 +133,14 @@ func TestNewCommunityGetsTheInitialModelUntilItsOwnIsBetter(t *testing.T) {
 
 func TestClientsThatMoveToAnUntrainedGroupKeepTheirModel(t *testing.T) {
 	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
-	c.Pool.GetSeed(2).GetState().Support = 1
+	c.Pool.GetSeed(2).GetState().Support = 20
 	large := c.addCommunity(1, 12, nil, 10, 0)
 	moved := c.addCommunity(1, 1, large.optimum, 10, 1)
 	c.runRoutedEpochs(20)
 	moved.group = 2
+	if c.runRoutedEpochs(1); !c.Groups[2].Check.Trailing {
+		t.Fatal("group 2 does not trail before its first release")
+	}
 	c.runRoutedEpochs(30)
 	if c.Groups[2].ReleasedVersion == 0 {
 		t.Fatal("group 2 has released nothing")
@@ -247,5 +250,28 @@ func TestAtypicalClientKeepsItsModelWhenAGroupNearTheOriginWinsIt(t *testing.T) 
 	atypical.signature = []float32{4, 1}
 	for _, atypical.group = range []uint64{1, 2} {
 		c.expectModelOf(atypical, 1)
+	}
+}
+
+func TestUncheckedReleaseDropsEarlierVerdicts(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0})
+	members := c.addCommunity(1, 6, c.optima[1], 10, 0)
+	c.runRoutedEpochs(20)
+	c.Groups[1].Check.Unproven, c.Groups[1].Check.EvaluatorShare = true, 0
+	c.runEpoch(c.trainClients(6, 1))
+	c.Groups[1].Check.EvaluatorShare = 1
+	c.runEpoch(nil)
+	c.expectModelOf(members, 1)
+}
+
+func TestUnsampledEvaluatorTrainsFromItsOwnGroup(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0})
+	c.addCommunity(1, 6, nil, 10, 0)
+	c.runRoutedEpochs(20)
+	c.ClientCount, c.Groups[1].Check.UpdatesPerSecond = 1e6, 667
+	deployment := c.checkIn(c.addCommunity(1, 0, nil, 1, 10))
+	assignment := require.Value(c.NewRouter(t.Context())).AssignApplicant(deployment, check.Applicant{Draw: 0.5})
+	if model, _ := assignment.TrainingModel.(Values); deployment.Base.Group != 0 || assignment.Request != nil || !slices.Equal(model, c.readVector(1, ServedModel)) {
+		t.Errorf("got the model of group %d and the request %v, expected the initial model, no request and training from the served model", deployment.Base.Group, assignment.Request)
 	}
 }
