@@ -298,16 +298,3 @@ func TestClientCannotRaiseItsChanceOfBeingSampled(t *testing.T) {
 		}
 	}
 }
-
-func TestUndecidedTrialIsReplacedByAMuchLaterCandidate(t *testing.T) {
-	for _, test := range []struct {
-		voteCount     int
-		candidateMass float64
-		expected      bool
-	}{{8, 130, true}, {7, 130, false}, {8, 120, false}} {
-		state := &State{CandidateVersion: 9, Lag: &Lag{ServedMass: 50}, Trial: &Trial{Version: 7, Mass: 100, Votes: make([]*Vote, test.voteCount)}}
-		if actual := state.NeedsTrial(test.candidateMass, 10, 3600); actual != test.expected {
-			t.Errorf("case %+v: got %t", test, actual)
-		}
-	}
-}

@@ -5,21 +5,16 @@ import (
 	"slices"
 )
 
-// minUndecidedVoteCount votes are the fewest that reach a quorum despite one dissent.
-const minUndecidedVoteCount = 8
-
 // NeedsTrial reports whether a group whose served model lags must freeze its candidate, of candidateMass, at version.
 //
 // Stale updates keep moving the candidate after a community's last check-in of the night. An open trial is then
 // replaced, once no report for it is in transit, if it has no vote or covers less than a third of the unserved mass.
-// So is one that minUndecidedVoteCount votes have not decided, once the candidate has a quarter more mass.
 func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) bool {
 	trial := s.Trial
 	if trial == nil || trial.Version == version {
 		return true
 	}
-	isOutdated := len(trial.Votes) == 0 || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass) ||
-		len(trial.Votes) >= minUndecidedVoteCount && candidateMass > 1.25*trial.Mass
+	isOutdated := len(trial.Votes) == 0 || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass)
 	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*max(s.MedianLatency, maxLatencySeconds)
 }
 
