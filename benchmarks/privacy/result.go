@@ -45,7 +45,7 @@ func printComparison() error {
 	for index, private := range results[methodPrivate].Final {
 		initial, plain := results[methodPrivate].Initial[index].Served, results[methodPlain].Final[index]
 		parentShares := "\t"
-		if gain := plain.Parent - plain.Served; plain.Parent > 0 {
+		if gain := plain.Parent - plain.Served; gain > 0 {
 			parentShares = fmt.Sprintf("%.1f%%\t%.1f%%", 100*(private.Parent-private.Served)/gain, 100*(plain.Parent-private.Served)/gain)
 		}
 		fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%.3f\t%.3f\t%.1f%%\t%s\n", private.Name, initial, private.Served, plain.Served,
