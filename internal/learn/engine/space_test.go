@@ -38,3 +38,10 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 			maxCounts[false], maxCounts[true], bufferedVectorCount, releasedVectorCount)
 	}
 }
+
+func TestBoundCountsTheCoverageOfALargeSignature(t *testing.T) {
+	c := newTrainedGroups(t, append([]float32{10}, make([]float32, 16*trainingParameterCount)...))
+	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, servedCoverage))); byteCount > c.BoundEpochBytes(0) {
+		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, c.BoundEpochBytes(0))
+	}
+}
