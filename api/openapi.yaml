@@ -119,7 +119,7 @@ paths:
     post:
       operationId: check_in
       tags: [clients]
-      summary: Get the nearest group's model and a ticket
+      summary: Get the nearest group's model or a substitute, and a ticket
       security: [client: []]
       parameters:
         - $ref: "#/components/parameters/ClientID"
@@ -179,7 +179,7 @@ paths:
       tags: [clients]
       summary: Upload an update
       description: |
-        The body has trained minus served for each trainable tensor, and `__signature__`, in F32, F16, BF16 or I8.
+        The body has each trainable tensor's change from the model that training started from, and `__signature__`, in F32, F16, BF16 or I8.
         A delta may also be packed, as `__limits__.NAME`, `__scale__.NAME` and `__packed__.NAME`; see docs/encodings.md.
         An I8 tensor NAME needs the F32 tensor `__scale__.NAME`. `__metadata__` may hold `served_loss` and `local_loss`;
         a loss that is NaN or beyond limits.max_absolute_value is ignored.
@@ -336,7 +336,7 @@ paths:
     get:
       operationId: get_settings
       tags: [operators]
-      summary: Get the cluster-wide settings
+      summary: Get the task's settings
       security: [viewer: [], admin: []]
       responses:
         "200":
@@ -388,7 +388,7 @@ paths:
     put:
       operationId: replace_member
       tags: [operators]
-      summary: Move a member to a new address and an empty disk
+      summary: Move a member to a new address, with its old disk or an empty one
       security: [admin: []]
       requestBody: {$ref: "#/components/requestBodies/Member"}
       responses: *emptyResponses
@@ -444,7 +444,7 @@ paths:
     post:
       operationId: restore_backup
       tags: [operators]
-      summary: Load a backup into a cluster that has no task
+      summary: Load a backup into a task that has no model
       security: [admin: []]
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
@@ -504,7 +504,7 @@ components:
     IfRange: {name: If-Range, in: header, description: The ETag of the interrupted reply, schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}}
   headers:
-    Group: {description: The group that the model belongs to, schema: {type: integer}}
+    Group: {description: "The model's group; in a check-in, the client's", schema: {type: integer}}
     Version: {description: The catalog version; it compares across groups and never falls, schema: {type: integer}}
     ModelURL: {description: The path and query of the same bytes; absent if they include frozen tensors, schema: {type: string}}
     ETag: {description: Identifies the bytes of the body, schema: {type: string}}
@@ -719,7 +719,7 @@ components:
         step_size: {type: number, description: "The optimizer's multiple of the mean delta; 0 before the first release"}
         clipped_share: {type: number, description: Recent updates that were scaled down as oversized}
         excluded_share: {type: number, description: Recent updates that were all zeros or trained from a discarded model}
-        unreleased_update_count: {type: integer, description: Applied updates that the served model lacks}
+        unreleased_update_count: {type: integer, description: Applied updates that are still buffered for the candidate}
         release: {$ref: "#/components/schemas/Release"}
         locales: {type: array, items: {$ref: "#/components/schemas/LocaleShare"}, description: "The hints of at least 20 distinct clients, largest first"}
         transition: {$ref: "#/components/schemas/Transition"}

@@ -94,7 +94,7 @@ func formatClientPath(id string) (string, error) {
 	return "/v1/clients/" + url.PathEscape(id), nil
 }
 
-// CheckIn returns the model of the group nearest to signature. A client with no data yet passes
+// CheckIn returns the nearest group's model, or a substitute that suits signature better. A client with no data yet passes
 // an empty signature, and gets the default model.
 //
 // It first resends a pending upload, as Resume does, and fails if that fails.

@@ -19,7 +19,7 @@ func newGroupsCommand() *cobra.Command {
 		Long: `List the live groups.
 
   SUPPORT      decaying sum of balance weights; proportional to the count of active clients
-  SERVED LOSS  held-out loss that clients report for the group's model
+  SERVED LOSS  held-out loss that clients report for the model of their check-in
   LOCAL LOSS   held-out loss that they report for a model trained on their own data alone
   WORSE SHARE  share of reports whose served loss exceeds their local loss
   IDLE         time since the group's last update

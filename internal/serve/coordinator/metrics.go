@@ -54,7 +54,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitGroup("acfl_group_step_size", "The optimizer's multiple of the mean delta.", &statistics.StepSize)
 		emitGroup("acfl_group_clipped_share", "Share of recent updates that were scaled down as oversized.", &statistics.ClippedShare)
 		emitGroup("acfl_group_excluded_share", "Share of recent updates that were all zeros or trained from a discarded model.", &statistics.ExcludedShare)
-		emitGroup("acfl_group_unreleased_updates", "Applied updates that the served model lacks.", new(float64(statistics.UnreleasedUpdateCount)))
+		emitGroup("acfl_group_unreleased_updates", "Applied updates that are still buffered for the candidate.", new(float64(statistics.UnreleasedUpdateCount)))
 		emitGroup("acfl_group_served_loss", "Mean held-out loss under the served model.", statistics.ServedLoss)
 		emitGroup("acfl_group_local_loss", "Mean held-out loss under local training.", statistics.LocalLoss)
 		emitGroup("acfl_group_worse_than_local_share", "Share of clients that do worse than local training.", statistics.WorseThanLocalShare)

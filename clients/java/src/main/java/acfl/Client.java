@@ -77,7 +77,7 @@ public final class Client implements Closeable {
   }
 
   /**
-   * Returns the model of the group nearest to signature. After the refusal "task_mismatch",
+   * Returns the served model that suits signature best. After the refusal "task_mismatch",
    * getReference returns the new task's reference, from which to compute a new signature.
    *
    * @param signature null if the device has no data, which gets a default model and cannot upload

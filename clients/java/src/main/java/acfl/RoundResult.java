@@ -20,9 +20,9 @@ public record RoundResult(
 
   /** The models of a round. */
   public enum ModelSource {
-    /** The group's model. */
+    /** The model that the check-in returned. */
     SERVED,
-    /** The group's model after training on this device. */
+    /** The model after training on this device. */
     FINE_TUNED,
     /** The initial model after training on this device. */
     LOCAL
