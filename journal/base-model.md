@@ -60,3 +60,15 @@ The refit now requires instead that the would-be child wins most of the migrated
 The competing stage can still last for good. It prevents only merges and retirements, and a setting ends it.
 
 A rollback of a merge restored a pinned group with a random centroid, while its former clients stayed anchored to the successor. Former groups now resolve through undone merges.
+
+## Runs of the final design
+
+Simulated clients train for 48 hours of a [workload](../docs/results.md) on three nodes, and then again in a new task, whose leader is killed halfway. The vocabulary changes from 512 tokens
+to 384 with other IDs, and the model's width from 48 to 64. Each row is one run, in which the applied and the acknowledged update counts were equal.
+
+| Workload | Clients with the same group ID at the end | Of the small dialects | Of the worst community |
+|---|---|---|---|
+| `dialects` | 5,969 of 6,000 | 252 of 255 | 35 of 37 |
+| `dialects-hard` | 11,802 of 12,000 | 501 of 526 | 60 of 68 |
+| `dialects-hard`, the dialects 12 hours late (`-delay-hours 12`) | 11,799 of 12,000 | 500 of 526 | 60 of 68 |
+| `languages` | 11,776 of 11,818 | 238 of 240 | 1,063 of 1,100 |

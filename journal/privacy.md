@@ -106,6 +106,15 @@ So an update could count 1.5 times in that audit record. No served model was aff
 A restore still drops the unreleased sums. Storing the noise with them is unsound: the original may add updates after the backup, and the two releases would differ by exactly those.
 Adding noise at each backup is sound, but every backup would then cost a window's noise.
 
+## Under faults and load
+
+Two runs used five VMs of 2 cores, with `initial_seeds = 24`:
+
+| Command | Result |
+|---|---|
+| [`acfl verify`](../docs/guarantees.md#acfl-verify) `--privacy-window-s 10 --rate 200 --parameters 30000 --encoding i8 --duration 130s`, with power losses of one node and of all, two partitions, a pause and a wiped disk | No violation in 17,713 updates and 76 merges, splits and retirements |
+| [`acfl bench`](../docs/benchmark.md) `--privacy-window-s 30 --rate 70 --parameters 1400000 --groups 16 --warm-up 20s --duration 80s` | All 7,099 updates acknowledged and applied, without a refusal. The p99 latency is 291 ms, and that of the apply lag 21 s |
+
 ## Open
 
 With a tenth of the scaled noise (`-clients 500 -epsilon 22000 -cohort-stride 1 -seed 2`), the dialect of 50 clients ended at 3.766, against 3.693 under its parent's model.

@@ -37,3 +37,21 @@ busy AMD EPYC machine. Milliseconds, lowest to highest run.
   blocks with 64-bit buckets 14.8. The last needs twice the memory for the buckets, and `np.add.at` was no faster on
   the smaller models. A dot product of the same arrays takes 1.8 ms, so compiled code could gain several times; that is not
   worth a binary wheel, since the gradient costs far more.
+
+### Times of every encoding
+
+CPU time in milliseconds on one core of a loaded AMD EPYC, the slowest of three runs of `python clients/python/benchmarks/time_tensors.py`.
+Each run reports the fastest of 30 calls. The signature's figure excludes the gradient.
+
+| Parameters | 49,152 | 1,401,600 | 8,192,000 |
+|---|---|---|---|
+| Signature | 0.44 | 4.9 | 33 |
+| Encode an update / decode a model, `f32` | 0.32 / 0.016 | 9.2 / 0.36 | 53 / 6.3 |
+| Encode an update / decode a model, `f16` | 0.49 / 0.12 | 23 / 4.1 | 103 / 17 |
+| Encode an update / decode a model, `bf16` | 0.093 / 0.028 | 12 / 1.2 | 49 / 11 |
+| Encode an update / decode a model, `i8` | 0.2 / 0.044 | 14 / 1.9 | 45 / 11 |
+| Encode an update / decode a model, `packed` | 2.3 / 0.81 | 32 / 23 | 103 / 71 |
+
+For a tied LSTM of 458,496 parameters and 1,280 tokens, `TorchLearner` takes 35 to 84 ms for the fingerprint, 99 to 174 ms for the signature and
+100 to 107 ms for one epoch (three runs of `python clients/python/benchmarks/time_learner.py URL`, on a loaded machine).
+A round with unchanged data saves the signature; one with new data pays for both.

@@ -212,6 +212,18 @@ Both checks now admit these cases, and the planted bugs are still found. Afterwa
 | 708 | `reads` | A comparison's alternative tied with the model that a trial had just released, and won by a rounding error in the mean of 11 reports. I traced that in the 2 failures of 708 later schedules, one with seed 1 |
 | 14700 | `communities` | Unknown. The smallest dialect's share of its group's updates fell from 10 of 12 to 8 of 15 |
 
+### Further figures of those runs
+
+The new base model was created during the zone's outage, in 3 s. 2,263 of 2,269 clients ended in their former group, among them all 57 of the smallest dialect.
+The old task was ended while 5 nodes recovered: its check-ins and new uploads were refused, and resends got their receipts.
+
+Once all four tasks existed, a node without a fault used 2.3 to 2.5 GB of disk, and the tasks had 35 or 36 groups.
+Its memory stayed at 4.6 GB for 9 minutes, and at 5.0 GB for the 9 minutes after the wipe. These are medians of 3 minutes; the highest memory of any node was 5.9 GB.
+
+The cluster then restarted on its data with commit `0b46f91`, and passed the same checks for 5 minutes: 60,929 updates, and a second new base model.
+5 wiped nodes voted again 52 to 79 s after their start, which took up to 505 s at the earlier commit. After a power loss of all 12 nodes, acknowledgments resumed 6 s after the restart.
+Commit `81d0caf` followed for 150 s: 32,126 updates and 4 wiped disks, with no violation. Three of those nodes voted within 63 s, and the fourth after 139 s, when the load had ended.
+
 ## A crash of the race detector
 
 The tests of `storage/payload` crashed inside ThreadSanitizer in 2 of 10 runs, with a failed internal check, and once with a segmentation fault.
