@@ -216,6 +216,11 @@ func (e *Editor) EraseClient(client grouping.ClientKey) {
 	for id, group := range e.state.Groups {
 		e.state.Groups[id] = group.clone()
 		e.state.Groups[id].Check.EraseClient(client.GetContributorID())
+		// A coverage holds a copy of the centroid, which the pool has reset if it was the client's signature.
+		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {
+			delete(e.state.Groups[id].Vectors, servedCoverage)
+			e.state.Groups[id].Check.SquaredCentroidNorm = 0
+		}
 	}
 	e.eraseStatistics(client)
 }

@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+func TestErasureRemovesTheCoverageOfAGroupWithOneClient(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
+	c.Pool.GetSeed(2).GetState().Support = 1
+	large := c.addCommunity(1, 12, nil, 10, 0)
+	single, client := &community{group: 2, signature: []float32{10, 1}, optimum: large.optimum}, grouping.ClientKey{0xff}
+	for range 20 {
+		c.runRoutedEpochs(1)
+		update, report := c.runRound(single, client)
+		c.runEpoch([]testUpdate{update}, report)
+	}
+	// The candidate has followed the prediction, although no update is released.
+	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 2, IsForced: true})
+	centroid := c.Pool.GetSeed(2).GetCentroid()
+	if stored := coverage(c.readVector(2, servedCoverage)).getCentroid(); !slices.Equal(stored, centroid) {
+		t.Fatalf("the coverage has the centroid %v before the erasure, expected %v", stored, centroid)
+	}
+
+	editor := NewEditor(c.State)
+	editor.EraseClient(client)
+	c.State = editor.GetState()
+	for range 2 {
+		if stored := c.readVector(2, servedCoverage); stored != nil {
+			t.Fatalf("group 2 has the coverage %v and the centroid %v after the erasure, expected no coverage", stored, c.Pool.GetSeed(2).GetCentroid())
+		}
+		if c.readVector(1, servedCoverage) == nil {
+			t.Fatal("the erasure removed the coverage of group 1, which has other clients")
+		}
+		c.runEpoch(nil)
+	}
+}
