@@ -160,7 +160,7 @@ class Client:
     def check_in(
         self, signature: Signature | None, evaluate: EvaluateFunction | None = None
     ) -> Assignment:
-        """Return the nearest group's model or a substitute, or a default model if signature is None.
+        """Return the nearest group's model or a substitute; without a signature, a default one.
 
         Args:
             signature: The signature of the device's data.
