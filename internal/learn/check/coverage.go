@@ -25,21 +25,21 @@ func (s *State) ComputeThreshold(isNoisy bool) (threshold float64) {
 		return math.Inf(1)
 	}
 	border := estimateGain(slices.DeleteFunc(slices.Clone(s.InitialGains), func(gain *Gain) bool { return gain.Similarity < minBorderSimilarity || gain.Similarity >= maxThreshold }))
-	helpedWeight := 1
+	positiveGainWeight := 1
 	if isNoisy {
-		helpedWeight = 3
+		positiveGainWeight = 3
 	} else if border.Mean < 0 && 2*border.BetterCount > max(border.ClientCount, minGainClientCount) {
 		return maxThreshold
 	}
 	gains := slices.SortedStableFunc(slices.Values(s.InitialGains), func(left, right *Gain) int { return cmp.Compare(right.Similarity, left.Similarity) })
 	// The trials have shown a gain at the centroid, whose similarity is 1.
 	gains = slices.Concat([]*Gain{{Similarity: 1}}, gains, []*Gain{{}})
-	balance, bestBalance := 0, 0
+	score, bestScore := 0, 0
 	for index, gain := range gains[:len(gains)-1] {
 		if gain.Value < 0 {
-			balance--
-		} else if balance += helpedWeight; balance > bestBalance {
-			bestBalance, threshold = balance, float64(min(gain.Similarity, (gain.Similarity+max(gains[index+1].Similarity, 0))/2))
+			score--
+		} else if score += positiveGainWeight; score > bestScore {
+			bestScore, threshold = score, float64(min(gain.Similarity, (gain.Similarity+max(gains[index+1].Similarity, 0))/2))
 		}
 	}
 	return min(threshold, DefaultThreshold)

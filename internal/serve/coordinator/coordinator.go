@@ -55,7 +55,7 @@ type Options struct {
 	Transport     *transport.Transport
 	Registerer    prometheus.Registerer
 	// Tasks is shared by the coordinators of a node.
-	Tasks *TaskGroup
+	Tasks *TaskSet
 }
 
 // Coordinator serves the requests for one task that reach this node.

@@ -19,13 +19,13 @@ const (
 	activeTaskDuration = 10 * time.Minute
 )
 
-// TaskGroup holds the running coordinators of one node. The zero value is valid.
+// TaskSet holds the running coordinators of one node. The zero value is valid.
 //
 // The requests that a node executes share its processors, links and disk, so each takes as long as all of them together.
 // A flooded task would execute a thousand. While another task is active, a task therefore executes a limited number at once,
 // and the others wait in its own queue. They still count as in progress, so the queue itself refuses nothing.
 // Each busy task has the same limit, and a task that stays below it leaves its time to the others.
-type TaskGroup struct {
+type TaskSet struct {
 	// coordinators is a set of *Coordinator.
 	coordinators sync.Map
 }
@@ -49,7 +49,7 @@ func (c *Coordinator) listDiskAlarms() (alarms []string) {
 	return alarms
 }
 
-// requestQueue is one task's part of a TaskGroup.
+// requestQueue is one task's part of a TaskSet.
 type requestQueue struct {
 	maxLoad       int64
 	executingLoad *semaphore.Weighted

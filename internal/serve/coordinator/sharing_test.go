@@ -10,7 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-func addCoordinator(tasks *TaskGroup) *Coordinator {
+func addCoordinator(tasks *TaskSet) *Coordinator {
 	c := &Coordinator{Options: Options{Tasks: tasks}, queue: newRequestQueue()}
 	c.quorum.Store(new(context.Background()))
 	tasks.coordinators.Store(c, nil)
@@ -19,7 +19,7 @@ func addCoordinator(tasks *TaskGroup) *Coordinator {
 
 func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var tasks TaskGroup
+		var tasks TaskSet
 		flooded, quiet := addCoordinator(&tasks), addCoordinator(&tasks)
 		maxLoad := flooded.queue.maxLoad
 		// Each request executes for a second.
@@ -55,7 +55,7 @@ func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 }
 
 func TestRequestsOfAnEndedTaskLimitNoOtherTask(t *testing.T) {
-	var tasks TaskGroup
+	var tasks TaskSet
 	current, former := addCoordinator(&tasks), addCoordinator(&tasks)
 	for _, isEnded := range []bool{true, false} {
 		_, end := former.beginRequest(t.Context(), nil)

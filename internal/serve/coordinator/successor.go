@@ -101,7 +101,7 @@ func assignClient(state *catalog.State, client *ledgerpb.Client, signature []flo
 	return state.Pool.AssignClient(signature, state.View.ResolveFormerGroup(client.FormerGroup))
 }
 
-// checkNotEnded refuses a check-in or a new update after an operator has ended the task, and records that for the TaskGroup.
+// checkNotEnded refuses a check-in or a new update after an operator has ended the task, and records that for the TaskSet.
 func (c *Coordinator) checkNotEnded(state *catalog.State) error {
 	c.queue.isEnded.Store(state.Settings.Ended)
 	if state.Settings.Ended {

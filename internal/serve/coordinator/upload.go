@@ -40,7 +40,7 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	if request.Sequence <= verdict.Client.Sequence {
 		return c.buildReply(verdict, request)
 	}
-	traits, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
+	properties, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
 	if refusal != nil || verdict.Decision != ledger.Accepted {
 		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted, and a window may have ended.
 		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
@@ -61,14 +61,14 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	}
 	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
 	payload := request.Body
-	if traits.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
+	if properties.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
 		payload = c.Epochs.CompressBody(payload)
 	}
 	if verdict, err = c.commitUpload(ctx, request.Sequence, payload, update, observation); err != nil {
 		return api.Receipt{}, err
 	}
 	receipt, err := c.buildReply(verdict, request)
-	receipt.IsEvaluationRequested = traits.needsEvaluation
+	receipt.IsEvaluationRequested = properties.needsEvaluation
 	return receipt, err
 }
 
@@ -90,41 +90,41 @@ func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Upd
 	return classifyUpload(view, client, update, sequence), err
 }
 
-// uploadTraits is what evaluateUpload finds apart from the ledger's record.
-type uploadTraits struct{ needsEvaluation, isPacked bool }
+// uploadProperties is what evaluateUpload finds apart from the ledger's record.
+type uploadProperties struct{ needsEvaluation, isPacked bool }
 
 // evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
-func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (uploadTraits, error) {
+func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (uploadProperties, error) {
 	signedTicket, locale, _ := strings.Cut(request.Ticket, ticketLocaleSeparator)
 	base, err := c.TicketKeys.Verify(signedTicket, state.Task.ID, request.ClientID)
 	if err == nil {
 		update.Locale, err = normalizeLocale(locale)
 	}
 	if err != nil {
-		return uploadTraits{}, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
+		return uploadProperties{}, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}
 	if err := c.checkTicketAge(base.IssueTimeUnixSeconds); err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	if request.ExampleCount == 0 {
-		return uploadTraits{}, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
+		return uploadProperties{}, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
 	}
 	parsed, err := state.Task.ParseUpdate(request.Body)
 	if err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
 	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	if err := c.checkNotEnded(state); err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	if err := checkPrivateBase(state, base); err != nil {
-		return uploadTraits{}, err
+		return uploadProperties{}, err
 	}
 	update.CohortMember = state.Privacy != nil && request.IsCohortMember
 	sketch := state.Task.SketchUpdate(parsed)
@@ -142,7 +142,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
-	return uploadTraits{state.NeedsEvaluation(&evaluated), parsed.IsPacked}, nil
+	return uploadProperties{state.NeedsEvaluation(&evaluated), parsed.IsPacked}, nil
 }
 
 func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {

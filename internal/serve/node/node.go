@@ -105,7 +105,7 @@ type Node struct {
 	transport   *transport.Transport
 	disk        capacity.Disk
 	bases       *catalog.BaseCache
-	taskGroup   coordinator.TaskGroup
+	taskSet     coordinator.TaskSet
 	defaultTask *runningTask
 	// namedTasks is replaced by the holder of reconciling, and never modified.
 	namedTasks  atomic.Pointer[[]*runningTask]

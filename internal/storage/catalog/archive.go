@@ -25,7 +25,7 @@ func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, id uint64
 	}
 	archived := *group
 	archived.Vectors, archived.Checkpoints = maps.Clone(group.Vectors), slices.Clone(group.Checkpoints)
-	if err := b.archiveVectors(ctx, state, state.Groups[id], &archived); err != nil || !isCheckpointTurn(state, id) {
+	if err := b.archiveVectors(ctx, state, state.Groups[id], &archived); err != nil || !isCheckpointArchivalDue(state, id) {
 		return &archived, err
 	}
 	return &archived, b.archiveCheckpoint(ctx, archived.Checkpoints)
@@ -63,8 +63,8 @@ func indexDownloadableDigests(group *engine.Group) map[string]bool {
 	return digests
 }
 
-// isCheckpointTurn selects the groups in rotation, because their checkpoints all age in the same minute.
-func isCheckpointTurn(state *State, id uint64) bool {
+// isCheckpointArchivalDue selects the groups in rotation, because their checkpoints all age in the same minute.
+func isCheckpointArchivalDue(state *State, id uint64) bool {
 	groups := state.Pool.ListGroups()
 	index := slices.IndexFunc(groups, func(seed *grouping.Seed) bool { return seed.ID == id })
 	return (uint64(index)+state.GetVersion())%engine.EpochsPerArchivedCheckpoint == 0

@@ -79,8 +79,8 @@ func (s *shard) selectClient() int {
 	if s.Config.PrivacyWindowSeconds == 0 {
 		return drawClient(len(s.clients))
 	}
-	s.lastClient = (s.lastClient + 1) % len(s.clients)
-	return s.lastClient
+	s.lastClientIndex = (s.lastClientIndex + 1) % len(s.clients)
+	return s.lastClientIndex
 }
 
 // abandonKey holds the context.CancelFunc of a check-in that has no model yet.

@@ -54,8 +54,8 @@ type shard struct {
 	clients   []clientState
 	// inFlightCount is raised only by the goroutine that schedules arrivals.
 	inFlightCount atomic.Int64
-	// lastClient belongs to that goroutine.
-	lastClient int
+	// lastClientIndex belongs to that goroutine.
+	lastClientIndex int
 }
 
 // Run creates the benchmark's task, sends the load and verifies the result. It refuses a cluster
