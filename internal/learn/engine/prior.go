@@ -18,7 +18,10 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 	prior := &optimizer.Prior{Model: reader.readVector(group.Vectors[priorModel], group.Vectors[CandidateModel]), Precision: fit.Precision}
 	prior.IsChecked = e.previous.isChecked(group) && group.Check.HeldCount == 0 && seed.GetState().Optimizer.Backoff == 0
 	if 1-fit.OwnShare < minPriorShare {
-		prior.Prediction = prior.Model
+		// Trials stop overfitting without slowing the group.
+		if prior.Prediction = prior.Model; !e.previous.isChecked(group) {
+			prior.InitialModel, prior.ClientCount = reader.readVector(e.previous.InitialModel), max(float64(e.previous.ClientCount), aggregate.Mass)
+		}
 		return prior
 	}
 	prior.Prediction, prior.Share = make([]float32, e.previous.Layout.ParameterCount), 1-fit.OwnShare

@@ -6,6 +6,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/optimizer"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // releaseModel takes the optimizer's step, and makes the result the candidate.
@@ -27,10 +28,30 @@ func (e *Epoch) readRelease(reader *vectorReader, seed *grouping.Seed, group *Gr
 		Aggregate: aggregate, Geometry: geometry, Base: base,
 		Served: reader.readVector(group.Vectors[CandidateModel]), Trailing: reader.readVector(group.Vectors[trailingModel], Values(base)),
 		Moments:      reader.readVector(group.Vectors[secondMoments], make(Values, geometry.CountRows())),
+		Lead:         group.computeLead(reader, aggregate),
 		Prior:        e.computePrior(reader, seed, group, aggregate),
 		Support:      seed.GetState().Support,
 		TaskStepSize: e.getTaskStepSize(),
+		HasTrials:    e.previous.isChecked(group),
 	}
+}
+
+// computeLead returns optimizer.Release.Lead. Without it, each update that was trained from a lagging served model would pull
+// the candidate back there. Only the other updates can correct the candidate's errors, so the pull returns as they become rare.
+func (g *Group) computeLead(reader *vectorReader, aggregate *aggregator.Aggregate) []float32 {
+	var laggingShare float64
+	for _, base := range aggregate.Bases {
+		if base.Lagging && !base.Initial {
+			laggingShare += base.Weight / aggregate.CoefficientSum
+		}
+	}
+	if laggingShare == 0 {
+		return nil
+	}
+	lead := reader.readVector(g.Vectors[CandidateModel])
+	reader.addVector(-1, g.Vectors[ServedModel], lead)
+	tensor.Scale(float32(laggingShare*(1-laggingShare*laggingShare)), lead)
+	return lead
 }
 
 func (s *State) computeTaskStepSize() float64 {

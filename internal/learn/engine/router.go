@@ -127,7 +127,7 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	case check.SubstituteSource:
 		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version}
 	case check.InitialSource:
-		deployment.Base = Base{Version: r.state.Version}
+		deployment.Base = Base{Version: r.state.Version, Mass: initialModelMass}
 	}
 	return deployment
 }

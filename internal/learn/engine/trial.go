@@ -150,7 +150,8 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			model = Values(values)
 		}
 		if group.passModel(model, e.version, e.taskTime); !state.Paused {
-			state.Lag.ServedMass += result.Fraction * (trial.Mass - state.Lag.ServedMass)
+			// The best point holds all that was useful of that mass. Counting the rest as staleness would lower the gain without bound.
+			state.Lag.ServedMass = trial.Mass
 			if result.Fraction == 1 && state.CandidateVersion <= trial.Version {
 				state.Lag = nil
 			}

@@ -37,8 +37,8 @@ func (r *Release) getCurvature(rowIndex int) float64 {
 	return float64(r.Moments[rowIndex]) + momentFloor
 }
 
-// computeStep returns the Newton step from Base for the group's loss plus the prior's penalty, with one curvature for each row.
-func (r *Release) computeStep(stepSize, priorPrecision float64) []float32 {
+// computeStep returns the Newton step from Base for the group's loss plus a penalty on the distance from anchor, with one curvature for each row.
+func (r *Release) computeStep(stepSize float64, anchor []float32, priorPrecision float64) []float32 {
 	factors := make([]float64, r.Geometry.CountRows())
 	for index := range factors {
 		factors[index] = 1 / (r.getCurvature(index) + priorPrecision)
@@ -47,7 +47,7 @@ func (r *Release) computeStep(stepSize, priorPrecision float64) []float32 {
 	step, sumFactor := make([]float32, len(r.Base)), stepSize/r.measureMeanScaling()/r.CoefficientSum
 	for rowIndex, row := range r.Geometry.ListRows() {
 		for index := row.Begin; index < row.End; index++ {
-			force := sumFactor*float64(r.DeltaSum[index]) + priorPrecision*float64(r.Prior.Model[index]-r.Base[index])
+			force := sumFactor*float64(r.DeltaSum[index]) + priorPrecision*float64(anchor[index]-r.Base[index])
 			step[index] = float32(factors[rowIndex] * force)
 		}
 	}

@@ -33,11 +33,23 @@ type Prior struct {
 	// IsChecked lifts that limit for a plausible prediction. It is set while the group's candidates pass their trials,
 	// since held-out losses then protect the served model, and also show a gain that the deltas of overfitted clients deny.
 	IsChecked bool
+	// InitialModel can be set if Share is 0. The group, which then has all ClientCount clients of the task, is pulled toward it instead.
+	InitialModel []float32
+	ClientCount  float64
 }
 
-// advancePrior moves the prior's model toward the prediction. It returns that model's weight in this release, and the movement that the group copies.
-func (r *Release) advancePrior(stepSize, maxRowScale float64) (precision float64, movement []float32) {
+// advancePrior moves the prior's model toward the prediction. It returns the model that this release is pulled toward, its weight, and the movement that the group copies.
+func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32, precision float64, movement []float32) {
 	prior := r.Prior
+	if prior.InitialModel != nil {
+		// As in the James-Stein estimator, the pull is the part of the squared distance that the noise of so few clients explains.
+		// Twice that is the most that does not raise the expected error.
+		variance, squaredDistance := r.measureSpread(stepSize, prior.InitialModel)
+		if squaredDistance > 0 {
+			precision = min(2*variance/prior.ClientCount/squaredDistance, prior.Precision)
+		}
+		return prior.InitialModel, precision, make([]float32, len(r.Base))
+	}
 	movement = slices.Clone(prior.Prediction)
 	tensor.Axpy(-1, prior.Model, movement)
 	acceptedShare, _ := r.projectTarget(stepSize, maxRowScale, prior.Model, movement)
@@ -50,7 +62,7 @@ func (r *Release) advancePrior(stepSize, maxRowScale float64) (precision float64
 	}
 	tensor.Axpy(float32(acceptedShare), movement, prior.Model)
 	tensor.Scale(float32(copiedShare), movement)
-	return plausibility * prior.Share * prior.Precision, movement
+	return prior.Model, plausibility * prior.Share * prior.Precision, movement
 }
 
 // projectTarget returns the multiples of direction that take origin, and Base, nearest to the clients' mean target,
@@ -108,14 +120,19 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	return true
 }
 
-// measurePlausibility is 1, unless model is beyond plausibleDistance from Base.
-func (r *Release) measurePlausibility(stepSize float64, model []float32) float64 {
-	var variance, squaredDistance float64
+// measureSpread returns the variance of the clients' targets, and the squared distance of model from Base.
+func (r *Release) measureSpread(stepSize float64, model []float32) (variance, squaredDistance float64) {
 	for index, row := range r.Geometry.ListRows() {
 		variance += (float64(r.SquareSums[index]) - row.ComputeDot(r.DeltaSum, r.DeltaSum)/r.CoefficientSum) / r.CoefficientSum
 		squaredDistance += float64(r.Moments[index]) * float64(min(tensor.SquaredDistance(model[row.Begin:row.End], r.Base[row.Begin:row.End]), math.MaxFloat32))
 	}
-	if variance = plausibleDistance * plausibleDistance * stepSize * stepSize * max(variance, 0); variance < squaredDistance {
+	return stepSize * stepSize * max(variance, 0), squaredDistance
+}
+
+// measurePlausibility is 1, unless model is beyond plausibleDistance from Base.
+func (r *Release) measurePlausibility(stepSize float64, model []float32) float64 {
+	variance, squaredDistance := r.measureSpread(stepSize, model)
+	if variance *= plausibleDistance * plausibleDistance; variance < squaredDistance {
 		return (variance / squaredDistance) * (variance / squaredDistance)
 	}
 	return 1

@@ -63,7 +63,7 @@ func TestOnlyACheckedGroupCopiesAPlausibleMovementWithoutSupport(t *testing.T) {
 		prediction := tensor.DrawNormal(g.random, testParameterCount, test.distance)
 		tensor.Axpy(1, g.optimum, prediction)
 		g.release.Prior = &Prior{Prediction: prediction, Model: g.optimum, Share: 1, IsChecked: test.isChecked}
-		_, movement := g.release.advancePrior(1, math.Inf(1))
+		_, _, movement := g.release.advancePrior(1, math.Inf(1))
 		actual, expected := g.release.Geometry.MeasureScale(movement), test.expectedShare*test.distance
 		expectWithin(t, fmt.Sprintf("the copied movement for %+v", test), actual, expected-5e-4, expected+5e-4)
 	}

@@ -27,6 +27,8 @@ type Release struct {
 	Base []float32
 	// Served is the group's candidate, and Trailing a running mean of Base.
 	Served, Trailing []float32
+	// Lead is the part of Served's distance from the deployed model that the target keeps although Base lacks it. It can be nil.
+	Lead []float32
 	// Moments is the running mean of each row's squared deltas, relative to their mean over the rows.
 	Moments []float32
 	Prior   *Prior
@@ -34,27 +36,37 @@ type Release struct {
 	Support float64
 	// TaskStepSize is the result of PoolStepSizes.
 	TaskStepSize float64
+	// HasTrials is set if held-out losses check each candidate.
+	HasTrials bool
 
-	// velocityFactor is the multiple of the recent velocity that this release adds to the target.
-	velocityFactor float32
+	// These are the multiples of the recent velocity and of Lead that this release adds to the target.
+	velocityFactor, leadFactor float32
 }
 
 // Release takes the step of the aggregated updates.
 func (s *State) Release(settings Settings, r *Release) {
 	s.Damping = max(s.Damping, settings.MinDamping)
+	if !r.HasTrials {
+		s.Expansion = 0
+	}
 	// The harmonic mean, over the updates, of the mass that a base model lacks, the buffer's included.
 	staleness := max(r.Mass/r.CoefficientSum-s.GetFreshDivisor(settings), 0) + r.Mass
 	gain := r.Mass / (s.Damping + staleness)
 	// The way from Trailing to Base is the group's own movement only as far as Base holds the group's releases.
 	// In a first night of stale updates it holds none, and the way is merely the reverse of the prior's movement.
-	seenShare := max(1-(staleness-r.Mass)/max(s.ReleasedMass, math.SmallestNonzeroFloat64), 0)
+	seenShare := 1.0
+	if staleness > r.Mass {
+		seenShare = max(1-(staleness-r.Mass)/s.ReleasedMass, 0)
+	}
 	// The velocity also bridges the part of a step that Base lacks, so that a delay does not hold back a steady movement.
 	r.velocityFactor = float32(seenShare * (momentum + (staleness-r.Mass)/(s.Damping+staleness)))
+	// As far as the damping outweighs the staleness, the lead is noise that the deployed model has averaged.
+	r.leadFactor = float32(staleness / (s.Damping + staleness))
 	// The deltas can be too small for their squares to be represented.
 	if deltaScale := s.updateMoments(r); deltaScale > 0 {
 		stepSize := s.selectStepSize(settings, r, deltaScale)
-		priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
-		step := r.computeStep(stepSize, priorPrecision)
+		anchor, priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
+		step := r.computeStep(stepSize, anchor, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass, s.Expansion)
 		tensor.Scale(s.getBackoffFactor(), step)
 		// A lowered row can cancel with the momentum more than before, so the change is measured again.
@@ -103,9 +115,13 @@ func (r *Release) computeVelocity(index int) float32 {
 	return (r.Base[index] - r.Trailing[index]) / trailLength
 }
 
-// computeChange returns the move of one parameter of Served: by gain toward the target, which is Base plus step and the momentum.
+// computeChange returns the move of one parameter of Served: by gain toward the target, which is Base plus step, the momentum and Lead.
 func (r *Release) computeChange(index int, step, priorMovement []float32, gain float32) float32 {
-	return gain*(r.Base[index]-r.Served[index]+step[index]+r.velocityFactor*r.computeVelocity(index)) + priorMovement[index]
+	offset := r.Base[index] - r.Served[index] + step[index] + r.velocityFactor*r.computeVelocity(index)
+	if r.Lead != nil {
+		offset += r.leadFactor * r.Lead[index]
+	}
+	return gain*offset + priorMovement[index]
 }
 
 func (r *Release) moveModel(step, priorMovement []float32, gain float32) {

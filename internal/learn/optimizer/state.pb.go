@@ -34,8 +34,6 @@ type State struct {
 	Backoff uint32 `protobuf:"varint,15,opt,name=backoff,proto3" json:"backoff,omitempty"`
 	// The number of times, from 0 to 2, that trials have doubled the radius of the singular values.
 	Expansion float64 `protobuf:"fixed64,16,opt,name=expansion,proto3" json:"expansion,omitempty"`
-	// The root mean square of the deltas of the last release.
-	DeltaScale float64 `protobuf:"fixed64,8,opt,name=delta_scale,json=deltaScale,proto3" json:"delta_scale,omitempty"`
 	// The mass that the served model counts for against fresh updates.
 	Damping float64 `protobuf:"fixed64,9,opt,name=damping,proto3" json:"damping,omitempty"`
 	// The decaying maximum of the mass that arrives before clients have seen a step.
@@ -116,13 +114,6 @@ func (x *State) GetBackoff() uint32 {
 func (x *State) GetExpansion() float64 {
 	if x != nil {
 		return x.Expansion
-	}
-	return 0
-}
-
-func (x *State) GetDeltaScale() float64 {
-	if x != nil {
-		return x.DeltaScale
 	}
 	return 0
 }
@@ -221,23 +212,21 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xac\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\x91\x03\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
 	"\tstep_size\x18\x06 \x01(\x01R\bstepSize\x12,\n" +
 	"\x12step_size_evidence\x18\a \x01(\x01R\x10stepSizeEvidence\x12\x18\n" +
 	"\abackoff\x18\x0f \x01(\rR\abackoff\x12\x1c\n" +
-	"\texpansion\x18\x10 \x01(\x01R\texpansion\x12\x1f\n" +
-	"\vdelta_scale\x18\b \x01(\x01R\n" +
-	"deltaScale\x12\x18\n" +
+	"\texpansion\x18\x10 \x01(\x01R\texpansion\x12\x18\n" +
 	"\adamping\x18\t \x01(\x01R\adamping\x12\x1d\n" +
 	"\n" +
 	"round_mass\x18\r \x01(\x01R\troundMass\x12\x1f\n" +
 	"\vmoment_mass\x18\n" +
 	" \x01(\x01R\n" +
 	"momentMass\x126\n" +
-	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshotsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"s\n" +
+	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshotsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\b\x10\tJ\x04\b\x0e\x10\x0f\"s\n" +
 	"\bSnapshot\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +

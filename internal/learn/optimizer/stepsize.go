@@ -1,39 +1,37 @@
 package optimizer
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // journal/server-optimizer.md has what each of these gains.
 const (
 	// In each round, the logarithms of the damping and the step size change by adaptationRate times the cosine between a step and the recent movement.
 	adaptationRate = 2
 	// toleratedCosine is the reversal that noise causes at the optimum. Only a stronger one lowers the step size.
-	toleratedCosine = 0.15
+	// A group without trials serves that noise, and tolerates less.
+	toleratedCosine, uncheckedToleratedCosine = 0.15, 0.1
+	// staleCosineMargin is the further cosine that stale updates need to raise the step size without trials, since they reveal an excessive one only late.
+	staleCosineMargin = 0.6
 	// A step size of 1 applies a typical delta at its own length. At the minimum, no row moves further than its mean delta.
 	minStepSize = momentFloor
 	// These are fitted to the best step sizes of three architectures.
 	extrapolationFactor, minConcentration = 8, 2
 	// trustRatio bounds the step size times the scale of the deltas, relative to the scale of the initial parameters.
+	// Beyond it the trust region clips every step, so no reversal would stop the step size from growing.
 	trustRatio = 1.2
 	// maxAdaptation is the factor by which the step size may exceed its estimate. It may always reach this value despite trustRatio, since a model can start at zero.
 	maxAdaptation = 16
-	// maxScaleGrowth is the growth of the deltas between two releases beyond which the step size shrinks in proportion.
-	maxScaleGrowth = 2
 )
 
 // selectStepSize brings the group's step size within its limits, and returns its combination with the task's.
 func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64) float64 {
-	trustedStepSize := max(trustRatio*r.Geometry.GetInitialScale()/deltaScale, settings.InitialStepSize)
 	extrapolation, maxExtrapolation := r.estimateExtrapolation(r.CoefficientSum * deltaScale)
-	taskStepSize := r.TaskStepSize
-	if taskStepSize == 0 {
-		taskStepSize = min(settings.InitialStepSize*extrapolation, trustedStepSize)
-	}
-	if s.StepSize == 0 {
-		s.StepSize, s.DeltaScale = taskStepSize, deltaScale
-	}
-	limit := min(max(trustedStepSize, maxAdaptation), settings.InitialStepSize*maxExtrapolation,
-		max(s.StepSize*maxScaleGrowth*s.DeltaScale/deltaScale, 1))
-	s.StepSize, s.DeltaScale = min(s.StepSize, limit), deltaScale
+	trustedStepSize := max(trustRatio*r.Geometry.GetInitialScale()/deltaScale, settings.InitialStepSize)
+	taskStepSize := cmp.Or(r.TaskStepSize, min(settings.InitialStepSize*extrapolation, trustedStepSize))
+	limit := min(max(trustedStepSize, maxAdaptation), settings.InitialStepSize*maxExtrapolation)
+	s.StepSize = min(cmp.Or(s.StepSize, taskStepSize), limit)
 	return min(s.StepSize*math.Pow(taskStepSize/s.StepSize, 1/(1+s.StepSizeEvidence)), limit)
 }
 
@@ -55,7 +53,12 @@ func (s *State) adaptToCosine(settings Settings, r *Release, cosine, staleness f
 	roundShare := r.Mass / s.RoundMass
 	// A reversal shows an excessive step size as far as stale updates outweigh the damping, and noise otherwise.
 	evidence := roundShare * staleness / (s.Damping + staleness)
-	s.StepSize = max(s.StepSize*math.Exp(adaptationRate*evidence*(cosine+toleratedCosine)), minStepSize)
+	excess := cosine + toleratedCosine
+	if !r.HasTrials {
+		excess = cosine + uncheckedToleratedCosine
+		excess -= min(max(excess, 0), staleCosineMargin*(staleness-r.Mass)/(s.Damping+staleness))
+	}
+	s.StepSize = max(s.StepSize*math.Exp(adaptationRate*evidence*excess), minStepSize)
 	s.StepSizeEvidence += evidence
 	s.Damping = max(min(s.Damping*math.Exp(-adaptationRate*roundShare*cosine), initialDamping+r.Support), settings.MinDamping)
 }

@@ -37,27 +37,19 @@ func TestStepSizeAdaptsToTheClientRate(t *testing.T) {
 	expectWithin(t, "the step size for clients that converge", fast.StepSize, 0, 3)
 }
 
-func TestStepSizeFallsAtOnceWhenTheDeltasGrow(t *testing.T) {
-	g := newTestGroup(1, 0.1, 1e-6, 0.01)
-	g.release.TaskStepSize = 8
-	g.runReleases(3)
-	g.getClientRate = func(int, int) float64 { return 1e-3 }
-	g.runReleases(1)
-	expectWithin(t, "the step size", g.StepSize, 0, 1.5)
-}
-
 func TestGroupWithLittleEvidenceFollowsTheOthersStepSize(t *testing.T) {
 	g := newTestGroup(1, 0, 0.01, 0.01)
 	g.runReleases(1)
 	g.StepSize, g.StepSizeEvidence, g.release.TaskStepSize = 2, 1, 8
-	expectWithin(t, "the step size", g.selectStepSize(testSettings, g.release, g.DeltaScale), 3.99, 4.01)
+	expectWithin(t, "the step size", g.selectStepSize(testSettings, g.release, g.updateMoments(g.release)), 3.99, 4.01)
 }
 
 func TestStaleNightAdaptsAsOneRound(t *testing.T) {
+	hasTrials := true
 	runNight := func(cosine float64) *State {
 		state := &State{StepSize: 10, Damping: initialDamping, RoundMass: 500}
 		for staleness := 5.0; staleness <= 500; staleness += 5 {
-			state.adaptToCosine(testSettings, &Release{Aggregate: &aggregator.Aggregate{Mass: 5}}, cosine, staleness)
+			state.adaptToCosine(testSettings, &Release{Aggregate: &aggregator.Aggregate{Mass: 5}, HasTrials: hasTrials}, cosine, staleness)
 		}
 		return state
 	}
@@ -65,6 +57,9 @@ func TestStaleNightAdaptsAsOneRound(t *testing.T) {
 	expectWithin(t, "the step size after a cosine of 0.3", runNight(0.3).StepSize, 20, 35)
 	expectWithin(t, "the step size after the reversal that noise causes", runNight(-0.1).StepSize, 10, 12)
 	expectWithin(t, "the step size after a cosine of -0.5", runNight(-0.5).StepSize, 3, 6)
+	hasTrials = false
+	expectWithin(t, "the unchecked step size after a cosine of 0.3", runNight(0.3).StepSize, 10, 11)
+	expectWithin(t, "the unchecked step size after a cosine of 0.9", runNight(0.9).StepSize, 20, 40)
 }
 
 func TestDampingAveragesNoiseAndFallsAfterADrift(t *testing.T) {

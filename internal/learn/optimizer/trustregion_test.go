@@ -36,7 +36,8 @@ func TestRadiusFollowsTheDepthAndTheAveragedReleases(t *testing.T) {
 	expectWithin(t, "the factor for 2 matrices", measureFirstStep(2, 0, keepDefaults)/radius, 3, 5)
 	expectWithin(t, "the factor for 3 releases from one base", measureFirstStep(8, 2*testClientCount, keepDefaults)/radius, 1.95, 2.05)
 	expectWithin(t, "the factor for 101 releases from one base", measureFirstStep(8, 100*testClientCount, keepDefaults)/radius, 3.8, 4.05)
-	expectWithin(t, "the factor for one expansion", measureFirstStep(8, 0, func(g *testGroup) { g.Expansion = 1 })/radius, 1.95, 2.05)
+	expectWithin(t, "the factor for one expansion", measureFirstStep(8, 0, func(g *testGroup) { g.Expansion, g.release.HasTrials = 1, true })/radius, 1.95, 2.05)
+	expectWithin(t, "that factor once trials have ceased", measureFirstStep(8, 0, func(g *testGroup) { g.Expansion = 1 })/radius, 1, 1)
 	zeroStep := measureFirstStep(8, 0, func(g *testGroup) {
 		for _, model := range [][]float32{g.release.Served, g.release.Trailing, g.optimum} {
 			clear(model)
@@ -92,7 +93,7 @@ func TestNeitherPreconditionerNorClippingMakesAClientDominant(t *testing.T) {
 	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Served: base, Trailing: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
 	release.limitStep(step, 20, 1, 1, 0)
 	release.restoreDominanceLimit(step, make([]float32, len(step)), 1)
-	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, 0)} {
+	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, release.Prior.Model, 0)} {
 		lastStep := step[len(step)-length:]
 		expectWithin(t, "the last client's share of the "+name+" step", float64(tensor.Dot(lastStep, lastStep)/tensor.Dot(step, step)), 0.2, 0.401)
 	}

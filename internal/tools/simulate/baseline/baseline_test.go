@@ -66,7 +66,7 @@ func measureNegationRegrets(t *testing.T, seed uint64) (unchecked, checked float
 		return simulate.NewReport(w, require.Value(e.replayTrace(t.Context(), "global", backend, excludeFaulty)), nil).MeanLoss
 	}
 	honestLoss := measureLoss(nil, true)
-	return measureLoss(nil, false)-honestLoss, measureLoss(e.Population.Task.SketchDelta, false)-honestLoss
+	return measureLoss(nil, false) - honestLoss, measureLoss(e.Population.Task.SketchDelta, false) - honestLoss
 }
 
 // The ratio of a single workload varies from 0 to a half.
