@@ -21,6 +21,9 @@ import (
 
 const testWindowSeconds = 6 * 3600
 
+// With epsilon 1e6 and privateClientCount updates in a window, each limit on a released model is at least 7 deviations of the noise away.
+const privateClientCount = 16
+
 var isFullPrivacyTest = flag.Bool("privacy.full", false, "run the fault test with 100 rounds")
 
 func encodePrivateTask(parameterCount int, options *api.PrivacyOptions) []byte {
@@ -127,10 +130,14 @@ func TestPrivateRollbackRefundsNoBudgetAndRefusesDiscardedModels(t *testing.T) {
 		c.expectCode(err, api.CodeWindowExhausted)
 		_, err = c.getCoordinator(1).Upload(c.ctx, discarded)
 		c.expectCode(err, api.CodeTicketExpired)
-		c.contributeUpdate(1, 0, 3)
+		for index := range privateClientCount {
+			request := c.prepareUpload(1, 0, 3+index)
+			request.Body = encodeBody(0, 3)
+			c.sendUpload(1, request)
+		}
 		c.closeWindows(1)
 		c.flushEpoch(1)
-		if model := c.readServedModel(1); slices.Max(model[:3]) > 0.1 || model[3] < 1 {
+		if model := c.readServedModel(1); slices.Max(model[:3]) > 0.02 || model[3] < 1 {
 			c.Errorf("the model begins with %v, expected only the update after the rollback", model[:4])
 		}
 	})
@@ -214,7 +221,6 @@ func (c *testCluster) restartLeaderDuringEpoch() {
 
 // In each round every client races three updates, which have the round's marker. Each release must hold that marker alone.
 func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing.T) {
-	const clientCount = 8
 	roundCount := 4
 	if *isFullPrivacyTest {
 		roundCount = 100
@@ -223,7 +229,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 		var group, receiptCount, sequence atomic.Uint64
 		raceUploads := func(marker int) {
 			var uploads sync.WaitGroup
-			for index := range clientCount {
+			for index := range privateClientCount {
 				request := c.prepareUpload(1, 0, index)
 				for id := range c.nodes {
 					request := request
@@ -245,7 +251,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 		expectRelease := func(observer *sumObserver, marker int) {
 			c.Helper()
 			for index, value := range observer.recoverSum(c.readServedModel(group.Load())) {
-				if index == marker && (value < 0.9 || value > 1) || index != marker && math.Abs(float64(value)) > 0.05 {
+				if index == marker && (value < 0.9 || value > 1) || index != marker && math.Abs(float64(value)) > 0.025 {
 					c.Fatalf("the released mean has %v at index %d, expected only marker %d", value, index, marker)
 				}
 			}
@@ -270,7 +276,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 				c.flushEpoch(1)
 				expectRelease(observer, -1)
 			}
-			if status, expected := c.getCoordinator(1).GetStatus(), uint64(clientCount*(round+1)); receiptCount.Load() != expected || status.AppliedUpdateCount != expected {
+			if status, expected := c.getCoordinator(1).GetStatus(), uint64(privateClientCount*(round+1)); receiptCount.Load() != expected || status.AppliedUpdateCount != expected {
 				c.Fatalf("%d updates were acknowledged and %d applied, expected %d", receiptCount.Load(), status.AppliedUpdateCount, expected)
 			}
 		}
