@@ -207,7 +207,8 @@ func (p *privateTask) killLeaderDuring(t *testing.T, call func()) {
 // auditFaults gives each client one parameter in each window. A round has a split, a merge, two leader kills and a restore of a backup with unreleased sums.
 func auditFaults(t *testing.T, cluster processCluster) error {
 	const clientCount = 8
-	parameterCount := clientCount * *privacyRoundCount
+	// A release bounds the norm of its noise. Many parameters share that norm, so the noise of the empty window after a restore cannot resemble a mark.
+	parameterCount := max(clientCount**privacyRoundCount, 16_384)
 	p := cluster.createPrivateTask(t, parameterCount, api.PrivacyOptions{ClipNorm: 1, Epsilon: negligibleNoise.Epsilon})
 	clients, receiptCount := p.newClients("client", clientCount, p.credentials.IssueClientToken), 0
 	uploadMarks := func(round int) int {
