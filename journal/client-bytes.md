@@ -80,3 +80,8 @@ A transformer's scales vary more: unrounded, its reference took 5.7 bytes a para
 - Rounding the parameters would save over 2 MB more, but change the operator's model. Rounding only on the wire would give old and new clients different signatures.
 - Clients store the expanded form, so their later starts and stored files are as before.
 - The highest compression level saves 125 KB, for a second on each node at the first request.
+
+## Method
+
+The clients train a tied LSTM on Norwegian dialects, and an epoch lasts a minute. A fifth of them return every 14 minutes, and the others every 133.
+A ninth of them are measured, through a relay that counts their bytes. Those keep only their state file between rounds.
