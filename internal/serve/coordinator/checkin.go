@@ -64,6 +64,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if reply.ModelGroup = deployment.Base.Group; err != nil || len(request.Body) == 0 {
 		return reply, err
 	}
+	c.deployments.WithLabelValues(formatSource(deployment)).Inc()
 	base := deployment.Base
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
 	if request.IsEvaluator && state.Privacy == nil && state.View.IsFormatActive(ledger.Format3) {
@@ -91,6 +92,16 @@ func selectDeployment(state *catalog.State, client *ledgerpb.Client, body []byte
 	}
 	defer bufferpool.PutFloats(signature)
 	return state.Router.SelectModel(assignClient(state, client, signature).Group, signature), nil
+}
+
+func formatSource(deployment engine.Deployment) string {
+	switch deployment.Base.Group {
+	case deployment.Group:
+		return "own"
+	case 0:
+		return "initial"
+	}
+	return "substitute"
 }
 
 // computeCost returns the value of api.HeaderCost. Every upload waits for the slowest storage nodes, so a client

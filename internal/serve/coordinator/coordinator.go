@@ -67,6 +67,7 @@ type Coordinator struct {
 	acceptQueue    chan *pendingAccept
 	queue          *requestQueue
 	quotaRefusals  prometheus.Counter
+	deployments    *prometheus.CounterVec
 	checkInLimiter atomic.Pointer[rate.Limiter]
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
 	requestsInFlight, requestLoad atomic.Int64
@@ -86,6 +87,9 @@ func New(options Options) *Coordinator {
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused because the task exceeded its quota.",
 	})
+	coordinator.deployments = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
+	}, []string{"source"})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator
 }

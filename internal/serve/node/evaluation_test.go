@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -153,6 +156,9 @@ func TestUncoveredClientGetsTheInitialModelUntilItReportsAGain(t *testing.T) {
 			c.applyOperation(api.Operation{Type: api.EventRetire, Group: reply.Group, Successor: group})
 		}
 		c.stopNodes()
+		options, registry := c.options[2], prometheus.NewRegistry()
+		options.Registerer = registry
+		c.options[2] = options
 		c.startNodes()
 		if reply := checkIn(false); reply.ModelGroup != 0 || slices.Max(c.decodeModel(reply.Model, nil)) != 0 {
 			t.Fatalf("the client got the model of group %d, expected the initial one", reply.ModelGroup)
@@ -164,6 +170,17 @@ func TestUncoveredClientGetsTheInitialModelUntilItReportsAGain(t *testing.T) {
 		c.flushEpoch(1)
 		if reply := checkIn(false); reply.ModelGroup != group || !slices.Equal(c.decodeModel(reply.Model, nil), c.readServedModel(group)) {
 			t.Errorf("the client got the model of group %d, expected that of group %d", reply.ModelGroup, group)
+		}
+		counts := map[string]float64{}
+		for _, family := range require.Value(registry.Gather()) {
+			for _, metric := range family.Metric {
+				if family.GetName() == "acfl_deployments_total" {
+					counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
+				}
+			}
+		}
+		if expected := map[string]float64{"initial": 2, "own": 1}; !maps.Equal(counts, expected) {
+			t.Errorf("acfl_deployments_total is %v, expected %v", counts, expected)
 		}
 	})
 }
