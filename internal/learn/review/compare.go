@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
@@ -39,6 +40,28 @@ func (r *round) listNeighbors(centroid []float32, isEligible func(*grouping.Seed
 		}
 	}
 	return neighbors
+}
+
+// findOverlappedGroup returns the well-sampled group other than parent of whose clients child would win the largest share, or nil if it would win
+// hardly any. That need not be a near group: the tail of an elongated community is nearer to other centroids than to its own.
+func (r *round) findOverlappedGroup(child *grouping.Estimate, parent *grouping.Seed) (overlapped *grouping.Seed) {
+	largestCount := 0
+	for _, group := range r.pool.ListGroups() {
+		members, wonCount := r.getSample(group.ID).members, 0
+		if group == parent || r.isRemoved[group.ID] || len(members) < quickTestClients {
+			continue
+		}
+		for _, m := range getLatest(members, quickTestClients) {
+			m.decodeSignature(r.buffer)
+			if float64(tensor.SquaredDistance(r.buffer, child.Centroid)-tensor.SquaredDistance(r.buffer, group.GetCentroid())) < child.Noise {
+				wonCount++
+			}
+		}
+		if r.work += float64(quickTestClients * r.signatureSize); wonCount > max(largestCount, 1) {
+			overlapped, largestCount = group, wonCount
+		}
+	}
+	return overlapped
 }
 
 // listLargerNeighbors orders groups by sample size, so that a test never fails for lack of the larger

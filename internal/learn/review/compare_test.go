@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -131,6 +133,20 @@ func TestMisassignedClientsGetNoGroup(t *testing.T) {
 	community := g.drawCommunity(120, 0.5)
 	r := newTestRound(t, slices.Concat(community[:20], g.drawCommunity(200, 0.5)), community[20:])
 	r.proposeSplit(r.pool.GetSeed(1), r.searchSample(r.getSample(1), maxCohortClients)[0], 0.1)
+	requireIntents(t, r)
+}
+
+func TestTailOfADistantGroupGetsNoGroup(t *testing.T) {
+	g := newGenerator()
+	axis := g.drawVector(1)
+	elongated := g.drawSamples(140, nil)
+	for index, sample := range elongated {
+		tensor.Axpy(float32(3+1.5*distuv.UnitNormal.Quantile((float64(index)+0.5)/140)), axis, sample.Signature)
+	}
+	parent := slices.Concat(elongated[:12], g.drawCommunity(200, 1))
+	r := newTestRound(t, parent, g.shuffleSamples(elongated[12:]), g.drawCommunity(300, 1), g.drawCommunity(100, 1))
+	members := r.getSample(1).members
+	r.proposeSplit(r.pool.GetSeed(1), r.measurePair(members[:12], members[12:], false, getSplitRequirement(r.config)), 0.1)
 	requireIntents(t, r)
 }
 

@@ -72,7 +72,6 @@ func TestReviewRecordsSupportsForEviction(t *testing.T) {
 	}
 }
 
-// A parent whose centroid moved to its outliers would no longer be the nearest neighbor of its other dialects, which would lose their boundaries.
 func TestOutliersDoNotMoveTheCentroidOfASplitParent(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, slices.Concat(g.drawCommunity(300, 1), g.drawSamples(maxCohortClients/latestDivisor, nil), g.drawCommunity(20, 1)))

@@ -68,7 +68,10 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
 		return other == parent || len(r.getSample(other.ID).members) >= min(found.ClientCount, quickTestClients)
 	})
-	neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent })
+	overlapped := r.findOverlappedGroup(intent.ChildEstimate, parent)
+	if neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent || other == overlapped }); overlapped != nil {
+		neighbors = slices.Insert(neighbors, 0, overlapped)
+	}
 	required := getMergeRequirement(r.config)
 	required.errorCount = plausibleErrors
 	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], required)
