@@ -134,10 +134,11 @@ func (p *Plan) planPull(seed *seedPlan) {
 	state.CentroidMass, state.CentroidNoise = min(mass, p.config.CentroidMemory), noise
 }
 
-// planPush moves the centroid away from the signatures for which it was the runner-up.
+// planPush moves the centroid away from the signatures for which it was the runner-up, which drives out a redundant seed.
+// It omits a group that the reviewer has confirmed: a dialect is the runner-up for all its parent's clients, whose push would outweigh its pull.
 func (p *Plan) planPush(seed *seedPlan) {
 	state := seed.next.state
-	if p.config.RivalPush == 0 || state.CentroidMass == 0 {
+	if p.config.RivalPush == 0 || state.CentroidMass == 0 || state.ConfirmedClients > 0 {
 		return
 	}
 	mass := state.CentroidMass

@@ -73,6 +73,15 @@ func TestWinnerIsPulledAndRivalIsPushed(t *testing.T) {
 	}
 }
 
+func TestConfirmedGroupIsNotPushed(t *testing.T) {
+	pool := newTestPool([]float32{0}, []float32{3})
+	pool.GetSeed(2).state.ConfirmedClients = 8
+	updates := newFreshUpdates(pool, 1)
+	updates[0].Outcome = pool.Compete([]float32{1})
+	next, _ := advancePool(pool, updates, [][]float32{{1}}, 0)
+	checkClose(t, "the rival's centroid", next.GetSeed(2).Centroid[0], 3)
+}
+
 func TestSummaryReportsFadedSupportAndLosses(t *testing.T) {
 	pool := newTestPool([]float32{0})
 	if summary := pool.GetSeed(1).Summarize(0); summary.ServedLoss != nil || summary.WorseThanLocalShare != nil {
