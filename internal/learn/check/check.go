@@ -106,7 +106,7 @@ func hasVote(votes []*Vote, client uint64) bool {
 }
 
 func newVote(report Report, losses []float32) *Vote {
-	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(report.ServedLoss), RequestedAt: report.TaskTime, Uncovered: report.Route.Position == Uncovered}
+	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(report.ServedLoss), RequestedAt: report.TaskTime, Uncovered: report.Route.Position == Uncovered, Foreign: report.Route.IsForeign}
 	for _, loss := range losses {
 		vote.Differences = append(vote.Differences, clampLoss(loss)-vote.ServedLoss)
 	}

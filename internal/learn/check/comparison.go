@@ -62,7 +62,7 @@ func (s *State) DecideComparison(population Population, now float64) *Comparison
 	// Losses have the precision of float32, so a smaller difference between two means is a rounding error.
 	if index := poll.findWinner(); index >= 0 && float32(poll.estimates[index].Mean) < float32(comparison.ServedChange) {
 		// Uncovered clients already get another model, and must not take the served one from those that it suits.
-		if covered := slices.DeleteFunc(slices.Clone(poll.votes), (*Vote).GetUncovered); 2*len(covered) > len(poll.votes) {
+		if covered := slices.DeleteFunc(slices.Clone(poll.votes), func(vote *Vote) bool { return vote.Uncovered || vote.Foreign }); 2*len(covered) > len(poll.votes) {
 			result.Winner = new(Alternative(index))
 		}
 	} else if len(poll.votes) < requiredCount && !poll.isExhausted {

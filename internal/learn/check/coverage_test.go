@@ -123,3 +123,19 @@ func TestUncoveredClientsCannotReplaceTheServedModel(t *testing.T) {
 		}
 	}
 }
+
+func TestForeignMajorityDecidesOnlyAfterADay(t *testing.T) {
+	state := &State{}
+	runTrial(state, func(client int) Report { return newReport(client, -0.1, -0.2, -0.3) })
+	state.Trial = newTrialState().Trial
+	for _, now := range []float64{3600, reporterMemorySeconds + 1} {
+		for client := range maxClientCount {
+			report := newReport(client, -0.1, -0.2, -0.3)
+			report.Route.IsForeign = client%4 != 0
+			state.AddReport(report, 0, 0)
+		}
+		if result := state.DecideTrial(Population{}, 8, now); (result != nil) != (now > reporterMemorySeconds) {
+			t.Errorf("the result after %v s is %v", now, result)
+		}
+	}
+}

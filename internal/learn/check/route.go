@@ -38,6 +38,8 @@ type Route struct {
 	// Similarity is that of the client to the served model of its group.
 	Similarity float32
 	Position   Position
+	// IsForeign is set if the client is nearer to the origin than to the group's current centroid, which the next release will cover.
+	IsForeign bool
 }
 
 // ListSources returns the sources that a sampled client evaluates, apart from the deployed one.

@@ -116,7 +116,9 @@ type State struct {
 	Unproven       bool             `protobuf:"varint,33,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	RetainedModels []*RetainedModel `protobuf:"bytes,34,rep,name=retained_models,json=retainedModels,proto3" json:"retained_models,omitempty"`
 	// Set while the served model has not shown a gain over those of larger groups that cover the same clients.
-	Trailing      bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
+	Trailing bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
+	// The last time at which at most half of a trial's voters were foreign.
+	RepresentedAt *float64 `protobuf:"fixed64,36,opt,name=represented_at,json=representedAt,proto3,oneof" json:"represented_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *State) GetTrailing() bool {
 		return x.Trailing
 	}
 	return false
+}
+
+func (x *State) GetRepresentedAt() float64 {
+	if x != nil && x.RepresentedAt != nil {
+		return *x.RepresentedAt
+	}
+	return 0
 }
 
 // Gain is one client's loss under another model, minus its loss under the served model.
@@ -792,7 +801,9 @@ type Vote struct {
 	// The time of the client's check-in.
 	RequestedAt float64 `protobuf:"fixed64,4,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
 	// Set if the served model did not cover the client.
-	Uncovered     bool `protobuf:"varint,5,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
+	Uncovered bool `protobuf:"varint,5,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
+	// Route.IsForeign.
+	Foreign       bool `protobuf:"varint,6,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +869,13 @@ func (x *Vote) GetRequestedAt() float64 {
 func (x *Vote) GetUncovered() bool {
 	if x != nil {
 		return x.Uncovered
+	}
+	return false
+}
+
+func (x *Vote) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
 	}
 	return false
 }
@@ -973,7 +991,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x96\t\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xd5\t\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1006,9 +1024,11 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x15squared_centroid_norm\x18  \x01(\x01R\x13squaredCentroidNorm\x12\x1a\n" +
 	"\bunproven\x18! \x01(\bR\bunproven\x12B\n" +
 	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
-	"\btrailing\x18# \x01(\bR\btrailingB\x0e\n" +
+	"\btrailing\x18# \x01(\bR\btrailing\x12*\n" +
+	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01B\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_since\"\xc5\x01\n" +
+	"\x11_unreported_sinceB\x11\n" +
+	"\x0f_represented_at\"\xc5\x01\n" +
 	"\x04Gain\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
@@ -1051,14 +1071,15 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12#\n" +
 	"\rserved_change\x18\b \x01(\x01R\fservedChange\x12!\n" +
-	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\xa2\x01\n" +
+	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\xbc\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +
 	"servedLoss\x12 \n" +
 	"\vdifferences\x18\x03 \x03(\x02R\vdifferences\x12!\n" +
 	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\x12\x1c\n" +
-	"\tuncovered\x18\x05 \x01(\bR\tuncovered\"\xec\x02\n" +
+	"\tuncovered\x18\x05 \x01(\bR\tuncovered\x12\x18\n" +
+	"\aforeign\x18\x06 \x01(\bR\aforeign\"\xec\x02\n" +
 	"\x06Result\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.acfl.check.Result.VerdictR\averdict\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1a\n" +

@@ -24,6 +24,12 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	if poll == nil {
 		return nil
 	}
+	if !s.checkVoters(poll.votes, now) {
+		if len(poll.votes) >= comparisonClientCount {
+			s.Trial.Votes = nil
+		}
+		return nil
+	}
 	result := poll.judgePoints()
 	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes) < maxClientCount && !poll.isExhausted {
 		return nil
@@ -43,6 +49,16 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 		s.HeldCount++
 	}
 	return result
+}
+
+// checkVoters reports whether votes may decide a trial. While a group's own clients sleep, a community without a group can cast
+// all votes, and would release its model to them. So a foreign majority decides only once they have been absent for a day.
+func (s *State) checkVoters(votes []*Vote, now float64) bool {
+	if 2*len(slices.DeleteFunc(slices.Clone(votes), (*Vote).GetForeign)) >= len(votes) {
+		s.RepresentedAt = &now
+		return true
+	}
+	return s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
 }
 
 // judgePoints passes the winner among Fractions. Without one, the candidate is worse if that is significant and no point can still pass.

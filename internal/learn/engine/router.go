@@ -107,6 +107,9 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	if own != nil {
 		similarity := own.measureSimilarity(signature)
 		route.Similarity, ownScore = float32(similarity), own.computeScore(signature, check.DefaultThreshold)
+		if seed := r.state.Pool.GetSeed(id); !seed.GetState().Composite {
+			route.IsForeign = 2*tensor.Dot(signature, seed.GetCentroid()) < tensor.Dot(seed.GetCentroid(), seed.GetCentroid())-float32(seed.GetState().CentroidNoise)
+		}
 		switch {
 		case similarity < own.threshold:
 			route.Position, route.Deployed, ownScore = check.Uncovered, check.InitialSource, 0

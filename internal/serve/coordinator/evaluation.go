@@ -66,7 +66,8 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 	record := &ledgerpb.Report{
 		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Comparison: evaluation.Comparison, Neighbor: evaluation.Neighbor,
 		TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
-		DeployedSource: uint32(evaluation.Route.Deployed), Substitute: evaluation.Route.Substitute, Similarity: evaluation.Route.Similarity, Position: uint32(evaluation.Route.Position),
+		DeployedSource: uint32(evaluation.Route.Deployed), Substitute: evaluation.Route.Substitute, Similarity: evaluation.Route.Similarity,
+		Position: uint32(evaluation.Route.Position), Foreign: evaluation.Route.IsForeign,
 	}
 	for _, loss := range report.Losses {
 		record.Losses = append(record.Losses, convertLoss(loss))

@@ -3,7 +3,7 @@
 // A ticket is the unpadded base64url form of these little-endian fields:
 //
 //	upload      kind (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
-//	evaluation  kind (1) | group (8) | trial (8) | comparison (8) | neighbor (8) | task time (8) | route (14) | issue time (8) | tag (16)
+//	evaluation  kind (1) | group (8) | trial (8) | comparison (8) | neighbor (8) | task time (8) | route (15) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
 package ticket

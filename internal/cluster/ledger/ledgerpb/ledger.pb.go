@@ -1163,6 +1163,7 @@ type Report struct {
 	Substitute     uint64                 `protobuf:"varint,10,opt,name=substitute,proto3" json:"substitute,omitempty"`
 	Similarity     float32                `protobuf:"fixed32,11,opt,name=similarity,proto3" json:"similarity,omitempty"`
 	Position       uint32                 `protobuf:"varint,12,opt,name=position,proto3" json:"position,omitempty"`
+	Foreign        bool                   `protobuf:"varint,13,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1279,6 +1280,13 @@ func (x *Report) GetPosition() uint32 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Report) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 // Seal fixes the set of updates and reports in the open epoch.
@@ -3013,7 +3021,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xe3\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xfd\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -3034,7 +3042,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"similarity\x18\v \x01(\x02R\n" +
 	"similarity\x12\x1a\n" +
-	"\bposition\x18\f \x01(\rR\bposition\"O\n" +
+	"\bposition\x18\f \x01(\rR\bposition\x12\x18\n" +
+	"\aforeign\x18\r \x01(\bR\aforeign\"O\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +
