@@ -139,3 +139,14 @@ func TestForeignMajorityDecidesOnlyAfterADay(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedModelIsSupersededAmongManyNeighbors(t *testing.T) {
+	state, retained := &State{}, &RetainedModel{Group: 1}
+	state.AddRetainedModel(retained)
+	for client := range uint64(300) {
+		state.AddReport(Report{Request: Request{Route: Route{Substitute: 1 + client%30}}, Client: client, ServedLoss: 4, Losses: []float32{5}}, 0, 0)
+	}
+	if !state.IsSuperseded(retained) || len(state.SubstituteGains) > 2*maxGainCount {
+		t.Errorf("that the model is superseded is %t, with %d gains", state.IsSuperseded(retained), len(state.SubstituteGains))
+	}
+}

@@ -29,12 +29,12 @@ func (s *State) recordGains(report Report, releasedMass float64) Report {
 			value = losses[SubstituteSource] - losses[InitialSource]
 		}
 		s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return report.TaskTime-float64(gain.RequestedAt) > gainMemorySeconds })
-		s.SubstituteGains = addGain(s.SubstituteGains, &Gain{
+		s.SubstituteGains = s.addGain(s.SubstituteGains, &Gain{
 			Client: report.Client, Value: value, Substitute: route.Substitute, RequestedAt: float32(report.TaskTime), Outlier: route.Position.isOutlier(),
 		})
 	}
 	if value := losses[InitialSource] - losses[OwnSource]; route.Position != Typical {
-		s.InitialGains = addGain(s.InitialGains, &Gain{Client: report.Client, Value: value, Similarity: route.Similarity, Mass: float32(releasedMass)})
+		s.InitialGains = s.addGain(s.InitialGains, &Gain{Client: report.Client, Value: value, Similarity: route.Similarity, Mass: float32(releasedMass)})
 	}
 	report.ServedLoss, report.Losses = losses[OwnSource], report.Losses[:offset]
 	return report
@@ -61,14 +61,20 @@ func (g *Gain) getStratum() stratum {
 }
 
 // addGain replaces the client's earlier gain. It evicts the oldest gain of the largest stratum, so a majority cannot displace the evidence of a minority.
-func addGain(gains []*Gain, added *Gain) []*Gain {
+// The gains against a retained model have their own limit, since many neighbors would leave too few of them ever to drop it.
+func (s *State) addGain(gains []*Gain, added *Gain) []*Gain {
 	gains = append(removeGain(gains, added.Client), added)
-	counts, maxCount := map[stratum]int{}, 0
-	for _, gain := range gains {
-		counts[gain.getStratum()]++
-		maxCount = max(maxCount, counts[gain.getStratum()])
+	isRetained := func(gain *Gain) bool {
+		return slices.ContainsFunc(s.RetainedModels, func(retained *RetainedModel) bool { return retained.Group == gain.Substitute })
 	}
-	if len(gains) <= maxGainCount && maxCount <= maxStratumGainCount {
+	counts, maxCount, totalCount := map[stratum]int{}, 0, 0
+	for _, gain := range gains {
+		if isRetained(gain) == isRetained(added) {
+			counts[gain.getStratum()]++
+			maxCount, totalCount = max(maxCount, counts[gain.getStratum()]), totalCount+1
+		}
+	}
+	if totalCount <= maxGainCount && maxCount <= maxStratumGainCount {
 		return gains
 	}
 	index := slices.IndexFunc(gains, func(gain *Gain) bool { return counts[gain.getStratum()] == maxCount })

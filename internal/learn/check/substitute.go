@@ -45,7 +45,12 @@ func (s *State) ReviewTrailing(isLarger func(group uint64) bool, population Popu
 // AddRetainedModel drops the gains against that model, which were measured without its own clients.
 func (s *State) AddRetainedModel(retained *RetainedModel) {
 	s.RetainedModels = append(s.RetainedModels, retained)
-	s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return gain.Substitute == retained.Group })
+	s.RemoveSubstituteGains(retained.Group)
+}
+
+// RemoveSubstituteGains drops the gains against the model of the group substitute.
+func (s *State) RemoveSubstituteGains(substitute uint64) {
+	s.SubstituteGains = slices.DeleteFunc(s.SubstituteGains, func(gain *Gain) bool { return gain.Substitute == substitute })
 }
 
 // IsSuperseded reports whether the clients of a retained model have found the served model at least as good.

@@ -151,6 +151,7 @@ func (g *Group) dropRetainedModels(isDropped func(*check.RetainedModel) bool) {
 		modelName, coverageName := formatRetainedNames(retained.Group)
 		delete(g.Vectors, modelName)
 		delete(g.Vectors, coverageName)
+		g.Check.RemoveSubstituteGains(retained.Group)
 		return true
 	})
 }
