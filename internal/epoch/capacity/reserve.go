@@ -86,6 +86,9 @@ func (r *Reserve) GetPublicationBytes() int64 {
 	})
 }
 
+// IsSuspended reports whether the task has nothing to publish, and its reserve does not fit beside those of the older tasks.
+func (r *Reserve) IsSuspended() bool { return r.isSuspended.Load() }
+
 // isActive reports whether the task has a model and is not suspended.
 func (r *Reserve) isActive() bool { return r.blobBytes.Load() > 0 && !r.isSuspended.Load() }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
@@ -225,12 +226,42 @@ func TestLedgerFitsInItsReserve(t *testing.T) {
 	})
 }
 
+func (c *smallDiskCluster) createLargeTask() {
+	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, 100_000)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	_, _, err := c.nodes[1].CreateTask(c.ctx, "large", require.Value(client.EncodeTask(spec)))
+	require.NoError(c, err)
+}
+
+func TestWipedNodeVotesAlthoughOneTaskLacksItsReserve(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, wiped, other := c.listNodes()
+		publicationBytes := c.getCoordinator(wiped).Capacity.Reserve.GetPublicationBytes()
+		c.createLargeTask()
+		for id := range c.nodes {
+			c.setFreeBytes(id, publicationBytes+8<<20)
+		}
+		c.stopNode(wiped)
+		options := c.options[wiped]
+		require.NoError(c, options.FS.RemoveAll(options.DataDirectory))
+		options.Registerer = nil
+		c.options[wiped] = options
+		// A node computes its reserves once a second, so the repair must last longer.
+		c.areBlobsFailing[wiped].Store(true)
+		c.startNode(wiped)
+		time.Sleep(5 * time.Second)
+		c.areBlobsFailing[wiped].Store(false)
+		require.WaitUntil(c, time.Minute, "the node votes again", func() bool { return c.getCoordinator(wiped).CheckReady() == nil })
+		require.ErrorIs(c, c.nodes[wiped].findLocalTask("large").coordinator.Payloads.CheckWritable(), segment.ErrNoSpace)
+
+		c.stopNode(other)
+		c.expectMarkers(leader, c.contributeUpdate(wiped, 0, 0).Group, 0)
+	})
+}
+
 func TestStatusNamesOtherTaskThatLacksDiskSpace(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
-		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, 100_000)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
-		_, _, err := c.nodes[1].CreateTask(c.ctx, "large", require.Value(client.EncodeTask(spec)))
-		require.NoError(c, err)
+		c.createLargeTask()
 		c.setFreeBytes(1, publicationBytes+1<<20)
 		if alarms := c.getCoordinator(1).GetStatus().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], `task "large": disk is nearly full`) {
 			c.Errorf("the default task's status has the alarms %q", alarms)

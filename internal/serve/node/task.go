@@ -65,12 +65,18 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 		return nil, fmt.Errorf("open the payload store: %w", err)
 	}
 	t.closers = append(t.closers, payloads.Close)
+	isServing := func() bool { return n.ledger.Replica.GetHealth().State == consensus.StateServing }
 	blobs, err := blob.Open(blob.Options{
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
 		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
-		CheckRepairSpace: payloads.CheckWritable,
-		IsServing:        func() bool { return n.ledger.Replica.GetHealth().State == consensus.StateServing },
-		Transport:        peers, Logger: o.Logger, Registerer: o.Registerer,
+		// A suspended task lacks that space anyway, and must not keep a recovering node from voting for the other tasks.
+		CheckRepairSpace: func() error {
+			if reserve.IsSuspended() && !isServing() {
+				return nil
+			}
+			return payloads.CheckWritable()
+		},
+		IsServing: isServing, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the blob store: %w", err)
