@@ -73,6 +73,9 @@ func TestTicketNamesTheModelThatARoutedClientTrainsFrom(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
 	c.ClientCount, c.Groups[1].Check.UpdatesPerSecond = 1e6, 1000
 	router := require.Value(c.NewRouter(t.Context()))
+	if base := router.SelectModel(1, []float32{-10, 0}).Base; base.Group != 0 || base.Mass != initialModelMass {
+		t.Errorf("the base of an uncovered client is %+v, expected the initial model", base)
+	}
 	deployment := router.SelectModel(1, c.communities[1].signature)
 	assignment := router.AssignApplicant(deployment, check.Applicant{HasReported: true})
 	if model, _ := assignment.TrainingModel.(Values); assignment.Request != nil || assignment.Base.Group != 1 || !slices.Equal(model, c.readVector(1, ServedModel)) {
