@@ -47,8 +47,14 @@ Figures are single runs on Help, Norwegian, Swiss German and the recorded worklo
 Retained models were not measured apart. Without them, `TestFoldChangesNoModelUntilTheSuccessorIsBetter` fails.
 They and the substitutes replace the warm start and the adoption of a folded model, which served models without a check.
 
-Two faults showed late. A spare can win all clients of a group, whose centroid then stays random and covered nobody.
-And during a foreign community's night, its clients voted in a comparison to return the Swedish group to the initial model, which cost Swedish 0.84.
+## Faults that showed late
+
+| Fault | Fix |
+|---|---|
+| A spare won all clients of a group, whose centroid stayed random and covered nobody | No coverage without centroid mass |
+| In its night, a foreign community returned the Swedish group to the initial model: 0.84 | Uncovered clients cannot decide a comparison |
+| Languages without a group passed the trials of the sleeping English one: 0.54 above the base | A foreign majority decides no trial: 0.03 |
+| With 20 neighbors each stratum kept two gains, so a retained model was never dropped: 0.08 for the largest community of `dialects-hard` | A separate limit for those gains |
 
 ## Cost
 
@@ -62,5 +68,6 @@ A Python round with a 1.4M-parameter LSTM, 1,280 training and 320 held-out token
 - A minority that is too close to its group's majority for any threshold, such as Galician beside Portuguese, loses 0.1 as the model adapts.
 - A client near a threshold gets all or none of a model's gain. One of 8 such clients moves its community's figure by up to 0.4.
 - With 40 tokens a client, few clients report. One community then ends 0.01 higher than before.
+- Before its first report, a community can lie within the coverage of a related one: up to 0.13 above the base.
 - A fleet without reports has no routing. A wrong threshold would cost whole nats there, and nothing would correct it.
 - The libraries do not compare a new model with the one that they deployed before.
