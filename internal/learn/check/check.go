@@ -158,7 +158,7 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 // NewChild returns the check of a group that is split off with the same models. The reports so far describe other clients.
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
-	child.Lag, child.LaggingSnapshots = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots)
+	child.Lag, child.LaggingSnapshots, child.RepresentedAt = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots), nil
 	child.SquaredCentroidNorm, child.Unproven, child.InitialGains = s.SquaredCentroidNorm, s.Unproven, proto.CloneOf(s).InitialGains
 	return child
 }
@@ -168,6 +168,6 @@ func (s *State) Restart(version uint64) *State {
 	return &State{
 		CandidateVersion: version, Paused: s.Paused, UpdatesPerSecond: s.UpdatesPerSecond, PeakTaskUpdatesPerSecond: s.PeakTaskUpdatesPerSecond,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
-		UnreportedSince: s.UnreportedSince,
+		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt,
 	}
 }

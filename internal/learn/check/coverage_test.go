@@ -112,14 +112,14 @@ func TestReleaseWithdrawsTheModelFromAMinorityThatItHarms(t *testing.T) {
 	}
 }
 
-func TestUncoveredClientsCannotReplaceTheServedModel(t *testing.T) {
-	for _, position := range []Position{Atypical, Uncovered} {
+func TestUncoveredOrForeignClientsCannotReplaceTheServedModel(t *testing.T) {
+	for route, isReplaced := range map[Route]bool{{Position: Atypical}: true, {Position: Uncovered}: false, {Position: Atypical, IsForeign: true}: false} {
 		state := &State{Comparison: &Comparison{Version: 7}}
 		for client := range maxClientCount {
-			state.AddReport(Report{Request: Request{Comparison: 7, Route: Route{Position: position}}, Client: uint64(client), ServedLoss: 4, Losses: []float32{3, 3}}, 0, 0)
+			state.AddReport(Report{Request: Request{Comparison: 7, Route: route}, Client: uint64(client), ServedLoss: 4, Losses: []float32{3, 3}}, 0, 0)
 		}
-		if result := state.DecideComparison(Population{}, 0); (result.Winner != nil) != (position == Atypical) {
-			t.Errorf("position %d: the winner is %v", position, result.Winner)
+		if result := state.DecideComparison(Population{}, 0); (result.Winner != nil) != isReplaced {
+			t.Errorf("route %+v: the winner is %v", route, result.Winner)
 		}
 	}
 }

@@ -169,6 +169,9 @@ func TestFoldChangesNoModelUntilTheSuccessorIsBetter(t *testing.T) {
 		if name, _ := formatRetainedNames(2); c.Groups[1].Vectors[name] != nil {
 			t.Errorf("%s: the successor still stores the folded model", eventType)
 		}
+		if gains := c.Groups[1].Check.SubstituteGains; len(gains) > 0 {
+			t.Errorf("%s: the successor still stores %d gains against the folded model", eventType, len(gains))
+		}
 	}
 }
 
