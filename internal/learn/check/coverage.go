@@ -52,6 +52,10 @@ func (s *State) MoveCoverage() {
 	for _, gain := range s.InitialGains {
 		gain.Similarity = 1
 	}
+	// The former outliers are now the typical clients, and keep their substitute until the model matches it.
+	for _, gain := range s.SubstituteGains {
+		s.Trailing, gain.Outlier = s.Trailing || gain.Outlier, false
+	}
 }
 
 // ReviewCoverage clears Unproven if the latest gains allow it, and drops the gains of models with under half of releasedMass.

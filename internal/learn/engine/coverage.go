@@ -64,13 +64,26 @@ func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Gr
 	}
 	state.ReviewCoverage(seed.GetReleasedMass())
 	state.ReviewTrailing(func(id uint64) bool {
-		other := pool.GetSeed(id)
-		return other != nil && other.GetState().Support > seed.GetState().Support
+		if other := pool.GetSeed(id); other != nil {
+			return other.GetState().Support > seed.GetState().Support
+		}
+		holder := e.previous.findHolder(id)
+		return holder != 0 && holder != seed.ID
 	}, population)
 	group.dropRetainedModels(func(retained *check.RetainedModel) bool {
 		return state.IsSuperseded(retained) || e.taskTime-retained.FoldedAt > pool.GetConfig().RetireAfterSeconds
 	})
 	return nil
+}
+
+// findHolder returns the group that retains the model of the folded group id, or 0.
+func (s *State) findHolder(id uint64) uint64 {
+	for holder, group := range s.Groups {
+		if slices.ContainsFunc(group.Check.RetainedModels, func(retained *check.RetainedModel) bool { return retained.Group == id }) {
+			return holder
+		}
+	}
+	return 0
 }
 
 // addCoverages gives the models that an operation has released their coverage. formerGroups holds those whose clients the operation has kept.
@@ -103,6 +116,11 @@ func (g *Group) addCoverage(ctx context.Context, layout Layout, seed *grouping.S
 		return reader.err
 	}
 	if former != nil && former.measureSimilarity(centroid) < check.DefaultThreshold {
+		// A merge can move the centroid away from all clients that have reported.
+		if len(g.Check.InitialGains) == 0 {
+			g.Vectors[servedCoverage] = formerCoverage
+			return nil
+		}
 		g.Check.MoveCoverage()
 	}
 	var descent []float32

@@ -148,7 +148,7 @@ func (m *routedModel) computeScore(signature []float32, threshold float64) float
 // isDefaultOver reports whether the substitute m replaces own, which also covers the client, until reports favor own.
 func (m *routedModel) isDefaultOver(own *routedModel, score, ownScore float64) bool {
 	isFarNearer := score > defaultScoreMultiple*ownScore && m.squaredNorm > own.squaredNorm
-	return m.holder == own.group || isFarNearer || score > ownScore && own.isTrailing && m.support > own.support
+	return m.holder == own.group || isFarNearer || score > ownScore && own.isTrailing && (m.group != m.holder || m.support > own.support)
 }
 
 // findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.

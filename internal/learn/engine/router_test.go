@@ -278,3 +278,27 @@ func TestUnsampledEvaluatorTrainsFromItsOwnGroup(t *testing.T) {
 		t.Errorf("got the model of group %d and the request %v, expected the initial model, no request and training from the served model", deployment.Base.Group, assignment.Request)
 	}
 }
+
+func TestClientsThatLeaveAfterAWrongMergeKeepTheRetainedModel(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{0, 10}, []float32{1, 10})
+	c.addCommunity(1, 12, nil, 10, 0)
+	moved := c.addCommunity(2, 6, nil, 1, 10)
+	c.runRoutedEpochs(20)
+	c.applyIntent(grouping.Intent{Type: api.EventMerge, Group: 2, Successor: 1})
+	moved.group, moved.clientCount, c.clientRate = 3, 2, 0.1
+	if c.runRoutedEpochs(24); c.Groups[3].ReleasedVersion == 0 {
+		t.Error("group 3 has released nothing")
+	}
+}
+
+func TestChildOutsideItsParentsCoverageKeepsItsSubstitute(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{0, 10})
+	c.addCommunity(1, 6, nil, 10, 0)
+	moved := c.addCommunity(1, 0, c.addCommunity(2, 12, nil, 0, 10).optimum, 1, 10)
+	c.runRoutedEpochs(20)
+	moved.group = c.applyIntent(newSplitIntent(c.Pool.GetSeed(1), []float32{10, 0}, moved.signature)).Child
+	moved.clientCount, c.clientRate = 2, 0.1
+	if c.runRoutedEpochs(40); c.Groups[moved.group].Check.Unproven {
+		t.Error("the child's model is not yet better than the initial one")
+	}
+}
