@@ -42,26 +42,27 @@ func (r *round) listNeighbors(centroid []float32, isEligible func(*grouping.Seed
 	return neighbors
 }
 
-// findOverlappedGroup returns the well-sampled group other than parent of whose clients child would win the largest share, or nil if it would win
-// hardly any. That need not be a near group: the tail of an elongated community is nearer to other centroids than to its own.
-func (r *round) findOverlappedGroup(child *grouping.Estimate, parent *grouping.Seed) (overlapped *grouping.Seed) {
-	largestCount := 0
-	for _, group := range r.pool.ListGroups() {
-		members, wonCount := r.getSample(group.ID).members, 0
-		if group == parent || r.isRemoved[group.ID] || len(members) < quickTestClients {
-			continue
+// isTailOfAnotherGroup reports whether the child of split, whose clients are inside, fails required against a well-sampled group from which
+// it would win clients. That need not be a near group: the tail of an elongated community is nearer to other centroids than to its own.
+func (r *round) isTailOfAnotherGroup(inside []*member, split grouping.Intent, required requirement) bool {
+	return slices.ContainsFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool {
+		members := getLatest(r.listRepresentatives(r.getSample(group.ID), inside), testSizeMultiple*quickTestClients)
+		if group.ID == split.Group || r.isRemoved[group.ID] || len(members) < quickTestClients ||
+			len(r.listWonMembers(split.ChildEstimate, group, getLatest(members, quickTestClients))) < 2 {
+			return false
 		}
-		for _, m := range getLatest(members, quickTestClients) {
-			m.decodeSignature(r.buffer)
-			if float64(tensor.SquaredDistance(r.buffer, child.Centroid)-tensor.SquaredDistance(r.buffer, group.GetCentroid())) < child.Noise {
-				wonCount++
-			}
-		}
-		if r.work += float64(quickTestClients * r.signatureSize); wonCount > max(largestCount, 1) {
-			overlapped, largestCount = group, wonCount
-		}
-	}
-	return overlapped
+		// The far end of a tail differs from its community. Together with the clients that its centroid would win, it does not.
+		return !r.compareWithGroup(append(r.listWonMembers(split.ChildEstimate, group, members), inside...), group, required).meetsRequirement()
+	})
+}
+
+// listWonMembers returns those of members that are nearer to child than to group.
+func (r *round) listWonMembers(child *grouping.Estimate, group *grouping.Seed, members []*member) []*member {
+	r.work += float64(len(members) * r.signatureSize)
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
+		m.decodeSignature(r.buffer)
+		return float64(tensor.SquaredDistance(r.buffer, child.Centroid)-tensor.SquaredDistance(r.buffer, group.GetCentroid())) >= child.Noise
+	})
 }
 
 // listLargerNeighbors orders groups by sample size, so that a test never fails for lack of the larger

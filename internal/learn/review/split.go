@@ -68,14 +68,11 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
 		return other == parent || len(r.getSample(other.ID).members) >= min(found.ClientCount, quickTestClients)
 	})
-	overlapped := r.findOverlappedGroup(intent.ChildEstimate, parent)
-	if neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent || other == overlapped }); overlapped != nil {
-		neighbors = slices.Insert(neighbors, 0, overlapped)
-	}
+	neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent })
 	required := getMergeRequirement(r.config)
 	required.errorCount = plausibleErrors
 	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], required)
-	if findFailure(comparisons) != nil || !r.reserveGroup(parent, lossGain) {
+	if findFailure(comparisons) != nil || r.isTailOfAnotherGroup(found.listInside(), intent, required) || !r.reserveGroup(parent, lossGain) {
 		return false
 	}
 	intent.Fits = append(intent.Fits, makeFits(comparisons, intent.ChildShare*parent.GetState().Support)...)
