@@ -13,9 +13,7 @@ const (
 	communityWindowSize = 50 * communityCount
 	// minCommunityUpdates is the fewest updates in a window from which a community is judged.
 	minCommunityUpdates = 8
-	// minCommunityClients is the fewest distinct clients with which a community gains a group. The reviewer retires a group with fewer.
-	minCommunityClients = 4
-	// minSplitClients is the default min_group_clients. A community with fewer must share some group, and takes it from nobody.
+	// minSplitClients is the default min_group_clients. A community with fewer clients can neither keep a group nor take one from another.
 	minSplitClients = 8
 	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
 	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower
@@ -168,7 +166,7 @@ func checkCommunities(history *History, result *CheckResult) {
 				ownedSince[community] = 0
 			case totalCount < minCommunityUpdates:
 			case ownedSince[community] == 0:
-				if ownCount >= ownedShare*totalCount && clientCounts[community] >= minCommunityClients {
+				if ownCount >= ownedShare*totalCount && clientCounts[community] >= minSplitClients {
 					ownedSince[community] = current.firstEpoch
 				}
 			case keptCount > lostShare*totalCount:

@@ -208,10 +208,10 @@ func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 		clientCount           int
 		isMerged, isViolation bool
 	}{
-		{"a settled community moves", testEpochCount, minCommunityClients, false, true},
-		{"a community too small for a group moves", testEpochCount, minCommunityClients - 1, false, false},
-		{"an unsettled community moves", 3, minCommunityClients, false, false},
-		{"an unsettled community is merged away", 3, minCommunityClients, true, true},
+		{"a settled community moves", testEpochCount, minSplitClients, false, true},
+		{"a community too small for a group moves", testEpochCount, minSplitClients - 1, false, false},
+		{"an unsettled community moves", 3, minSplitClients, false, false},
+		{"an unsettled community is merged away", 3, minSplitClients, true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			builder := newHistoryBuilder()
