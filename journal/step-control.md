@@ -38,6 +38,7 @@ A trace of every release and trial showed four causes.
 
 The order of the limits was also LoRA's fault. The spectral limit took its floor, twice the mean delta, from a step whose rows were already clipped, so the two multiplied.
 In a deterministic copy of the example the order took the loss from 1.445 to 1.420, and the trials to 1.371.
+On a loaded local cluster, where the number of epochs varies, the example ended at 1.45, 1.46 and 1.52, alternating with 0.2.0 at 1.52, 1.44 and 1.41.
 
 ## What the losses may control
 
@@ -93,7 +94,8 @@ Without one of the last two rules, the lead amplified the noise of a converged q
 | That, with a sample of 10% | 3.980 |
 
 After a partial release the rest of the mass counted as staleness, so the gain fell from 0.06 to below 0.01. With so few updates from the candidate, nothing corrects its stiff directions, and keeping the lead does harm.
-What remains is the delay of a trial in each round, and a line search that stops where the stiff directions overshoot. Only a second download for more clients would remove it.
+These gains did not carry over to the 200,000 clients of [releases.md](../docs/releases.md#cost): 3.727 against 3.655 unchecked, from 3.730 against 3.652.
+What remains is the delay of a trial in each round, and a line search that stops where the stiff directions overshoot. A second download for more clients would remove it, but exceeds the byte budget.
 
 ## Overfitting without reports
 
