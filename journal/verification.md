@@ -61,6 +61,16 @@ They were text replacements in named files, each with its own build. Moving a fu
 Each is now a Go wrapper of one function, which an overlay adds to the package while it renames the original. One build holds them all, and an environment variable selects one.
 A test in the ordinary run compiles them. Each schedule lasts from 20 to 180 simulated seconds instead of 180, by how often its bug can take effect.
 
+A passing mutation test does not show how nearly it failed, so I counted the violations in each run. Five schedules could miss their bug; the rates are estimates from these counts.
+
+| Planted bug | Former schedule | Miss rate | Present schedule |
+|---|---|---|---|
+| Local reads | `partition-leader`, 180 s: 1 to 9 violations in 6 runs | 1% | `flapping-partition`, 120 s: 13 to 218 in 6 runs. `partition` for 60 s gave 0 or 1 |
+| Every trial releases | `kill-leader`, 60 s: 1 to 9 violations in 17 runs | 1% | `clock-skew`, 180 s. Half of that gave 3 to 10 in 6 runs |
+| Early collection | `kill-leader`, 90 s. A third of that missed it in 3 of 20 runs | 0.3% for each node count | 180 s. `kill-all` was no better: 4 of 30 |
+| Buffers released again | `kill-leader`, 160 s: 12 to 28 observations in 6 runs, of which the check needs 5 | 0.1% | `clock-skew`: 33 to 39 in 3 runs |
+| No deduplication | `kill-leader`, 30 s: 4 to 18 violations in 22 runs | 0.1% | 60 s |
+
 ## The fence model
 
 `models/fences/fences.pml` first held payloads and blobs in one search, which had not ended at 8 million states.

@@ -25,16 +25,18 @@ type mutation struct {
 	nodeCounts      []int
 }
 
+// A seed does not fix the order of goroutines, so each schedule must give its bug many occasions to show.
+// Under clock-skew no node is down, and the most releases are observed.
 func listMutations() []mutation {
 	// 3 nodes store whole copies, and 5 store fragments.
 	fiveNodes, bothSizes := []int{5}, []int{3, 5}
 	return []mutation{
 		{"no fsync of the log", verify.CheckRecovery, "kill-all", 60, bothSizes},
 		{"no fsync of payloads and blobs", verify.CheckRecovery, "kill-all", 60, bothSizes},
-		{"early collection", verify.CheckRecovery, "kill-leader", 90, bothSizes},
-		{"no deduplication", verify.CheckMarkWeights, "kill-leader", 30, fiveNodes},
+		{"early collection", verify.CheckRecovery, "kill-leader", 180, bothSizes},
+		{"no deduplication", verify.CheckMarkWeights, "kill-leader", 60, fiveNodes},
 		{"refusal of an accepted update", verify.CheckRefusedUpdates, "kill-leader", 20, fiveNodes},
-		{"local reads", verify.CheckReads, "partition-leader", 180, fiveNodes},
+		{"local reads", verify.CheckReads, "flapping-partition", 120, fiveNodes},
 		{"late publish alone is harmless", "", "kill-leader", 30, fiveNodes},
 		{"unconditional publish", verify.CheckMarks, "kill-leader", 40, fiveNodes},
 		// The ledger's tallies and counts stay right under the remaining bugs, so only the parameters show them.
@@ -43,10 +45,10 @@ func listMutations() []mutation {
 		{"merge drops a working model", verify.CheckMarks, "kill-leader", 60, fiveNodes},
 		// The working models stay right too under these.
 		{"releases never change the served model", verify.CheckServedMarks, "kill-leader", 20, fiveNodes},
-		{"earlier buffers are released again", verify.CheckServedSteps, "kill-leader", 160, fiveNodes},
+		{"earlier buffers are released again", verify.CheckServedSteps, "clock-skew", 160, fiveNodes},
 		{"merge drops a served model", verify.CheckServedMarks, "kill-leader", 90, fiveNodes},
 		{"child releases its parent's buffer", verify.CheckServedMarks, "", 0, fiveNodes},
-		{"every trial releases its candidate", verify.CheckReleases, "kill-leader", 60, fiveNodes},
+		{"every trial releases its candidate", verify.CheckReleases, "clock-skew", 180, fiveNodes},
 	}
 }
 
