@@ -61,6 +61,7 @@ func (g *Gain) getStratum() stratum {
 }
 
 // addGain replaces the client's earlier gain. It evicts the oldest gain of the largest stratum, so a majority cannot displace the evidence of a minority.
+// If no stratum exceeds minGainClientCount, it evicts the oldest of all, so that a frequent stratum can still reject its substitute.
 // The gains against a retained model have their own limit, since many neighbors would leave too few of them ever to drop it.
 func (s *State) addGain(gains []*Gain, added *Gain) []*Gain {
 	gains = append(removeGain(gains, added.Client), added)
@@ -77,7 +78,10 @@ func (s *State) addGain(gains []*Gain, added *Gain) []*Gain {
 	if totalCount <= maxGainCount && maxCount <= maxStratumGainCount {
 		return gains
 	}
-	index := slices.IndexFunc(gains, func(gain *Gain) bool { return counts[gain.getStratum()] == maxCount })
+	index := slices.IndexFunc(gains, func(gain *Gain) bool {
+		count := counts[gain.getStratum()]
+		return count == maxCount || count > 0 && maxCount <= minGainClientCount
+	})
 	return slices.Delete(gains, index, index+1)
 }
 
