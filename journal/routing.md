@@ -55,6 +55,32 @@ They and the substitutes replace the warm start and the adoption of a folded mod
 | In its night, a foreign community returned the Swedish group to the initial model: 0.84 | Uncovered clients cannot decide a comparison |
 | Languages without a group passed the trials of the sleeping English one: 0.54 above the base | A foreign majority decides no trial: 0.03 |
 | With 20 neighbors each stratum kept two gains, so a retained model was never dropped: 0.08 for the largest community of `dialects-hard` | A separate limit for those gains |
+| Two gains a stratum also cannot reject a harmful default substitute, which takes three | While no stratum has more than three, the oldest gain is evicted. Gaps, rises and excesses are unchanged on `languages`, `languages-nightly`, `dialects` and `dialects-hard` (seed 1) |
+| A rollback dropped the time of the last representative voters, so foreign ones released at once: an error of 0.44 instead of 0.01 in the engine's test | The rollback keeps it |
+
+## Two open faults of substitutes
+
+The figures are RMS errors in the engine's test fixture, where the initial model has 1.01.
+
+**A bad release reaches the followers.** All 12 clients of each epoch turned faulty and passed their model. A group of 2 or 4 honest clients, with a report every 6 epochs, had it as its substitute, at an error of 0.01.
+
+| Option | Worst error, 2 and 4 clients | Epochs above the initial model |
+|---|---|---|
+| Up to 3 clients reject it (kept) | 2.15, 3.94 | 6, 12 |
+| The latest report alone rejects it | 0.91, 2.15 | 0, 6 |
+
+The second option only shortens the harm, and lets one false report withdraw a good substitute.
+A real fix pins the evaluated model. Each follower would store a model for each substitute, and need a vote on the pinned against the current one.
+A follower has too few reports for votes, which is why it follows. That was not built.
+
+**An unchecked group's first release replaces its substitute**, from 0.03 to 1.005. Without reports, nothing shows when its own model has caught up.
+Keeping the substitute would therefore keep a distinct dialect on its neighbor's model permanently, and a limit on the released mass would be a guess. Neither was built.
+
+## Drift under the rule for voters
+
+In the same fixture, a share of a group's clients moved to a foreign signature and a new optimum, with 3 reports in each epoch of 5 minutes. The centroid was fixed, which is the worst case.
+If the others shared that optimum, the served error fell below 0.4 after 24 to 30 epochs, for shares from 0% to 80%. At 100% it took 292 epochs, just over the rule's day.
+If 20% or more kept the former signature and optimum, the group did not follow the drifted clients in 700 epochs. They need a split.
 
 ## Cost
 
