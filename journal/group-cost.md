@@ -1,5 +1,7 @@
 # A cost for each group
 
+[One criterion](one-criterion.md) and [Rare dialects](rare-dialects.md) continue this entry.
+
 ## Problem
 
 [Benefit](split-benefit.md) is a significance test, and a topic is as significant as a dialect. Release 0.2.0 divided the gain by a topic discount and a habit discount,

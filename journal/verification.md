@@ -220,7 +220,7 @@ Both checks now admit these cases, and the planted bugs are still found. Afterwa
 |---|---|---|
 | 708 | `served_marks` | A defect. An unchecked successor of a trained group counted as untrained, so a near group's model replaced the merged one |
 | 708 | `reads` | A comparison's alternative tied with the model that a trial had just released, and won by a rounding error in the mean of 11 reports. I traced that in the 2 failures of 708 later schedules, one with seed 1 |
-| 14700 | `communities` | Unknown. The smallest dialect's share of its group's updates fell from 10 of 12 to 8 of 15 |
+| 14700 | `communities` | The check was wrong. The smallest dialect's share of an initial seed fell from 10 of 12 to 8 of 15 [before the first review](rare-dialects.md#the-communities-check) |
 
 ### Further figures of those runs
 
