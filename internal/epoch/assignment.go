@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +11,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
 // suspicionDuration is how long a node that failed a step is excluded from that step.
 const suspicionDuration = 10 * time.Second
+
+const lagPollInterval = 500 * time.Millisecond
 
 // suspects maps a node to the time of its last failure.
 type suspects map[uint64]time.Time
@@ -61,13 +65,29 @@ type peerCall struct {
 
 // callPeers makes the calls in parallel and adds the nodes that fail to failed.
 func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) error {
+	return d.callCurrentPeers(ctx, method, calls, failed, timeout, func(uint64) bool { return true })
+}
+
+// callCurrentPeers is callPeers that also cancels the call of a node once isCurrent returns false for it.
+func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration, isCurrent func(node uint64) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	errs := make([]error, len(calls))
 	var running sync.WaitGroup
 	for index, call := range calls {
+		ctx, cancel := context.WithCancelCause(ctx)
 		running.Go(func() {
-			errs[index] = transport.CallProto(ctx, d.Transport, call.node, method, call.request, call.reply)
+			defer cancel(nil)
+			if errs[index] = transport.CallProto(ctx, d.Transport, call.node, method, call.request, call.reply); errs[index] != nil {
+				errs[index] = cmp.Or(context.Cause(ctx), errs[index])
+			}
+		})
+		running.Go(func() {
+			for syncutil.Sleep(ctx, lagPollInterval) {
+				if !isCurrent(call.node) {
+					cancel(errors.New("the node is behind the cluster"))
+				}
+			}
 		})
 	}
 	running.Wait()
@@ -100,8 +120,9 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 	return workers, d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
 }
 
-// advanceSeeds returns the owners' combined replies.
-func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration) (*epochpb.AdvanceSeedsReply, error) {
+// advanceSeeds returns the owners' combined replies. The first attempt does not wait for an owner that falls behind the cluster:
+// its disk is probably slow, and the timeout plus a second attempt can exceed capacity.StallTimeout.
+func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration, isFirstAttempt bool) (*epochpb.AdvanceSeedsReply, error) {
 	var calls []peerCall
 	var replies []*epochpb.AdvanceSeedsReply
 	for owner, seeds := range seedsByOwner {
@@ -110,6 +131,8 @@ func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uin
 		reply := &epochpb.AdvanceSeedsReply{}
 		calls, replies = append(calls, peerCall{owner, request, reply}), append(replies, reply)
 	}
-	err := d.callPeers(ctx, methodAdvanceSeeds, calls, d.suspectOwners, timeout)
+	err := d.callCurrentPeers(ctx, methodAdvanceSeeds, calls, d.suspectOwners, timeout, func(owner uint64) bool {
+		return !isFirstAttempt || slices.Contains(d.Capacity.SelectWorkers(template.Voters), owner)
+	})
 	return combineReplies(replies), err
 }

@@ -126,7 +126,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	startTime, timeout, delay := time.Now(), max(initialStepTimeout, 2*d.lastDuration), retryDelay
 	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
 		attemptTime := time.Now()
-		err := d.attemptEpoch(ctx, number, timeout)
+		err := d.attemptEpoch(ctx, number, timeout, attempt == 1)
 		if ctx.Err() != nil {
 			return
 		}
@@ -150,7 +150,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	}
 }
 
-func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration) error {
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration, isFirstAttempt bool) error {
 	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
 	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
@@ -179,7 +179,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 		return err
 	})
 	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration)
+	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, isFirstAttempt)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return err
 	}

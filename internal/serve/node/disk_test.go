@@ -111,3 +111,39 @@ func TestNodesWithSubsecondFsyncsStayReadyUnderLoad(t *testing.T) {
 		uploads.Wait()
 	})
 }
+
+// Five nodes are the fewest whose owner reads a group's unreleased sum from its disk. That read makes the disk slow.
+func TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5)
+		var isArmed atomic.Bool
+		var slowID atomic.Uint64
+		for id, options := range c.options {
+			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isBlobRead := operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, blobDirectory)
+				if isBlobRead && isArmed.Load() {
+					slowID.CompareAndSwap(0, id)
+				}
+				if slowID.Load() == id && (isBlobRead || operation.Kind == errorfs.OpFileSyncData) {
+					<-t.Context().Done()
+				}
+				return nil
+			}))
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.contributeUpdate(1, 0, 0)
+		c.flushEpoch(1)
+		receipt := c.contributeUpdate(1, 0, 1)
+		time.Sleep(startupDuration)
+		isArmed.Store(true)
+		go func() { _, _ = c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{}) }()
+		require.WaitUntil(t, time.Second, "the owner reads its disk", func() bool { return slowID.Load() != 0 })
+		otherID := 1 + slowID.Load()%5
+		c.contributeUpdate(otherID, 0, 2)
+		// The step's timeout is 10 s.
+		require.WaitUntil(t, 9*time.Second, "the epoch is published", func() bool { return c.getCoordinator(otherID).GetStatus().Version >= receipt.Epoch })
+	})
+}
