@@ -17,7 +17,7 @@ import (
 // A child's copy of its parent's buffer shows only if the child releases no later than the parent. Under a steady load
 // the parent, whose buffer is partly full, is usually first. Here one burst of updates makes both release in one epoch.
 func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
-	const expectedSplitCount, minPassedTrialCount, burstUpdateCount, maxAttemptCount = 3, 3, 80, 100
+	const expectedSplitCount, minPassedTrialCount, burstUpdateCount, maxAttemptCount = 3, 6, 80, 100
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 0.01, Duration: time.Hour})
 		sendBurst := func(count int) {
