@@ -361,3 +361,27 @@ func TestGapsEndWithTheLoad(t *testing.T) {
 		t.Errorf("got longest gap %v and gaps %v, expected gaps %v", longest, gaps, expected)
 	}
 }
+
+func TestReleaseIsCheckedFromLaterGroupLists(t *testing.T) {
+	for _, test := range []struct {
+		trial                  api.Trial
+		readVersion            uint64
+		expectedViolationCount int
+	}{
+		{api.Trial{Version: 5, Verdict: "passed"}, 6, 1},
+		{api.Trial{Version: 5, Verdict: "passed"}, 4, 0},
+		{api.Trial{Version: 5, Verdict: "passed"}, 9, 0},
+		{api.Trial{Version: 3, Verdict: "passed"}, 6, 0},
+		{api.Trial{Version: 5, Verdict: "inconclusive"}, 6, 0},
+	} {
+		groups := []api.Group{{ID: 1, ReleasedVersion: 5, Release: api.Release{LastTrial: &test.trial}}}
+		var result CheckResult
+		checkReleases(&History{
+			GroupLists: []api.GroupList{{Version: 7, Groups: groups}, {Version: 8, Groups: groups}},
+			Reads:      []Read{{Group: 1, Version: test.readVersion, BodyDigest: 22}},
+		}, &result)
+		if result.ViolationCount != test.expectedViolationCount {
+			t.Errorf("%+v gives %d violations", test, result.ViolationCount)
+		}
+	}
+}

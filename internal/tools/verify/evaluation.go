@@ -104,19 +104,27 @@ func (h *History) indexReportedDigests() map[uint64]uint64 {
 }
 
 // checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
+// Faults leave most versions without a group list, so a later one that names the release's trial counts too.
 func checkReleases(history *History, result *CheckResult) {
 	servedDigests := history.indexServedDigests()
-	wasChecked := map[groupEpoch]bool{}
+	wasChecked, isObserved := map[groupEpoch]bool{}, map[groupEpoch]bool{}
 	for _, list := range history.GroupLists {
 		for _, group := range list.Groups {
 			wasChecked[groupEpoch{group.ID, list.Version}] = isChecked(group)
-			digest, isRead := servedDigests[groupEpoch{group.ID, list.Version}]
-			if !isRead || group.ReleasedVersion != list.Version || !isChecked(group) || !wasChecked[groupEpoch{group.ID, list.Version - 1}] {
+			release, trial := groupEpoch{group.ID, group.ReleasedVersion}, group.Release.LastTrial
+			isFromTrial := trial != nil && trial.Version == release.epoch && trial.Verdict == "passed"
+			if !isFromTrial && (!wasChecked[release] || !wasChecked[groupEpoch{group.ID, release.epoch - 1}]) {
 				continue
 			}
-			result.ObservationCount++
-			if reportCount := len(history.LossReports[digest]); reportCount == 0 || !isBetterModel(digest) {
-				result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse", group.ID, list.Version, reportCount)
+			for version := release.epoch; version <= list.Version && !isObserved[release]; version++ {
+				digest, isRead := servedDigests[groupEpoch{group.ID, version}]
+				if isObserved[release] = isRead; !isRead {
+					continue
+				}
+				result.ObservationCount++
+				if reportCount := len(history.LossReports[digest]); reportCount == 0 || !isBetterModel(digest) {
+					result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse", group.ID, release.epoch, reportCount)
+				}
 			}
 		}
 	}
