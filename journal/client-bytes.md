@@ -85,3 +85,5 @@ A transformer's scales vary more: unrounded, its reference took 5.7 bytes a para
 
 The clients train a tied LSTM on Norwegian dialects, and an epoch lasts a minute. A fifth of them return every 14 minutes, and the others every 133.
 A ninth of them are measured, through a relay that counts their bytes. Those keep only their state file between rounds.
+
+Before the step control, seeds 1 and 2 averaged 334 and 349 KB, and 455 and 459 KB in the first hour. With it and the final routing, seed 1 averages 350 KB.
