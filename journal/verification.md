@@ -234,6 +234,43 @@ The cluster then restarted on its data with commit `0b46f91`, and passed the sam
 5 wiped nodes voted again 52 to 79 s after their start, which took up to 505 s at the earlier commit. After a power loss of all 12 nodes, acknowledgments resumed 6 s after the restart.
 Commit `81d0caf` followed for 150 s: 32,126 updates and 4 wiped disks, with no violation. Three of those nodes voted within 63 s, and the fourth after 139 s, when the load had ended.
 
+## Second audit of 0.3.0
+
+Compressed payloads, derived points, fragment repairs, backup leases, paced epochs and routing came after those runs. `acfl verify` sends no packed update, so the recorder above was adapted:
+860 Go clients in 5 communities, packed both ways, with a mark in each update and a quadratic loss whose optimum moves. It repeated every fifth check-in on three nodes.
+Its new checks were: one model for a client at a version, equal bytes for an ETag, equal parameters from any base, and a restored backup that holds a prefix of the receipts, with all that preceded it. It found five errors that I planted in its log.
+
+All runs used real processes on one overloaded machine, with a tmpfs for each node. So they test neither fsync nor the network, and the rates are too low for the pacing of a heavily loaded node.
+
+| Run | Faults | Commits | Updates in the last run: recorder, `verify` | Violations |
+|---|---|---|---|---|
+| 12 nodes, 1.4M parameters, two tasks | A killed and a paused leader; 4 nodes paused, then killed; 5 wiped, and 5 others as soon as those voted; 3 full disks; all killed; three backups with 4 or 5 nodes down | `52c2e57`, `0380848`, `831c115` | 3,245 and 8,334 | 0 |
+| 6 nodes, 600,000 parameters, two tasks, 2.2 GiB disks | 2 full disks during a backup; 2 wiped; all full, with 2 killed | `9a1d579`, `6a720a0` | 3,983 and 4,899 | 0 |
+| Upgrade of 5 nodes from 0.2.0, 600,000 parameters | 4 upgraded, a backup, back to 0.2.0, all upgraded, 2 wiped; each stop is SIGTERM or SIGKILL at random | `52c2e57`, `9a1d579`, `0380848` | 2,201 | 0 |
+| The same upgrade under `verify` | One node returns as 0.2.0 afterwards | `52c2e57` | 8,500 | 0 |
+| `verify --nodes 7 --other-tasks second --seed 41 --duration 4m --rate 50 --encoding i8 --secure` | 47 of its own | With the fix `13dba5b` | 22,907 | 0 |
+
+The runs found three faults that no promise covers:
+
+- **One task that was too large for the disks kept wiped nodes from voting.** On 900 MiB disks its reserve of 2 GB did not fit, and it refused uploads as designed. But a repair required that reserve too, so two nodes were still learners after 240 s, for 7 MB of blobs.
+  A recovering node now skips that check for a suspended task, and voted after 5 s. A change of the voters still requires it, because there a majority could fill its disks with copies.
+- **A community left its retained model for a worse one.** After an operator's merge its clients won an untrained group, whose own model later raised their excess loss from 0.44 to 0.84; the initial model has 1.
+  Gains against a retained model did not keep a group trailing. In the engine the error went from 0.07 to 0.88, and since `6a720a0` it stays at 0.07.
+- **That merge withdrew the successor's model from its own clients for an epoch**, in the same engine test. The same commit fixed it.
+
+While a younger task is suspended, its blobs must leave the older one's reserve free too. Its epochs then stalled for seconds, with 1.9 GB free, and it refused uploads for up to 92 s. I left that.
+
+The faster suspicion of a leader caused no election by itself: in the 12-node runs the term rose only with a fault, and by one, at a load average of 50 to 165 on 32 cores.
+These are the elections in six pauses each, on 5 nodes at 100 check-ins a second:
+
+| Paused | `564b8a7` | `9a1d579` |
+|---|---|---|
+| The leader, for 0.25 or 0.4 s | 0 | 0 |
+| The leader, for 0.5 or 0.8 s | 0 | 6 |
+| All nodes for 0.5 s, or two followers for 0.7 s | 0 | 0 |
+
+Over that run the p99 latency fell from 680 to 545 ms. The maximum rose from 1.0 to 1.4 s, and the p99 of the apply lag from 3.0 to 10.5 s.
+
 ## A crash of the race detector
 
 The tests of `storage/payload` crashed inside ThreadSanitizer in 2 of 10 runs, with a failed internal check, and once with a segmentation fault.
