@@ -281,6 +281,6 @@ Two such reads at once corrupt it. An instrumented runtime counted them over all
 |---|---|---|
 | The payload sender's pause of 0 | 27,225 | It sets no timer |
 | The segment store's ticker, after a slow disk operation | 80 | Its interval starts after the work |
-| Raft's ticker on a stalled node | 10 | None |
+| Raft's ticker | 10 to 85, scattered over dozens of tests | None |
 
-`GOMAXPROCS=1` would exclude the crash, but also the parallel schedules in which the detector finds races.
+The two affected tests then passed 80 of 80 runs, against 19 of 21. `GOMAXPROCS=1` would exclude the crash, but also the parallel schedules in which the detector finds races.
