@@ -30,11 +30,11 @@ import (
 // Each node plans an epoch itself. So the version in the names of the steps must rise, with the ledger's format version, in every
 // release that changes the plan: a node of another release then refuses the work, and no epoch mixes two plans.
 var (
-	methodProbe             = transport.Method{Name: "epoch.v3.Probe"}
-	methodSumSlice          = transport.Method{Name: "epoch.v3.SumSlice", Background: true}
-	methodGetPartialSums    = transport.Method{Name: "epoch.v3.GetPartialSums", Background: true}
-	methodGetSamples        = transport.Method{Name: "epoch.v3.GetSamples", Background: true}
-	methodAdvanceSeeds      = transport.Method{Name: "epoch.v3.AdvanceSeeds", Background: true}
+	methodProbe             = transport.Method{Name: "epoch.v4.Probe"}
+	methodSumSlice          = transport.Method{Name: "epoch.v4.SumSlice", Background: true}
+	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true}
+	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true}
+	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
@@ -50,6 +50,8 @@ type Options struct {
 	Transport  *transport.Transport
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// DefaultTransport is that of the default task, which every running peer has opened.
+	DefaultTransport *transport.Transport
 }
 
 // Runner is a node's part in the epochs: worker and owner always, driver while it leads.

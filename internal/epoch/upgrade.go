@@ -41,7 +41,7 @@ func (g upgradeGate) waitUntilOpen(ctx context.Context) {
 
 // waitForUpgrade returns once this leader may publish, or ctx has ended.
 func (d *driver) waitForUpgrade(ctx context.Context) {
-	if d.Ledger.GetView().IsFormatActive(ledger.Format3) {
+	if d.Ledger.GetView().IsFormatActive(ledger.Format4) {
 		return
 	}
 	upgradeGate{
@@ -68,7 +68,7 @@ func (r *Runner) ListOutdatedVoters(ctx context.Context) []uint64 {
 func (r *Runner) probeRelease(ctx context.Context, node uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, initialStepTimeout)
 	defer cancel()
-	_, err := r.Transport.Call(ctx, node, methodProbe, nil)
+	_, err := r.DefaultTransport.Call(ctx, node, methodProbe, nil)
 	return err
 }
 

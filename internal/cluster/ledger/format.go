@@ -17,12 +17,14 @@ import (
 const (
 	// Format1 was written by release 0.1.x.
 	Format1 = 1
-	// Format2 was written by release 0.2.0, the only earlier release that may share a cluster with this one.
+	// Format2 was written by release 0.2.0, the earliest release that may share a cluster with this one.
 	Format2 = 2
-	// Format3 is written by this release.
+	// Format3 was written by release 0.3.0.
 	Format3 = 3
+	// Format4 is written by this release.
+	Format4 = 4
 
-	latestFormat = Format3
+	latestFormat = Format4
 )
 
 // IsFormatActive reports whether a catalog of that format version, or a later one, has been applied.

@@ -11,12 +11,12 @@ import (
 
 // A replica of an earlier version must follow the log up to the first catalog of the latest version, and no further.
 func TestFormatVersionRisesWithTheFirstCatalog(t *testing.T) {
-	for _, storedVersion := range []uint32{Format1, Format2} {
+	for _, storedVersion := range []uint32{Format1, Format2, Format3} {
 		h := newEmptyHarness(t)
 		expectActive := func(command *ledgerpb.Command, isExpected bool) {
 			t.Helper()
 			require.NoError(t, h.Load(h.store))
-			if view := h.GetView(); view.IsFormatActive(Format3) != isExpected || !view.IsFormatActive(storedVersion) {
+			if view := h.GetView(); view.IsFormatActive(Format4) != isExpected || !view.IsFormatActive(storedVersion) {
 				t.Errorf("command %v changed the stored version from %d to %d", command, storedVersion, view.Control.FormatVersion)
 			}
 		}
@@ -36,8 +36,8 @@ func TestFormatVersionRisesWithTheFirstCatalog(t *testing.T) {
 		h.expectApplied(publish)
 		expectActive(publish, true)
 
-		_, err := h.set.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 4, Kind: h.buildSeal().Kind})))
-		require.ErrorContains(t, err, "format version 4")
+		_, err := h.set.Apply(h.store, require.Value(proto.Marshal(&ledgerpb.Command{FormatVersion: 5, Kind: h.buildSeal().Kind})))
+		require.ErrorContains(t, err, "format version 5")
 	}
 }
 

@@ -17,10 +17,6 @@ func (c *Coordinator) requireFormat(version uint32, subject string) error {
 
 // requireUpgradedVoters refuses a request that installs a first catalog, which would stop the nodes of an earlier release.
 func (c *Coordinator) requireUpgradedVoters(ctx context.Context) error {
-	// AddTask has checked a named task. A node that has not opened it yet would look outdated.
-	if c.TaskName != api.DefaultTaskName {
-		return nil
-	}
 	if outdated := c.Epochs.ListOutdatedVoters(ctx); len(outdated) > 0 {
 		return api.NewProblem(api.CodeOperationRejected, "nodes %v run an earlier release; upgrade them first", outdated)
 	}

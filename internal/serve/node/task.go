@@ -95,7 +95,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 	})
 	epochs := epoch.NewRunner(epoch.Options{
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
-		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
+		Capacity: monitor, Transport: peers, DefaultTransport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,

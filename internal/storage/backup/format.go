@@ -19,7 +19,7 @@ import (
 //	length (4) | checksum (8) | backuppb.Record (length)
 //
 // The checksum is the record's XXH3, seeded with the previous frame's checksum, so a missing frame is detected too.
-// The version is the ledger format of the records.
+// The version is the earliest ledger format that can hold the records.
 const fileHeader = "acfl backup 3\n"
 
 // checksumSeeds holds the seed of the first checksum for each readable header. From version 3 it detects a damaged version digit.
