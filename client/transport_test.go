@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -29,41 +31,76 @@ func (c countingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// startTLSSender returns a sender for a new TLS server. wrap replaces each connection below the coalescing.
-func startTLSSender(t *testing.T, handler http.HandlerFunc, wrap func(net.Conn) net.Conn) *sender {
+// startTLSSender returns a sender for a new TLS server.
+func startTLSSender(t *testing.T, handler http.HandlerFunc) *sender {
 	server := httptest.NewTLSServer(handler)
 	t.Cleanup(server.Close)
+	return newTLSSender(t, server, nil)
+}
+
+// newTLSSender returns a sender that trusts server. dial, unless nil, opens each connection below the coalescing.
+func newTLSSender(t *testing.T, server *httptest.Server, dial func() net.Conn) *sender {
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
 	transport := NewTransport(roots)
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection := require.Value(dialNode(ctx, network, address)).(*coalesce.Conn)
-		connection.Conn = wrap(connection.Conn)
-		return connection, nil
+	if dial != nil {
+		transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return &coalesce.Conn{Conn: dial()}, nil }
 	}
 	s := require.Value(newSender(Options{Endpoints: []string{server.URL}, HTTPClient: &http.Client{Transport: transport}}))
 	t.Cleanup(s.close)
+	t.Cleanup(transport.CloseIdleConnections)
 	return s
 }
 
-func TestRequestOverTLSTakesOneWrite(t *testing.T) {
-	var writeCount atomic.Int64
-	s := startTLSSender(t, func(w http.ResponseWriter, r *http.Request) {
-		require.Value(w.Write(require.Value(io.ReadAll(r.Body))))
-	}, func(connection net.Conn) net.Conn { return countingConnection{connection, &writeCount} })
-	// The first request also makes the handshake.
-	for index, size := range []int{1, 0, 100, 16 << 10, 70_000} {
-		writeCount.Store(0)
-		body := bytes.Repeat([]byte{byte(index)}, size)
-		var echoed []byte
-		require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) (err error) {
-			echoed, err = io.ReadAll(reply.Body)
-			return err
-		}}))
-		if !bytes.Equal(echoed, body) || index > 0 && writeCount.Load() != 1 {
-			t.Errorf("a body of %d bytes took %d writes, and %d bytes arrived", size, writeCount.Load(), len(echoed))
+// echoRequests answers each request on connection with its body.
+func echoRequests(connection net.Conn) {
+	for reader := bufio.NewReader(connection); ; {
+		incoming, err := http.ReadRequest(reader)
+		if err != nil {
+			return
 		}
+		body := require.Value(io.ReadAll(incoming.Body))
+		require.Value(fmt.Fprintf(connection, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
 	}
+}
+
+func TestTransportDialsCoalescingConnections(t *testing.T) {
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	connection := require.Value(NewTransport(nil).DialContext(t.Context(), "tcp", listener.Addr().String()))
+	defer connection.Close()
+	if _, ok := connection.(*coalesce.Conn); !ok {
+		t.Errorf("the connection is a %T, expected a *coalesce.Conn", connection)
+	}
+}
+
+// The clock is simulated. net/http closes a connection if the goroutine that wrote the request is not
+// scheduled within 50 ms of the reply, and the TLS alert of that close is a further write.
+func TestRequestOverTLSTakesOneWrite(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	synctest.Test(t, func(t *testing.T) {
+		var writeCount atomic.Int64
+		s := newTLSSender(t, server, func() net.Conn {
+			clientSide, serverSide := net.Pipe()
+			go echoRequests(tls.Server(serverSide, &tls.Config{Certificates: server.TLS.Certificates, SessionTicketsDisabled: true}))
+			return countingConnection{clientSide, &writeCount}
+		})
+		// The first request also makes the handshake.
+		for index, size := range []int{1, 0, 100, 16 << 10, 70_000} {
+			writeCount.Store(0)
+			body := bytes.Repeat([]byte{byte(index)}, size)
+			var echoed []byte
+			require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) (err error) {
+				echoed, err = io.ReadAll(reply.Body)
+				return err
+			}}))
+			synctest.Wait()
+			if !bytes.Equal(echoed, body) || index > 0 && writeCount.Load() != 1 {
+				t.Errorf("a body of %d bytes took %d writes, and %d bytes arrived", size, writeCount.Load(), len(echoed))
+			}
+		}
+	})
 }
 
 // A server closes a connection whose request header is late, as it would be for a restore from a slow pipe.
@@ -72,7 +109,7 @@ func TestHeaderOfStreamedRequestPrecedesItsBody(t *testing.T) {
 	defer cancel()
 	body, bodyWriter := io.Pipe()
 	context.AfterFunc(ctx, func() { bodyWriter.CloseWithError(ctx.Err()) })
-	s := startTLSSender(t, func(http.ResponseWriter, *http.Request) { bodyWriter.Close() }, func(connection net.Conn) net.Conn { return connection })
+	s := startTLSSender(t, func(http.ResponseWriter, *http.Request) { bodyWriter.Close() })
 	require.NoError(t, s.sendOnce(ctx, request{method: http.MethodPut, path: "/"}, body))
 }
 
