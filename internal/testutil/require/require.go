@@ -55,3 +55,11 @@ func WaitUntil(t TestingT, timeout time.Duration, description string, condition 
 		}
 	}
 }
+
+// True requires condition. format and arguments describe its failure.
+func True(t TestingT, condition bool, format string, arguments ...any) {
+	t.Helper()
+	if !condition {
+		t.Fatalf(format, arguments...)
+	}
+}
