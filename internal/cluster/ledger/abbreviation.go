@@ -12,7 +12,7 @@ import (
 // The leader sends every byte of an Accept to every node, so an AcceptBatch command of Format3 is abbreviated.
 // Each Accept is relative to the previous one of its batch, with which it normally shares these values:
 //
-//   - Its generation, stamp, ingress and observed update count are XORed with the previous ones. Protobuf omits a zero.
+//   - Its generation, validated version, stamp, ingress and observed update count are XORed with the previous ones. Protobuf omits a zero.
 //   - Its attempt is one byte with the length of the prefix that it shares, followed by the remainder.
 //
 // An observation of an earlier sequence number also loses the receipt, which only a Duplicate verdict needs.
@@ -56,6 +56,7 @@ func expandBatch(batch *ledgerpb.AcceptBatch) error {
 
 func xorSharedFields(accept, previous *ledgerpb.Accept) {
 	accept.Generation ^= previous.GetGeneration()
+	accept.ValidatedVersion ^= previous.GetValidatedVersion()
 	accept.Update.Stamp ^= previous.GetUpdate().GetStamp()
 	accept.Update.Ingress ^= previous.GetUpdate().GetIngress()
 	if accept.Observation != nil {

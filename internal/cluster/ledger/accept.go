@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -31,7 +32,7 @@ const (
 	Superseded
 	// Blocked means that an operator blocked the client.
 	Blocked
-	// Fenced means that the attempt's stamp, generation or window is outdated; a new attempt can succeed.
+	// Fenced means that the attempt's stamp, generation, window or validation is outdated; a new attempt can succeed.
 	Fenced
 	// EpochFull means that the open epoch holds MaxEpochUpdates.
 	EpochFull
@@ -59,6 +60,16 @@ func ClassifyUpload(client *ledgerpb.Client, sequence uint64, bodyDigest []byte)
 	default:
 		return Accepted
 	}
+}
+
+// GetMinValidatedVersion returns the earliest catalog version against which an upload must have been validated.
+// It never falls, so an Accept that it fences also has no effect as a second copy in the log.
+// It is the version of the sealed epoch while that has an exclusive operation.
+func (v *View) GetMinValidatedVersion() uint64 {
+	if v.Control.Sealed != nil && slices.ContainsFunc(v.Control.PendingOperations, (*ledgerpb.Operation).GetExclusive) {
+		return v.Control.Sealed.Epoch
+	}
+	return v.Control.MinValidatedVersion
 }
 
 // ComputeBalance returns the balance weight that the client's next update would get now.
@@ -102,6 +113,7 @@ func (l *Ledger) decideAccept(client *ledgerpb.Client, accept *ledgerpb.Accept) 
 	if l.checkGeneration(accept.Generation) != nil ||
 		l.view.GetOpenEpoch() > update.Stamp+StampWindow ||
 		l.view.GetOpenWindow() != accept.Window ||
+		accept.ValidatedVersion < l.view.GetMinValidatedVersion() ||
 		l.view.ResolveGroup(update.Group) == nil {
 		return Fenced
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
@@ -8,6 +10,11 @@ import (
 // maxPendingOperations bounds the queue of operations. The last slot is reserved for a discard,
 // which is the only operation that can end a stalled epoch.
 const maxPendingOperations = 64
+
+// ListQueuedOperations returns the operations that have no outcome yet.
+func (v *View) ListQueuedOperations() []*ledgerpb.Operation {
+	return slices.Concat(v.Control.PendingOperations, v.Control.DeferredOperations)
+}
 
 func isOperationKnown(store kv.Store, operationID []byte) (bool, error) {
 	outcome, err := ReadOutcome(store, operationID)
@@ -26,12 +33,17 @@ func (l *Ledger) submitOperation(store kv.Store, operation *ledgerpb.Operation) 
 	if operation.DiscardEpoch == l.view.Catalog.Version+1 {
 		limit = maxPendingOperations
 	}
-	if pendingCount := len(l.view.Control.PendingOperations); pendingCount >= limit {
+	if pendingCount := len(l.view.ListQueuedOperations()); pendingCount >= limit {
 		return newRejection("%d operations are already pending", pendingCount)
 	}
 	recordOperation(store, operation.Id)
 	l.updateControl(store, func(control *ledgerpb.Control) {
-		control.PendingOperations = append(control.PendingOperations, operation)
+		// The open epoch may already hold updates, which must not follow an exclusive operation.
+		if operation.Exclusive && control.Sealed != nil {
+			control.DeferredOperations = append(control.DeferredOperations, operation)
+		} else {
+			control.PendingOperations = append(control.PendingOperations, operation)
+		}
 	})
 	return nil
 }

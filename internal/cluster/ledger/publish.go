@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -64,7 +65,11 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatV
 	l.deleteSealedReports(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Sealed = nil
-		control.PendingOperations = control.PendingOperations[len(publish.Outcomes):]
+		control.PendingOperations = slices.Concat(control.PendingOperations[len(publish.Outcomes):], control.DeferredOperations)
+		control.DeferredOperations, control.MinValidatedVersion = nil, previous.GetMinValidatedVersion()
+		if len(publish.Settings) > 0 && formatVersion >= Format4 {
+			control.MinValidatedVersion = publish.Epoch
+		}
 		control.PendingErasures = control.PendingErasures[len(previous.ListSealedErasures()):]
 	})
 	return nil

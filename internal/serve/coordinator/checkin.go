@@ -26,7 +26,8 @@ const (
 
 // CheckIn returns the group that is nearest to the client's signature, and the model to deploy.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
-	if err := c.checkCheckInQuota((*rate.Limiter).Allow); err != nil {
+	// A blocked client uses no quota, and is refused below.
+	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool { return c.checkLocalBlock(request.ClientID) != nil || limiter.Allow() }); err != nil {
 		return api.CheckInReply{}, err
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
@@ -176,7 +177,16 @@ func (c *Coordinator) readGroup(ctx context.Context, id uint64) (*catalog.State,
 	return state, group, nil
 }
 
-// checkBlock refuses a blocked client. One that was blocked before this task existed gets no ticket, so it cannot upload.
+// checkLocalBlock is checkBlock for the client's record on this node.
+func (c *Coordinator) checkLocalBlock(clientID string) error {
+	client, err := c.Ledger.GetView().ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	if err != nil {
+		return err
+	}
+	return c.checkBlock(clientID, client)
+}
+
+// checkBlock refuses a blocked client. Only the default task records a block from before this task was created or restored.
 func (c *Coordinator) checkBlock(clientID string, client *ledgerpb.Client) (err error) {
 	if !client.Blocked && c.TaskName != api.DefaultTaskName {
 		client, err = c.DefaultLedger.GetView().ReadClient(c.DefaultLedger.Replica, computeClientKey(clientID))

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -62,6 +63,13 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 	if len(report.Losses) != evaluation.CountModels() {
 		return api.NewProblem(api.CodeInvalidRequest, "losses has %d elements, expected one for each of the %d models of %s",
 			len(report.Losses), evaluation.CountModels(), api.HeaderEvaluationURLs)
+	}
+	// The ledger knows only this task's blocks. One that this node finds may have been lifted.
+	if c.checkLocalBlock(clientID) != nil {
+		_, err := c.readView(ctx)
+		if err := cmp.Or(err, c.checkLocalBlock(clientID)); err != nil {
+			return err
+		}
 	}
 	record := &ledgerpb.Report{
 		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Comparison: evaluation.Comparison, Neighbor: evaluation.Neighbor,

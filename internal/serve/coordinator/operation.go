@@ -33,7 +33,13 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 			return api.Event{}, err
 		}
 	}
-	operation := &ledgerpb.Operation{Id: generateID()}
+	// An update from a model that a rollback discards would use a window of its client's privacy budget, and have no weight.
+	operation := &ledgerpb.Operation{Id: generateID(), Exclusive: request.Type == api.EventRollback && state.Privacy != nil}
+	if operation.Exclusive {
+		if err := c.requireFormat(ledger.Format4, "a rollback in a private task"); err != nil {
+			return api.Event{}, err
+		}
+	}
 	if operation.Request, err = json.Marshal(request); err != nil {
 		return api.Event{}, err
 	}
@@ -44,7 +50,7 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 		return api.Event{}, err
 	}
 	view, err := c.Ledger.WaitForView(ctx, func(view *ledger.View) bool {
-		return !slices.ContainsFunc(view.Control.PendingOperations, func(pending *ledgerpb.Operation) bool {
+		return !slices.ContainsFunc(view.ListQueuedOperations(), func(pending *ledgerpb.Operation) bool {
 			return bytes.Equal(pending.Id, operation.Id)
 		})
 	})

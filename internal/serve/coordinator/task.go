@@ -43,9 +43,10 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 	}, nil
 }
 
-// GetReference returns the reference model's trainable tensors, with the buckets and weights of the signature. It never changes.
+// GetReference returns the reference model's trainable tensors, with the buckets and weights of the signature.
+// They never change, but the task's name can pass to another task, so the read is linearizable.
 func (c *Coordinator) GetReference(ctx context.Context, form api.ReferenceForm) (api.Model, error) {
-	state, err := c.getLocalState(ctx, 0)
+	state, err := c.readState(ctx)
 	if err != nil {
 		return api.Model{}, err
 	}

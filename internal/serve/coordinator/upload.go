@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,109 +23,106 @@ import (
 func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error) {
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()
+	bodyDigest := epoch.ComputeBodyDigest(request.Body)
+	for {
+		upload, err := c.validateUpload(ctx, request, bodyDigest)
+		if err == nil && upload.verdict.Decision == ledger.Accepted {
+			upload.verdict, err = c.commitUpload(ctx, request, upload)
+		}
+		if errors.Is(err, errValidationOutdated) {
+			continue
+		}
+		if err != nil {
+			return api.Receipt{}, err
+		}
+		receipt, err := c.buildReply(upload.verdict, request)
+		receipt.IsEvaluationRequested = upload.needsEvaluation
+		return receipt, err
+	}
+}
+
+// errValidationOutdated means that no attempt can be accepted, and that this node has loaded a newer catalog.
+var errValidationOutdated = errors.New("the catalog has changed since the upload was validated")
+
+// validatedUpload is an upload that was checked against one version of the catalog.
+type validatedUpload struct {
+	// verdict is the expected one. The other fields are complete only if it is ledger.Accepted.
+	verdict                   ledger.Verdict
+	update                    *ledgerpb.Update
+	observation               *ledgerpb.Observation
+	version                   uint64
+	needsEvaluation, isPacked bool
+}
+
+// validateUpload relies on this node's state only for an upload that the ledger will decide. Every other result is linearizable:
+// another node may have accepted the update, a block or an end may be lifted, and the task may be deleted.
+func (c *Coordinator) validateUpload(ctx context.Context, request api.UploadRequest, bodyDigest []byte) (*validatedUpload, error) {
 	state, err := c.getLocalState(ctx, 0)
 	if err != nil {
-		return api.Receipt{}, err
+		return nil, err
 	}
-	update := &ledgerpb.Update{
-		Client:     computeClientKey(request.ClientID),
-		BodyDigest: epoch.ComputeBodyDigest(request.Body),
-		Ingress:    c.NodeID,
+	if upload, err := c.classifyUpload(ctx, state, request, bodyDigest); err == nil && upload.verdict.Decision == ledger.Accepted {
+		return upload, nil
 	}
-	observation, err := c.Ledger.ObserveClient(update.Client)
-	if err != nil {
-		return api.Receipt{}, err
+	if state, err = c.readState(ctx); err != nil {
+		return nil, err
 	}
-	verdict := classifyUpload(c.Ledger.GetView(), observation.Client, update, request.Sequence)
-	// A client's sequence number never falls, so a verdict on it is final even if this node lags.
-	if request.Sequence <= verdict.Client.Sequence {
-		return c.buildReply(verdict, request)
-	}
-	properties, refusal := c.evaluateUpload(ctx, state, observation.Client, request, update)
-	if refusal != nil || verdict.Decision != ledger.Accepted {
-		// Another node may have accepted the update, and a receipt precedes any refusal. A block may be lifted, and a window may have ended.
-		if verdict, err = c.reclassifyUpload(ctx, update, request.Sequence); err != nil {
-			return api.Receipt{}, err
-		}
-		if verdict.Decision != ledger.Accepted {
-			return c.buildReply(verdict, request)
-		}
-		if refusal != nil {
-			return api.Receipt{}, refusal
-		}
-	}
-	// Any number of uploads can have been admitted while this one's body was arriving.
-	if c.Capacity.GetQuotaPressure() > 1 {
-		if err := c.checkUpdateQuota(request.ClientID); err != nil {
-			return api.Receipt{}, err
-		}
-	}
-	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
-	payload := request.Body
-	if properties.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
-		payload = c.Epochs.CompressBody(payload)
-	}
-	if verdict, err = c.commitUpload(ctx, request.Sequence, payload, update, observation); err != nil {
-		return api.Receipt{}, err
-	}
-	receipt, err := c.buildReply(verdict, request)
-	receipt.IsEvaluationRequested = properties.needsEvaluation
-	return receipt, err
+	return c.classifyUpload(ctx, state, request, bodyDigest)
 }
 
-func classifyUpload(view *ledger.View, client *ledgerpb.Client, update *ledgerpb.Update, sequence uint64) ledger.Verdict {
-	decision := ledger.ClassifyUpload(client, sequence, update.BodyDigest)
-	if decision == ledger.Accepted && view.IsWindowExhausted(client) {
-		decision = ledger.WindowExhausted
+// classifyUpload compares the request with its client's record, and then evaluates it, since a receipt precedes any refusal.
+func (c *Coordinator) classifyUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, bodyDigest []byte) (_ *validatedUpload, err error) {
+	upload := &validatedUpload{update: &ledgerpb.Update{Client: computeClientKey(request.ClientID), BodyDigest: bodyDigest, Ingress: c.NodeID}}
+	if upload.observation, err = c.Ledger.ObserveClient(upload.update.Client); err != nil {
+		return nil, err
 	}
-	return ledger.Verdict{Decision: decision, Client: client}
+	client := upload.observation.Client
+	switch upload.verdict = (ledger.Verdict{Decision: ledger.ClassifyUpload(client, request.Sequence, bodyDigest), Client: client}); {
+	case upload.verdict.Decision != ledger.Accepted:
+	case c.Ledger.GetView().IsWindowExhausted(client):
+		upload.verdict.Decision = ledger.WindowExhausted
+	default:
+		err = c.evaluateUpload(ctx, state, request, upload)
+	}
+	return upload, err
 }
 
-// reclassifyUpload is classifyUpload on linearizable state.
-func (c *Coordinator) reclassifyUpload(ctx context.Context, update *ledgerpb.Update, sequence uint64) (ledger.Verdict, error) {
-	view, err := c.readView(ctx)
-	if err != nil {
-		return ledger.Verdict{}, err
+// evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in upload.
+func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, upload *validatedUpload) error {
+	client, update := upload.verdict.Client, upload.update
+	if err := c.checkBlock(request.ClientID, client); err != nil {
+		return err
 	}
-	client, err := view.ReadClient(c.Ledger.Replica, update.Client)
-	return classifyUpload(view, client, update, sequence), err
-}
-
-// uploadProperties is what evaluateUpload finds apart from the ledger's record.
-type uploadProperties struct{ needsEvaluation, isPacked bool }
-
-// evaluateUpload validates the request, lets the seeds compete for it, and stores the outcome in update.
-func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, client *ledgerpb.Client, request api.UploadRequest, update *ledgerpb.Update) (uploadProperties, error) {
 	signedTicket, locale, _ := strings.Cut(request.Ticket, ticketLocaleSeparator)
 	base, err := c.TicketKeys.Verify(signedTicket, state.Task.ID, request.ClientID)
 	if err == nil {
 		update.Locale, err = normalizeLocale(locale)
 	}
 	if err != nil {
-		return uploadProperties{}, api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
+		return api.NewProblem(api.CodeInvalidTicket, "%s: %v", api.HeaderTicket, err)
 	}
 	if err := c.checkTicketAge(base.IssueTimeUnixSeconds); err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	if request.ExampleCount == 0 {
-		return uploadProperties{}, api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
+		return api.NewProblem(api.CodeInvalidExampleCount, "%s must be an integer from 1 to 4294967295", api.HeaderExampleCount)
 	}
 	parsed, err := state.Task.ParseUpdate(request.Body)
 	if err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
 	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	if err := c.checkNotEnded(state); err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	if err := checkPrivateBase(state, base); err != nil {
-		return uploadProperties{}, err
+		return err
 	}
 	update.CohortMember = state.Privacy != nil && request.IsCohortMember
 	sketch := state.Task.SketchUpdate(parsed)
@@ -142,7 +140,8 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
-	return uploadProperties{state.NeedsEvaluation(&evaluated), parsed.IsPacked}, nil
+	upload.version, upload.needsEvaluation, upload.isPacked = state.GetVersion(), state.NeedsEvaluation(&evaluated), parsed.IsPacked
+	return nil
 }
 
 func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
@@ -153,21 +152,48 @@ func (c *Coordinator) checkTicketAge(issueTimeUnixSeconds int64) error {
 }
 
 // commitUpload replicates the payload and proposes Accept, with a new attempt each time that the ledger fences one.
-func (c *Coordinator) commitUpload(ctx context.Context, sequence uint64, payload []byte, update *ledgerpb.Update, observation *ledgerpb.Observation) (ledger.Verdict, error) {
+func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadRequest, upload *validatedUpload) (ledger.Verdict, error) {
+	// Any number of uploads can have been admitted while this one's body was arriving.
+	if c.Capacity.GetQuotaPressure() > 1 {
+		if err := c.checkUpdateQuota(request.ClientID); err != nil {
+			return ledger.Verdict{}, err
+		}
+	}
+	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
+	update, payload := upload.update, request.Body
+	if upload.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
+		payload = c.Epochs.CompressBody(payload)
+	}
 	for {
 		view := c.Ledger.GetView()
+		if err := c.checkValidatedVersion(ctx, view, upload.version); err != nil {
+			return ledger.Verdict{}, err
+		}
 		update.Attempt, update.Stamp = c.attempts.generateAttemptID(), view.GetOpenEpoch()
 		if err := c.Payloads.Replicate(ctx, catalog.GetPayloadKey(update), payload, view.Control.Voters); err != nil {
 			c.Capacity.ChargeFailedUpload()
 			return ledger.Verdict{}, fmt.Errorf("replicate the payload: %w", err)
 		}
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{
-			Update: update, Sequence: sequence, Generation: view.Control.Generation, Observation: observation, Window: view.GetOpenWindow(),
+			Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Window: view.GetOpenWindow(),
+			Observation: upload.observation, ValidatedVersion: upload.version,
 		})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err
 		}
 	}
+}
+
+// checkValidatedVersion returns nil unless the ledger fences the uploads that were validated against version.
+func (c *Coordinator) checkValidatedVersion(ctx context.Context, view *ledger.View, version uint64) error {
+	switch minVersion := view.GetMinValidatedVersion(); {
+	case version >= minVersion:
+		return nil
+	case view.Catalog.Version < minVersion:
+		return api.NewProblem(api.CodeOverloaded, "task %q accepts no update until the rollback of epoch %d is published", c.TaskName, minVersion)
+	}
+	_, err := c.Catalog.Load(ctx, view)
+	return cmp.Or(err, errValidationOutdated)
 }
 
 // generateID returns a random 128-bit ID for an operation.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -72,11 +73,16 @@ func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*
 	if err == nil || task == n.defaultTask {
 		return err
 	}
-	if _, isRefusal := errors.AsType[*api.Problem](err); !isRefusal {
+	if problem, isRefusal := errors.AsType[*api.Problem](err); !isRefusal {
 		// A peer may have applied the deletion before this node. If this read fails, err stands.
 		readContext, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
 		defer cancel()
 		_, _ = n.Coordinator.ReadTaskList(readContext)
+	} else if problem.Status < http.StatusInternalServerError && problem.Status != http.StatusTooManyRequests {
+		// A final refusal holds only if the name still means this task.
+		if _, err := n.Coordinator.ReadTaskList(ctx); err != nil {
+			return api.NewProblem(api.CodeUnavailable, "node %d cannot confirm that task %q still exists", n.options.NodeID, task.Name)
+		}
 	}
 	if !task.isDeleted() {
 		return err

@@ -796,9 +796,11 @@ type Accept struct {
 	// Optional. It saves the replicas a read, and never changes the result.
 	Observation *Observation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`
 	// The open window that the ingress saw. No other one accepts the update, so a refusal also holds for a second copy in the log.
-	Window        uint64 `protobuf:"varint,50,opt,name=window,proto3" json:"window,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Window uint64 `protobuf:"varint,50,opt,name=window,proto3" json:"window,omitempty"`
+	// The version of the catalog against which the ingress validated the upload.
+	ValidatedVersion uint64 `protobuf:"varint,5,opt,name=validated_version,json=validatedVersion,proto3" json:"validated_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -862,6 +864,13 @@ func (x *Accept) GetObservation() *Observation {
 func (x *Accept) GetWindow() uint64 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *Accept) GetValidatedVersion() uint64 {
+	if x != nil {
+		return x.ValidatedVersion
 	}
 	return 0
 }
@@ -1531,7 +1540,9 @@ type Operation struct {
 	// Opaque to the ledger: api.Operation as JSON.
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// If not 0, the epoch that may be published without its unrecoverable payloads.
-	DiscardEpoch  uint64 `protobuf:"varint,3,opt,name=discard_epoch,json=discardEpoch,proto3" json:"discard_epoch,omitempty"`
+	DiscardEpoch uint64 `protobuf:"varint,3,opt,name=discard_epoch,json=discardEpoch,proto3" json:"discard_epoch,omitempty"`
+	// If set, no update is accepted between the seal and the Publish of the operation's epoch. From format 4.
+	Exclusive     bool `protobuf:"varint,10,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1596,13 @@ func (x *Operation) GetDiscardEpoch() uint64 {
 		return x.DiscardEpoch
 	}
 	return 0
+}
+
+func (x *Operation) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 // Outcome is the result of an operation. With neither a rejection nor an event, it is pending.
@@ -2068,8 +2086,12 @@ type Control struct {
 	PendingOperations []*Operation `protobuf:"bytes,6,rep,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
 	// The erasures of the unpublished epochs, oldest first.
 	PendingErasures []*Erasure `protobuf:"bytes,30,rep,name=pending_erasures,json=pendingErasures,proto3" json:"pending_erasures,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The exclusive operations that were submitted after the seal. The next Publish makes them pending.
+	DeferredOperations []*Operation `protobuf:"bytes,40,rep,name=deferred_operations,json=deferredOperations,proto3" json:"deferred_operations,omitempty"`
+	// The last version that changed the settings or had an exclusive operation. From format 4.
+	MinValidatedVersion uint64 `protobuf:"varint,41,opt,name=min_validated_version,json=minValidatedVersion,proto3" json:"min_validated_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -2149,6 +2171,20 @@ func (x *Control) GetPendingErasures() []*Erasure {
 		return x.PendingErasures
 	}
 	return nil
+}
+
+func (x *Control) GetDeferredOperations() []*Operation {
+	if x != nil {
+		return x.DeferredOperations
+	}
+	return nil
+}
+
+func (x *Control) GetMinValidatedVersion() uint64 {
+	if x != nil {
+		return x.MinValidatedVersion
+	}
+	return 0
 }
 
 type Counters struct {
@@ -2984,7 +3020,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0frestored_window\x18\x03 \x01(\x04R\x0erestoredWindow\x128\n" +
 	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\"<\n" +
 	"\vAcceptBatch\x12-\n" +
-	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xc5\x01\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xf2\x01\n" +
 	"\x06Accept\x12+\n" +
 	"\x06update\x18\x01 \x01(\v2\x13.acfl.ledger.UpdateR\x06update\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
@@ -2992,7 +3028,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12:\n" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\x12\x16\n" +
-	"\x06window\x182 \x01(\x04R\x06window\"n\n" +
+	"\x06window\x182 \x01(\x04R\x06window\x12+\n" +
+	"\x11validated_version\x18\x05 \x01(\x04R\x10validatedVersion\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
 	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xef\x03\n" +
@@ -3064,11 +3101,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
 	"\rapplied_count\x18\x02 \x01(\x04R\fappliedCount\x12'\n" +
 	"\x0fdiscarded_count\x18\x03 \x01(\x04R\x0ediscardedCount\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"Z\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"x\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12#\n" +
-	"\rdiscard_epoch\x18\x03 \x01(\x04R\fdiscardEpoch\"q\n" +
+	"\rdiscard_epoch\x18\x03 \x01(\x04R\fdiscardEpoch\x12\x1c\n" +
+	"\texclusive\x18\n" +
+	" \x01(\bR\texclusive\"q\n" +
 	"\aOutcome\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12%\n" +
@@ -3107,7 +3146,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbf\x03\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -3117,7 +3156,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x06sealed\x18\x05 \x01(\v2\x11.acfl.ledger.SealR\x06sealed\x12E\n" +
 	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\x12?\n" +
-	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\"\xbd\x03\n" +
+	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\x12G\n" +
+	"\x13deferred_operations\x18( \x03(\v2\x16.acfl.ledger.OperationR\x12deferredOperations\x122\n" +
+	"\x15min_validated_version\x18) \x01(\x04R\x13minValidatedVersion\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -3285,16 +3326,17 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	14, // 33: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
 	17, // 34: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
 	24, // 35: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	28, // 36: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	30, // 37: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	29, // 38: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	28, // 39: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	28, // 40: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 36: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	28, // 37: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	30, // 38: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	29, // 39: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	28, // 40: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	28, // 41: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestBlockHoldsForTheTicketsOfARestoredTask(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		named := c.addNamedTask("emoji")
+		request := named.prepareUpload(1, 0, 0)
+		var file bytes.Buffer
+		require.NoError(c, named.getCoordinator(1).WriteBackup(c.ctx, &file))
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, true))
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, named.taskName))
+		require.Value(c.nodes[1].RestoreTask(c.ctx, named.taskName, &file))
+		c.expectCode(named.serveUpload(1, request), api.CodeClientBlocked)
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, false))
+		require.NoError(c, named.serveUpload(1, request))
+	})
+}
+
+func TestBlockedClientUsesNoCheckInQuota(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"quota":{"max_check_ins_per_second":3}}`)})
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "blocked", true))
+		for range 5 {
+			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "blocked", TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+			c.expectCode(err, api.CodeClientBlocked)
+		}
+		c.prepareUpload(1, 0, 0)
+	})
+}
