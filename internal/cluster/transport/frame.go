@@ -10,7 +10,7 @@ import (
 )
 
 // After the handshake, which fixes protocolVersion, a connection carries
-// frames. Integers are little-endian. The call ID may have backgroundCallFlag.
+// frames. Integers are little-endian. The call ID may have backgroundCallFlag and largeReplyCallFlag.
 //
 //	+---------------+--------+-----------------+------------+--------+------+
 //	| body length 4 | kind 1 | method length 1 | call ID 8  | method | body |
@@ -21,8 +21,11 @@ const (
 	frameHeaderBytes = 14
 	maxMethodBytes   = math.MaxUint8
 
-	// MaxBodyBytes is the limit on one request, reply or message.
+	// MaxBodyBytes is the limit on one request, reply or message, except for Method.HasLargeReply.
 	MaxBodyBytes = 256 << 20
+	// largeReplyCallFlag marks the ID of a call whose reply may be split into frames of replyPartBytes. Release 0.3.0 ignores it.
+	largeReplyCallFlag = 1 << 50
+	replyPartBytes     = maxQueuedBytes
 )
 
 type frameKind uint8
@@ -37,6 +40,8 @@ const (
 	kindReply
 	kindError
 	kindPong
+	// kindReplyPart precedes the kindReply frame that has the end of the reply.
+	kindReplyPart
 )
 
 type frame struct {
@@ -93,7 +98,7 @@ func (r *frameReader) readFrame() (frame, error) {
 	}
 	bodyBytes := binary.LittleEndian.Uint32(header)
 	result := frame{kind: frameKind(header[kindOffset]), callID: binary.LittleEndian.Uint64(header[callIDOffset:])}
-	if result.kind < kindRequest || result.kind > kindPong {
+	if result.kind < kindRequest || result.kind > kindReplyPart {
 		return frame{}, fmt.Errorf("unknown frame kind %d", result.kind)
 	}
 	if err := checkBodySize(int(bodyBytes)); err != nil {

@@ -129,6 +129,11 @@ func (in *inbound) startHandler(request frame) error {
 		defer budget.Release(weight)
 		defer in.cancelHandler(request.callID)
 		reply, err := in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
+		for ; err == nil && request.callID&largeReplyCallFlag != 0 && len(reply) > replyPartBytes; reply = reply[replyPartBytes:] {
+			if ctx.Err() != nil || !in.enqueueFrame(ctx, encodeFrame(kindReplyPart, request.callID, "", reply[:replyPartBytes])) {
+				return
+			}
+		}
 		in.enqueueFrame(ctx, encodeReply(request.callID, reply, err))
 	})
 	return nil

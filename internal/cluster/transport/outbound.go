@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -24,7 +25,13 @@ type outbound struct {
 
 	mutex      sync.Mutex
 	lastCallID uint64
-	pending    map[uint64]chan frame
+	pending    map[uint64]*pendingCall
+}
+
+type pendingCall struct {
+	lastFrame chan frame
+	// replyParts belongs to the read loop until it has sent to lastFrame.
+	replyParts [][]byte
 }
 
 // runConnection dials the peer and reads replies until the connection fails.
@@ -54,8 +61,14 @@ func (o *outbound) dispatchFrame(received frame) error {
 	switch received.kind {
 	case kindPong:
 	case kindReply, kindError:
-		if waiter := o.removeCall(received.callID); waiter != nil {
-			waiter <- received
+		if call := o.removeCall(received.callID); call != nil {
+			call.lastFrame <- received
+		}
+	case kindReplyPart:
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if call := o.pending[received.callID]; call != nil {
+			call.replyParts = append(call.replyParts, received.body)
 		}
 	default:
 		return fmt.Errorf("unexpected frame kind %d on an outbound connection", received.kind)
@@ -63,7 +76,7 @@ func (o *outbound) dispatchFrame(received frame) error {
 	return nil
 }
 
-func (o *outbound) addCall(waiter chan frame, m Method) uint64 {
+func (o *outbound) addCall(call *pendingCall, m Method) uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.lastCallID++
@@ -74,16 +87,19 @@ func (o *outbound) addCall(waiter chan frame, m Method) uint64 {
 	if m.Broadcast {
 		callID |= broadcastCallFlag
 	}
-	o.pending[callID] = waiter
+	if m.HasLargeReply {
+		callID |= largeReplyCallFlag
+	}
+	o.pending[callID] = call
 	return callID
 }
 
-func (o *outbound) removeCall(callID uint64) chan frame {
+func (o *outbound) removeCall(callID uint64) *pendingCall {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	waiter := o.pending[callID]
+	call := o.pending[callID]
 	delete(o.pending, callID)
-	return waiter
+	return call
 }
 
 func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]byte, error) {
@@ -95,13 +111,16 @@ func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]
 		o.transport.pacer.recordForegroundCall()
 		o.transport.load.addBytes(SumLengths(parts))
 	}
-	waiter := make(chan frame, 1)
-	callID := o.addCall(waiter, m)
+	call := &pendingCall{lastFrame: make(chan frame, 1)}
+	callID := o.addCall(call, m)
 	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, m.Name, parts...)) {
 		select {
-		case reply := <-waiter:
+		case reply := <-call.lastFrame:
 			if reply.kind == kindError {
 				return nil, &RemoteError{NodeID: o.peer.id, Method: m.Name, Message: string(reply.body)}
+			}
+			if len(call.replyParts) > 0 {
+				return bytes.Join(append(call.replyParts, reply.body), nil), nil
 			}
 			return reply.body, nil
 		case <-ctx.Done():

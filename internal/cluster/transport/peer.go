@@ -127,7 +127,7 @@ func (p *peer) openLane(index int) *outbound {
 	if lane := p.lanes[index]; lane != nil && lane.ctx.Err() == nil {
 		return lane
 	}
-	lane := &outbound{connection: newConnection(p.ctx, p.transport), peer: p, pending: map[uint64]chan frame{}}
+	lane := &outbound{connection: newConnection(p.ctx, p.transport), peer: p, pending: map[uint64]*pendingCall{}}
 	if p.ctx.Err() != nil || !p.transport.startGoroutine(func() { lane.runConnection(index != controlLane) }) {
 		return nil
 	}
@@ -203,6 +203,11 @@ func (p *peer) markDown(cause error) {
 	}
 	p.state = peerDown
 	p.transport.options.Logger.Warn("peer is unreachable", "peer", p.id, "address", p.address, "error", cause)
+	p.closeLanes(cause)
+}
+
+// closeLanes requires mutex.
+func (p *peer) closeLanes(cause error) {
 	for _, lane := range p.lanes {
 		if lane != nil {
 			lane.fail(cause)

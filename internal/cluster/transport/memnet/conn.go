@@ -10,7 +10,11 @@ import (
 	"time"
 )
 
-const pipeBufferBytes = 4 << 20
+const (
+	pipeBufferBytes = 4 << 20
+	// limitedReadsPerSecond is the number of parts in which a link with a bandwidth limit delivers the bytes of one second.
+	limitedReadsPerSecond = 20
+)
 
 type chunk struct {
 	data    []byte
@@ -28,6 +32,8 @@ type pipe struct {
 	readDeadline, writeDeadline time.Time
 	readerClosed, writerClosed  bool
 	isReset                     bool
+	// nextReadTime enforces the bandwidth limit.
+	nextReadTime time.Time
 }
 
 func (n *Network) newPipe(l link) *pipe {
@@ -69,7 +75,12 @@ func (p *pipe) checkUsable(isEndClosed bool, deadline time.Time) error {
 }
 
 func (p *pipe) consumeChunk(buffer []byte) int {
-	count := copy(buffer, p.chunks[0].data)
+	count := min(len(buffer), len(p.chunks[0].data))
+	if limit := p.network.bytesPerSecond[p.link]; limit > 0 {
+		count = min(count, max(limit/limitedReadsPerSecond, 1))
+		p.nextReadTime = time.Now().Add(time.Duration(count) * time.Second / time.Duration(limit))
+	}
+	copy(buffer, p.chunks[0].data[:count])
 	if p.chunks[0].data = p.chunks[0].data[count:]; len(p.chunks[0].data) == 0 {
 		p.chunks[0] = chunk{}
 		p.chunks = p.chunks[1:]
@@ -99,6 +110,9 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			if p.writerClosed {
 				return 0, io.EOF
 			}
+		case p.chunks[0].arrival.Before(p.nextReadTime):
+			p.chunks[0].arrival = p.nextReadTime
+			continue
 		case !time.Now().Before(p.chunks[0].arrival):
 			return p.consumeChunk(buffer), nil
 		case wakeTime.IsZero() || p.chunks[0].arrival.Before(wakeTime):

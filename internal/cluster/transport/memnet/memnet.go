@@ -31,6 +31,7 @@ type Network struct {
 	minDelay, maxDelay time.Duration
 	blockedLinks       map[link]bool
 	isolatedHosts      map[string]bool
+	bytesPerSecond     map[link]int
 	listeners          map[string]*listener
 	pipes              map[*pipe]struct{}
 	// healed is closed and replaced by Heal.
@@ -40,12 +41,13 @@ type Network struct {
 // New returns a network without delay or partitions. seed determines the random delays.
 func New(seed uint64) *Network {
 	return &Network{
-		random:        rand.New(rand.NewPCG(seed, 0)),
-		blockedLinks:  map[link]bool{},
-		isolatedHosts: map[string]bool{},
-		listeners:     map[string]*listener{},
-		pipes:         map[*pipe]struct{}{},
-		healed:        make(chan struct{}),
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		blockedLinks:   map[link]bool{},
+		isolatedHosts:  map[string]bool{},
+		bytesPerSecond: map[link]int{},
+		listeners:      map[string]*listener{},
+		pipes:          map[*pipe]struct{}{},
+		healed:         make(chan struct{}),
 	}
 }
 
@@ -86,12 +88,24 @@ func (n *Network) Isolate(name string) {
 	n.isolatedHosts[name] = true
 }
 
-// Heal removes every partition and isolation, and delivers the bytes that they held.
+// LimitBandwidth delivers at most bytesPerSecond on each connection from the hosts in senders to those in receivers, until Heal.
+func (n *Network) LimitBandwidth(senders, receivers []string, bytesPerSecond int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, from := range senders {
+		for _, to := range receivers {
+			n.bytesPerSecond[link{from, to}] = bytesPerSecond
+		}
+	}
+}
+
+// Heal removes every partition, isolation and bandwidth limit, and delivers the bytes that they held.
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blockedLinks)
 	clear(n.isolatedHosts)
+	clear(n.bytesPerSecond)
 	close(n.healed)
 	n.healed = make(chan struct{})
 	for p := range n.pipes {
