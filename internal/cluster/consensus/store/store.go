@@ -104,6 +104,8 @@ type Contents struct {
 	Fences     map[uint64]*wire.Incarnation
 	Applied    *wire.Applied
 	Membership *wire.Membership
+	// HasBadChecksum is true from an Open that dropped a record with a bad checksum until ClearBadChecksum.
+	HasBadChecksum bool
 }
 
 // Open opens or creates the store in directory.
@@ -114,7 +116,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 		s.recordFailure(describeIOError(directory, err))
 	}}
 	s.options = s.buildOptions(logger)
-	err := verifyNewestWAL(s.fs, directory)
+	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
 	if err == nil {
 		s.db, err = pebble.Open(directory, s.options)
 	}
@@ -128,6 +130,9 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 	if err != nil {
 		s.Close()
 		return nil, nil, err
+	}
+	if contents.HasBadChecksum = hasBadChecksum; hasBadChecksum {
+		logger.Warn("the log ended in a bad checksum, so its last records were dropped", "directory", directory)
 	}
 	return s, contents, nil
 }
