@@ -20,9 +20,14 @@ const (
 	// A membership change is retried after 1/retryDelayDivisor of the time for which it has failed, up to maxRetryDelay.
 	retryDelayDivisor = 2
 	maxRetryDelay     = 10 * time.Second
+	// voterCheckTimeout is how long a voter may take to store an entry that is already committed, and still count in checkQuorumAfter.
+	voterCheckTimeout = 2 * time.Second
 )
 
-var errNotLeader = errors.New("this node is not the leader")
+var (
+	errNotLeader     = errors.New("this node is not the leader")
+	errNoQuorumAfter = errors.New("the reachable voters would not be a majority")
+)
 
 // computeRetryDelay backs off, because PrepareToVote and PrepareToReconfigure write to every node's disk in each attempt.
 func computeRetryDelay(startTime time.Time) time.Duration {
@@ -139,13 +144,19 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 			}
 			return &wire.ChangeReply{}, err
 		}
-		if err == nil {
-			err = c.checkQuorumAfter(next, request)
-		}
 		if err != nil {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
 		}
-		if err := c.prepareChange(ctx, current, next, request); err != nil {
+		if err = c.checkQuorumAfter(ctx, next, request); err == nil {
+			err = c.prepareChange(ctx, current, next, request)
+		}
+		if err == nil {
+			// The preparation can take minutes, in which a voter may have failed.
+			err = c.checkQuorumAfter(ctx, next, request)
+		}
+		if errors.Is(err, errNoQuorumAfter) {
+			return &wire.ChangeReply{Rejection: err.Error()}, nil
+		} else if err != nil {
 			return nil, err
 		}
 		if err := c.proposeChange(ctx, current, next); err != nil {
@@ -154,18 +165,37 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 	}
 }
 
-// checkQuorumAfter refuses an operator's change that would stop the cluster.
-func (c *reconfigurer) checkQuorumAfter(next *wire.Membership, request *wire.ChangeRequest) error {
+// checkQuorumAfter refuses an operator's change that would stop the cluster. A voter counts only if its Raft ID
+// acknowledges a new entry: the process at its address may have an empty or full disk, or may not run Raft yet.
+func (c *reconfigurer) checkQuorumAfter(ctx context.Context, next *wire.Membership, request *wire.ChangeRequest) error {
 	if request.Type != wire.ChangeRequest_REMOVE && request.Type != wire.ChangeRequest_REPLACE {
 		return nil
 	}
-	hasQuorum := next.HasMajority(func(member *wire.Member) bool {
-		return member.NodeId != request.NodeId && member.LearnerId == 0 && c.options.Transport.IsReachable(member.NodeId)
-	})
-	if !hasQuorum {
-		return fmt.Errorf("without node %d, the reachable voters would not be a majority of %v", request.NodeId, next.ListVoterNodes())
+	earlierIndex := c.store.GetLastPosition().Index
+	if _, err := c.submitProposal(ctx, &wire.Command{IsBarrier: true}, false); err != nil {
+		return err
 	}
-	return nil
+	for deadline := time.Now().Add(voterCheckTimeout); ; {
+		err := c.runOnLoop(ctx, func() error {
+			if !c.isLeader() {
+				return errNotLeader
+			}
+			progress := c.raft.Status().Progress
+			if next.HasMajority(func(member *wire.Member) bool {
+				return member.NodeId != request.NodeId && member.LearnerId == 0 &&
+					c.options.Transport.IsReachable(member.NodeId) && progress[member.VoterId].Match > earlierIndex
+			}) {
+				return nil
+			}
+			return fmt.Errorf("without node %d, %w of %v", request.NodeId, errNoQuorumAfter, next.ListVoterNodes())
+		})
+		if !errors.Is(err, errNoQuorumAfter) || time.Now().After(deadline) {
+			return err
+		}
+		if !syncutil.Sleep(ctx, electionTimeout/electionTicks) {
+			return ctx.Err()
+		}
+	}
 }
 
 func (c *reconfigurer) prepareChange(ctx context.Context, current, next *wire.Membership, request *wire.ChangeRequest) error {

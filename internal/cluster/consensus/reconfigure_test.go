@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestRemovalCountsOnlyDisksThatAcknowledge(t *testing.T) {
+	for _, fault := range []string{"empty disk", "full disk", "full disk after the preparation"} {
+		t.Run(fault, func(t *testing.T) {
+			var emptyNodeID uint64
+			var failingNode atomic.Pointer[testNode]
+			configure := func(options *Options) {
+				if options.NodeID == emptyNodeID {
+					options.Peers = nil // Delays the join.
+				}
+				options.PrepareToReconfigure = func(context.Context) error {
+					if node := failingNode.Load(); node != nil {
+						node.setDiskFault(failWrites)
+					}
+					return nil
+				}
+			}
+			runClusterTest(t, 3, 70, configure, func(t *testing.T, c *testCluster) {
+				leader, followers := c.findRoles()
+				switch fault {
+				case "empty disk":
+					emptyNodeID = followers[0]
+					c.wipeNodes(emptyNodeID)
+					c.nodes[emptyNodeID].setDiskFault(failWrites)
+					time.Sleep(3 * heartbeatInterval)
+				case "full disk":
+					c.nodes[followers[0]].setDiskFault(failWrites)
+				default:
+					failingNode.Store(c.nodes[followers[0]])
+				}
+				require.ErrorIs(t, c.nodes[leader].RemoveMember(c.newContext(waitTimeout), followers[1]), ErrRejected)
+				require.ErrorIs(t, c.nodes[leader].ReplaceMember(c.newContext(waitTimeout), followers[1], "elsewhere"), ErrRejected)
+				c.writeKeys(leader, 1)
+			})
+		})
+	}
+}
