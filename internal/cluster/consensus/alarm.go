@@ -9,6 +9,8 @@ const (
 	promotionAlarm
 	stateHashAlarm
 	lagAlarm
+	historyConflictAlarm
+	divergedStoreAlarm
 )
 
 // alarmSet holds the conditions that an operator should know of.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
@@ -20,6 +21,8 @@ const (
 	// A rejected store stays here until the node votes again, because it may
 	// be the last copy of the data if a majority of the disks has failed.
 	discardedDirectoryName = "discarded"
+	// A diverged store stays here until an operator deletes it, because it may hold acknowledged entries that the cluster has lost.
+	divergedDirectoryName = "diverged"
 
 	// bootstrapIndex is the log index of the state that Format creates.
 	bootstrapIndex = 1
@@ -136,14 +139,18 @@ func loadStateMachine(opened *store.Store, machine StateMachine) error {
 
 // discardStore moves the closed store aside, so that the next session is empty.
 func (r *Replica) discardStore(cause error) error {
-	fileSystem, target := r.options.FS, r.joinPath(discardedDirectoryName)
-	r.options.Logger.Error("discarding the local replica; the node rejoins under a new Raft ID", "cause", cause, "moved_to", target)
-	r.metrics.discardedStores.Inc()
+	fileSystem, targetName := r.options.FS, discardedDirectoryName
 	names, err := fileSystem.List(r.options.Directory)
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, discardedDirectoryName) {
+	if errors.Is(cause, errDiverged) && !slices.Contains(names, divergedDirectoryName) {
+		targetName = divergedDirectoryName
+	}
+	target := r.joinPath(targetName)
+	r.options.Logger.Error("discarding the local replica; the node rejoins under a new Raft ID", "cause", cause, "moved_to", target)
+	r.metrics.discardedStores.Inc()
+	if slices.Contains(names, targetName) {
 		// The node has not voted since that store was discarded: keep the older one.
 		err = fileSystem.RemoveAll(r.joinPath(storeDirectoryName))
 	} else {
@@ -157,4 +164,21 @@ func (r *Replica) discardStore(cause error) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// reportDivergedStore raises an alarm for as long as a diverged store is kept.
+func (c *core) reportDivergedStore() {
+	path := c.joinPath(divergedDirectoryName)
+	for {
+		if _, err := c.options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			c.alarms.reportAlarm(divergedStoreAlarm, "")
+			return
+		} else if err == nil {
+			c.alarms.reportAlarm(divergedStoreAlarm, fmt.Sprintf(
+				"%s holds a ledger that diverged from the cluster's, so acknowledged updates may be lost; move or delete it to clear this alarm", path))
+		}
+		if !syncutil.Sleep(c.ctx, auditInterval) {
+			return
+		}
+	}
 }

@@ -24,9 +24,11 @@ type inbox struct {
 	log        *logWriter
 	outbox     *outbox
 	proposals  *proposalTable
+	reads      *readQueue
 	leadership *leadership
 	lag        *lagMeter
 	recovery   *recovery
+	history    *historyChecker
 
 	envelopes chan inboundEnvelope
 	// nextProbeTicks has, for each Raft ID, the earliest tickCount at which a heartbeat response may repeat a probe.
@@ -36,6 +38,7 @@ type inbox struct {
 type inboundEnvelope struct {
 	incarnationNumber uint64
 	isLightlyLoaded   bool
+	appliedIndex      uint64
 	messages          []*raftpb.Message
 }
 
@@ -44,7 +47,7 @@ func decodeEnvelope(fromNodeID uint64, data []byte) (inboundEnvelope, error) {
 	if err := proto.Unmarshal(data, envelope); err != nil {
 		return inboundEnvelope{}, err
 	}
-	decoded := inboundEnvelope{incarnationNumber: envelope.IncarnationNumber, isLightlyLoaded: envelope.IsLightlyLoaded}
+	decoded := inboundEnvelope{incarnationNumber: envelope.IncarnationNumber, isLightlyLoaded: envelope.IsLightlyLoaded, appliedIndex: envelope.AppliedIndex}
 	for _, encoded := range envelope.Messages {
 		message := &raftpb.Message{}
 		if err := proto.Unmarshal(encoded, message); err != nil {
@@ -78,7 +81,11 @@ func (r *Replica) receiveEnvelope(fromNodeID uint64, data []byte) {
 
 func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 	for _, message := range envelope.messages {
-		if !in.recovery.isAcceptable(message, envelope.incarnationNumber) {
+		if err := in.recovery.checkUnknownLeader(message); err != nil {
+			in.stop(err)
+			return
+		}
+		if !in.recovery.isAcceptable(message, envelope.incarnationNumber) || !in.history.verifyMessage(message) {
 			continue
 		}
 		in.leadership.contactTicks[message.GetFrom()] = in.tickCount
@@ -97,6 +104,9 @@ func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 				in.outbox.noteRequest(message, envelope.isLightlyLoaded)
 				in.stepMessage(message)
 			}
+		case raftpb.MsgReadIndexResp:
+			in.reads.answerTerm = message.GetTerm()
+			in.stepMessage(message)
 		case raftpb.MsgApp:
 			in.lag.leaderCommit = message.GetCommit()
 			if len(in.log.queue) < maxQueuedAppendJobs {
@@ -108,6 +118,7 @@ func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 				return
 			}
 			in.leadership.lastHeartbeatTick = in.tickCount
+			in.lag.leaderCommit = max(in.lag.leaderCommit, envelope.appliedIndex)
 			in.stepMessage(message)
 		case raftpb.MsgHeartbeatResp:
 			if in.allowHeartbeatResponse(message.GetFrom()) {

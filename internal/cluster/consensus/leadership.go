@@ -30,6 +30,8 @@ type leadership struct {
 	termContext context.Context
 	endTerm     context.CancelFunc
 	term        uint64
+	// finalCommit bounds what this incarnation committed in the latest term that it has finished leading.
+	finalCommit *wire.Position
 	// contestedTerm is the latest term in which a peer refused this node its vote.
 	contestedTerm uint64
 	// contactTicks has the tickCount of each Raft ID's latest message.
@@ -91,11 +93,21 @@ func (r *Replica) OfferLeadership(ctx context.Context, nodeID uint64) error {
 	})
 }
 
-// findSuccessor returns the reachable voter with the longest log, or raft.None.
+// hasRecentContact reports whether raftID sent a message, or this node began to lead, within an election timeout.
+func (l *leadership) hasRecentContact(raftID uint64) bool {
+	return l.tickCount-max(l.contactTicks[raftID], l.lastNonLeaderTick) < electionTicks
+}
+
+// findSuccessor returns the reachable voter with the longest log, or raft.None. It prefers
+// one with recent contact, since the process at a reachable address may have another disk.
 func (l *leadership) findSuccessor() uint64 {
 	var successor, bestMatch uint64
 	l.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
-		if !progress.IsLearner && progress.Match > bestMatch {
+		isBetter := progress.Match > bestMatch
+		if successor != raft.None && l.hasRecentContact(raftID) != l.hasRecentContact(successor) {
+			isBetter = l.hasRecentContact(raftID)
+		}
+		if !progress.IsLearner && progress.Match > 0 && isBetter {
 			successor, bestMatch = raftID, progress.Match
 		}
 	})
@@ -142,7 +154,7 @@ func (l *leadership) checkQuorumContact() {
 		return
 	}
 	if l.membership.HasMajority(func(member *wire.Member) bool {
-		return member.VoterId == l.raftID || l.tickCount-max(l.contactTicks[member.VoterId], l.lastNonLeaderTick) < electionTicks
+		return member.VoterId == l.raftID || l.hasRecentContact(member.VoterId)
 	}) {
 		return
 	}
@@ -177,7 +189,7 @@ func (l *leadership) updateLeadership(status *raft.BasicStatus) {
 	isLeading := status.RaftState == raft.StateLeader && l.applied.Position.GetTerm() == status.GetTerm()
 	if l.termContext != nil && (!isLeading || l.term != status.GetTerm()) {
 		l.endTerm()
-		l.termContext = nil
+		l.termContext, l.finalCommit = nil, &wire.Position{Term: l.term, Index: status.GetCommit()}
 	}
 	if l.termContext == nil && isLeading {
 		l.termContext, l.endTerm = context.WithCancel(l.ctx)

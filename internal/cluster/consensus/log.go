@@ -90,6 +90,15 @@ func (w *logWriter) runAppendJobs(jobs []appendJob) ([]appendJob, error) {
 	return jobs, nil
 }
 
+// findEntry returns the durable entry at index, or nil if it is compacted. index must not exceed the log's last.
+func (c *core) findEntry(index uint64) *raftpb.Entry {
+	entries, err := c.store.Log.Entries(index, index+1, math.MaxUint64)
+	if err != nil {
+		return nil
+	}
+	return entries[0]
+}
+
 func measureEntries(entries []*raftpb.Entry) (byteCount uint64) {
 	for _, entry := range entries {
 		byteCount += entryOverheadBytes + uint64(len(entry.Data))

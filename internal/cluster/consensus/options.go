@@ -22,7 +22,10 @@ const (
 	heartbeatInterval = electionTimeout * heartbeatTicks / electionTicks
 	// recoveryGrace is how long a starting replica waits for every peer before
 	// it trusts its disk on the answers of a majority.
-	recoveryGrace            = 5 * time.Second
+	recoveryGrace = 5 * time.Second
+	// soleVoterStartDelay is how long the only voter listens for members that its disk may have
+	// forgotten. A leader sends a heartbeat in each heartbeatInterval, and a leaderless node polls in each electionTimeout.
+	soleVoterStartDelay      = time.Second
 	defaultLogRetentionBytes = 64 << 20
 
 	// MaxCommandBytes is the limit on one command.

@@ -163,7 +163,7 @@ func (o *outbox) sendQueue(raftID uint64) {
 		return
 	}
 	delete(o.queues, raftID)
-	envelope := &wire.Envelope{IncarnationNumber: o.incarnation.Number, IsLightlyLoaded: o.isLightlyLoaded()}
+	envelope := &wire.Envelope{IncarnationNumber: o.incarnation.Number, IsLightlyLoaded: o.isLightlyLoaded(), AppliedIndex: o.applied.Position.GetIndex()}
 	data, err := encodeEnvelope(envelope, messages)
 	if err != nil || !o.options.Transport.Send(extractNodeID(raftID), raftMethod, data) {
 		o.raft.ReportUnreachable(raftID)

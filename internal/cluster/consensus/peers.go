@@ -12,10 +12,11 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-// listPeerAddresses returns the nodes that this one should be able to call.
+// listPeerAddresses returns the nodes that this one should be able to call, and whose answers it waits for.
+// A starting sole voter includes the configured ones, since no stored peer could report that the cluster has grown.
 func (r *recovery) listPeerAddresses() map[uint64]string {
 	addresses := map[uint64]string{}
-	if r.newest.GetIndex() == 0 {
+	if r.newest.GetIndex() == 0 || (!r.isAdmitted && r.isSoleVoter()) {
 		maps.Copy(addresses, r.options.Peers)
 	}
 	for _, member := range r.newest.GetMembers() {
@@ -25,12 +26,23 @@ func (r *recovery) listPeerAddresses() map[uint64]string {
 	return addresses
 }
 
+// listPollAddresses adds the configured peers until admission, since every stored one may have been removed.
+func (r *recovery) listPollAddresses() map[uint64]string {
+	addresses := map[uint64]string{}
+	if !r.isAdmitted {
+		maps.Copy(addresses, r.options.Peers)
+		delete(addresses, r.options.NodeID)
+	}
+	maps.Copy(addresses, r.listPeerAddresses())
+	return addresses
+}
+
 // recordMembership keeps membership if it is the newest known, and returns the addresses that the transport needs.
 func (r *recovery) recordMembership(membership *wire.Membership) map[uint64]string {
 	if r.newest == nil || membership.GetIndex() > r.newest.Index {
 		r.newest = membership
 	}
-	addresses := r.listPeerAddresses()
+	addresses := r.listPollAddresses()
 	// Raft asks for a removed node's vote until the removal is applied here.
 	for _, member := range r.membership.Members {
 		if member.NodeId != r.options.NodeID {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 type readBatch struct {
 	sequence uint64 // of the first request that was sent after its last reader joined
 	index    uint64 // 0 until the leader answers
+	term     uint64 // of the leader that answered, and so of the entry at index
 	done     chan struct{}
 }
 
@@ -46,6 +48,7 @@ type readQueue struct {
 
 	// The remaining fields belong to the loop.
 	sent         []*readBatch
+	answerTerm   uint64 // of the latest MsgReadIndexResp
 	needsRequest bool
 	lastSequence uint64
 	lastSentAt   time.Time
@@ -99,7 +102,7 @@ func (q *readQueue) resolveReads(state raft.ReadState) {
 	sequence := binary.BigEndian.Uint64(state.RequestCtx[8:])
 	for _, batch := range q.sent {
 		if batch.index == 0 && batch.sequence <= sequence {
-			batch.index = state.Index
+			batch.index, batch.term = state.Index, q.answerTerm
 		}
 	}
 }
@@ -113,8 +116,9 @@ func (q *readQueue) retryIfSentBefore(deadline time.Time) {
 	q.needsRequest = q.needsRequest || q.open != nil || (isUnanswered && !q.lastSentAt.After(deadline))
 }
 
-func (q *readQueue) releaseThrough(appliedIndex uint64) {
-	for len(q.sent) > 0 && q.sent[0].index != 0 && q.sent[0].index <= appliedIndex {
+// releaseThrough also compares terms: a replica with a conflicting history has another entry at the read index.
+func (q *readQueue) releaseThrough(applied *wire.Position) {
+	for len(q.sent) > 0 && q.sent[0].index != 0 && q.sent[0].index <= applied.GetIndex() && q.sent[0].term <= applied.GetTerm() {
 		close(q.sent[0].done)
 		q.sent = q.sent[1:]
 	}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -36,12 +36,16 @@ import (
 type recovery struct {
 	*core
 	loop       recoveryLoop
-	startTime  time.Time
-	isFenced   bool // the first round of polls is complete
-	isAdmitted bool
-	floor      *wire.Position
-	fences     map[uint64]*wire.Incarnation // by Raft ID
-	answers    map[uint64]pollAnswer        // the latest, by node ID
+	leadership *leadership
+	history    *historyChecker
+	// hasBadChecksum: the store dropped a record that may have been acknowledged, and the log has not reached the floor since.
+	hasBadChecksum bool
+	startTime      time.Time
+	isFenced       bool // the first round of polls is complete
+	isAdmitted     bool
+	floor          *wire.Position
+	fences         map[uint64]*wire.Incarnation // by Raft ID
+	answers        map[uint64]pollAnswer        // the latest, by node ID
 	// newest is the latest membership known, which may not be applied here yet.
 	newest *wire.Membership
 	// unverified lists the peers that were silent at admission, and still are.
@@ -62,32 +66,39 @@ type pollAnswer struct {
 	receivedAt time.Time
 }
 
-func newRecovery(c *core, loop recoveryLoop, contents *store.Contents) *recovery {
+func newRecovery(c *core, loop recoveryLoop, leadership *leadership, history *historyChecker, contents *store.Contents) *recovery {
 	// An empty store has a new Raft ID, so it has nothing to forget.
 	isEmpty := contents.Membership.Index == 0
 	return &recovery{
-		core:       c,
-		loop:       loop,
-		startTime:  time.Now(),
-		isFenced:   isEmpty,
-		isAdmitted: isEmpty,
-		fences:     contents.Fences,
-		answers:    map[uint64]pollAnswer{},
+		core:           c,
+		loop:           loop,
+		leadership:     leadership,
+		history:        history,
+		hasBadChecksum: contents.HasBadChecksum,
+		startTime:      time.Now(),
+		isFenced:       isEmpty,
+		isAdmitted:     isEmpty,
+		fences:         contents.Fences,
+		answers:        map[uint64]pollAnswer{},
 	}
 }
 
-// isBelowFloor reports whether message asks for a vote for a log behind the floor.
+// isBelowFloor reports whether message asks for a vote for a log behind the floor, or is this node's vote for its own such log.
 func (r *recovery) isBelowFloor(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgVote && message.GetType() != raftpb.MsgPreVote {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return (&wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBehind(r.floor)
+	case raftpb.MsgPreVoteResp:
+		return message.GetFrom() == message.GetTo() && r.store.GetLastPosition().IsBehind(r.floor)
+	default:
 		return false
 	}
-	return (&wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBehind(r.floor)
 }
 
 // isAcceptable reports whether Raft may see a peer's message.
 func (r *recovery) isAcceptable(message *raftpb.Message, incarnationNumber uint64) bool {
 	return r.isAdmitted && message.GetTo() == r.raftID && !r.isBelowFloor(message) &&
-		incarnationNumber >= r.fences[message.GetFrom()].GetNumber()
+		incarnationNumber >= r.fences[message.GetFrom()].GetNumber() && !r.history.hasConflict(message.GetFrom())
 }
 
 // checkHeartbeat detects a rollback that the polls missed. A heartbeat commits
@@ -99,46 +110,6 @@ func (r *recovery) checkHeartbeat(message *raftpb.Message) error {
 			errContradicted, message.GetCommit(), lastIndex)
 	}
 	return nil
-}
-
-// handlePoll fences the requester and reports this node's state. It also works
-// before admission, so that a whole cluster can restart.
-func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *wire.PollRequest) (*wire.PollReply, error) {
-	if extractNodeID(request.RaftId) != fromNodeID || request.Incarnation == nil {
-		return nil, fmt.Errorf("poll from node %d has Raft ID %x or lacks an incarnation", fromNodeID, request.RaftId)
-	}
-	reply, done := &wire.PollReply{RaftId: r.raftID}, make(chan struct{})
-	err := r.runOnLoop(ctx, func() error {
-		isNewer := request.Incarnation.Number > r.fences[request.RaftId].GetNumber()
-		if isNewer {
-			r.fences[request.RaftId] = request.Incarnation
-		}
-		status := r.raft.Status()
-		reply.Term, reply.LeaderNodeId = status.GetTerm(), extractNodeID(status.Lead)
-		reply.Fence, reply.Membership = r.fences[request.RaftId], r.membership
-		reply.Match = &wire.Position{Index: status.Progress[request.RaftId].Match}
-		// A removed node stops on the strength of reply.Membership, which any fsync makes durable.
-		needsSync := isNewer || r.membership.Index > 0 && r.membership.FindMember(fromNodeID) == nil
-		r.loop.runAfterAppends(func() error {
-			reply.Last = r.store.GetLastPosition()
-			reply.Match.Term, _ = r.store.Log.Term(reply.Match.Index)
-			if needsSync {
-				if err := r.store.SaveFence(request.RaftId, reply.Fence); err != nil {
-					return err
-				}
-			}
-			close(done)
-			return nil
-		})
-		return nil
-	})
-	if err == nil {
-		err = r.waitForSignal(ctx, done)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return reply, nil
 }
 
 // runPolls polls for as long as the session lasts, whenever there is a reason.
@@ -153,6 +124,7 @@ func (r *recovery) runPolls() {
 				r.stop(err)
 				return err
 			}
+			request.Membership, request.History = r.membership, r.history.describeHistory()
 			if targets = r.listPollTargets(); !r.isAdmitted || r.membership.Index == 0 {
 				delay = heartbeatInterval
 			}
@@ -173,24 +145,44 @@ func (r *recovery) listSilentPeers() []uint64 {
 }
 
 // listPollTargets returns every peer while this node lacks a leader that it
-// can call, since it may have missed a membership change, is behind the floor, or is removed.
+// can call, since it may have missed a membership change, is behind the floor, is removed, or knows of a conflicting history.
 func (r *recovery) listPollTargets() []uint64 {
-	leaderNodeID := extractNodeID(r.raft.BasicStatus().Lead)
-	if r.options.Transport.IsReachable(leaderNodeID) && !r.store.GetLastPosition().IsBehind(r.floor) && !r.isRemoved() {
-		return r.listSilentPeers()
+	if !r.hasReachableLeader() || r.store.GetLastPosition().IsBehind(r.floor) || r.isRemoved() || len(r.history.listConflicts(r.newest)) > 0 {
+		return slices.Collect(maps.Keys(r.listPollAddresses()))
 	}
-	return slices.Collect(maps.Keys(r.listPeerAddresses()))
+	targets := r.listSilentPeers()
+	// A follower that ignores its leader may not know the leader's address, which the poll carries.
+	r.visitLivePeers(func(raftID uint64, _ tracker.Progress) {
+		if nodeID := extractNodeID(raftID); !r.leadership.hasRecentContact(raftID) && !slices.Contains(targets, nodeID) {
+			targets = append(targets, nodeID)
+		}
+	})
+	return targets
+}
+
+func (r *recovery) hasReachableLeader() bool {
+	return r.options.Transport.IsReachable(extractNodeID(r.raft.BasicStatus().Lead))
 }
 
 // processAnswers returns an error if the session must end.
 func (r *recovery) processAnswers(replies map[uint64]*wire.PollReply) error {
 	for nodeID, reply := range replies {
+		r.history.compareHistory(reply.RaftId, reply.History)
+		if err := r.checkPeerMembership(reply.RaftId, reply.Membership); err != nil {
+			return err
+		}
+		if r.history.hasConflict(reply.RaftId) {
+			continue
+		}
 		if err := r.checkAnswer(reply); err != nil {
 			return fmt.Errorf("%w (reported by node %d)", err, nodeID)
 		}
 		r.answers[nodeID] = pollAnswer{reply, time.Now()}
 		r.leaderHint = cmp.Or(reply.LeaderNodeId, r.leaderHint)
 		r.loop.adoptMembership(reply.Membership)
+	}
+	if err := r.history.checkConflicts(r.newest); err != nil {
+		return err
 	}
 	if r.isRemovalDurable() {
 		return errRemoved
@@ -208,14 +200,28 @@ func (r *recovery) processAnswers(replies map[uint64]*wire.PollReply) error {
 	case floor.IsBehind(r.floor):
 		r.floor = floor
 	}
+	if r.hasBadChecksum && r.isAdmitted && !r.store.GetLastPosition().IsBehind(r.floor) {
+		r.hasBadChecksum = false
+		r.loop.runAfterAppends(r.store.ClearBadChecksum)
+	}
+	r.updateDiskAlarm()
+	return nil
+}
+
+func (r *recovery) updateDiskAlarm() {
 	silent := r.listSilentPeers()
 	r.unverified = slices.DeleteFunc(r.unverified, func(nodeID uint64) bool { return !slices.Contains(silent, nodeID) })
 	alarm := ""
-	if len(r.unverified) > 0 {
+	switch isWaiting := !r.isAdmitted && time.Since(r.startTime) > recoveryGrace+electionTimeout; {
+	case isWaiting && r.hasBadChecksum:
+		alarm = fmt.Sprintf("the log ended in a bad checksum, so this node does not count its own disk, and waits for nodes %v", silent)
+	case isWaiting:
+		alarm = fmt.Sprintf("waiting for nodes %v, which answer only if they reach this process at %s",
+			silent, r.newest.FindMember(r.options.NodeID).GetPeerAddress())
+	case len(r.unverified) > 0:
 		alarm = fmt.Sprintf("started without an answer from nodes %v, so a rollback of this disk may be undetected", r.unverified)
 	}
 	r.alarms.setAlarm(unverifiedDiskAlarm, alarm)
-	return nil
 }
 
 // checkAnswer looks for proof that the disk is stale. It must never fail for a
@@ -291,15 +297,32 @@ func (r *recovery) summarizeAnswers() (term uint64, floor *wire.Position, isSuff
 			continue
 		}
 		// Only a node that can campaign may set the floor, or none could win.
-		isVoter := answer.Membership.FindMember(nodeID).GetVoterId() == answer.RaftId &&
-			r.newest.FindMember(nodeID).GetVoterId() == answer.RaftId
-		if isVoter && floor.IsBehind(answer.Last) {
-			floor = answer.Last
+		isVoter := isVoterIn(answer.Membership, answer.RaftId) && isVoterIn(r.newest, answer.RaftId)
+		if last := r.trimUncommitted(answer.Last); isVoter && floor.IsBehind(last) {
+			floor = last
 		}
+	}
+	if r.isSoleVoter() && time.Since(r.startTime) < soleVoterStartDelay {
+		return term, floor, false
 	}
 	isPastGrace := time.Since(r.startTime) >= recoveryGrace
 	hasMajority := r.newest.HasMajority(func(member *wire.Member) bool { return isRecent(member.NodeId) })
-	return term, floor, isComplete || (isPastGrace && hasMajority)
+	// Unless the other disks that answered intersect every majority, a dropped entry may be committed and in no answer.
+	mayMissEntry := r.hasBadChecksum && !r.isSoleVoter() && r.newest.HasMajority(func(member *wire.Member) bool {
+		return !isRecent(member.NodeId) || r.answers[member.NodeId].GetRaftId() != member.VoterId
+	})
+	return term, floor, isComplete || (isPastGrace && hasMajority && !mayMissEntry)
+}
+
+// trimUncommitted returns last without the entries that the leader of its term never committed. If a later
+// leader has committed them, a majority holds an entry of that later term, which sets a higher floor.
+func (r *recovery) trimUncommitted(last *wire.Position) *wire.Position {
+	for _, answer := range r.answers {
+		if final := answer.FinalCommit; final != nil && final.Term == last.GetTerm() && final.IsBehind(last) {
+			return final
+		}
+	}
+	return last
 }
 
 // admitDisk starts Raft, with its vote in highestTerm used up.
@@ -316,6 +339,7 @@ func (r *recovery) admitDisk(highestTerm uint64) error {
 	}
 	r.buildRaft()
 	r.isAdmitted = true
+	r.loop.adoptMembership(r.membership) // Drops the configured peers that are not members.
 	if len(r.membership.Members) == 1 {
 		return r.raft.Campaign()
 	}

@@ -25,6 +25,7 @@ type session struct {
 	reads            *readQueue
 	leadership       *leadership
 	lag              *lagMeter
+	history          *historyChecker
 	recovery         *recovery
 	reconfigurer     *reconfigurer
 	promoter         *promoter
@@ -47,13 +48,14 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents) *sess
 	s.leadership = &leadership{core: c, outbox: s.outbox, contactTicks: map[uint64]uint64{}}
 	s.applier = &applier{core: c, hashes: &s.auditor.hashes}
 	s.reads = &readQueue{core: c, leadership: s.leadership, wake: make(chan struct{}, 1)}
-	s.recovery = newRecovery(c, s, contents)
+	s.history = &historyChecker{core: c, conflicts: map[uint64]uint64{}}
+	s.recovery = newRecovery(c, s, s.leadership, s.history, contents)
 	s.reconfigurer = &reconfigurer{core: c, recovery: s.recovery}
 	s.promoter = &promoter{core: c, reconfigurer: s.reconfigurer}
-	s.snapshotReceiver = &snapshotReceiver{core: c, install: s.installSnapshot, permit: semaphore.NewWeighted(1)}
+	s.snapshotReceiver = &snapshotReceiver{core: c, lag: s.lag, install: s.installSnapshot, permit: semaphore.NewWeighted(1)}
 	s.inbox = &inbox{
 		core: c, log: s.log, outbox: s.outbox, proposals: s.proposals, leadership: s.leadership, lag: s.lag, recovery: s.recovery,
-		envelopes: make(chan inboundEnvelope, maxInboxEnvelopes), nextProbeTicks: map[uint64]uint64{},
+		reads: s.reads, history: s.history, envelopes: make(chan inboundEnvelope, maxInboxEnvelopes), nextProbeTicks: map[uint64]uint64{},
 	}
 	s.auditor.hashes.recordHash(s.applied.Position.GetIndex(), s.applied.StateHash)
 	s.adoptMembership(contents.Membership)
@@ -69,6 +71,7 @@ func (s *session) runUntilStopped() error {
 	s.tasks.Go(s.promoter.runPromotion)
 	s.tasks.Go(s.auditor.runAudits)
 	s.tasks.Go(s.auditor.runScrubs)
+	s.tasks.Go(s.reportDivergedStore)
 	s.stop(s.runLoop())
 	s.tasks.Wait()
 	s.snapshotReceiver.close()
@@ -143,7 +146,8 @@ func (s *session) processReady() {
 
 func (s *session) dispatchReady(ready raft.Ready) {
 	if len(ready.Entries) > 0 {
-		s.outbox.noteAppend(ready.Entries[len(ready.Entries)-1].GetIndex())
+		s.history.lastAppendedIndex = ready.Entries[len(ready.Entries)-1].GetIndex()
+		s.outbox.noteAppend(s.history.lastAppendedIndex)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
@@ -163,11 +167,12 @@ func (s *session) dispatchReady(ready raft.Ready) {
 // routeMessage delivers an outgoing message of Raft, which may be for itself.
 func (s *session) routeMessage(message *raftpb.Message) {
 	switch {
+	case s.recovery.isBelowFloor(message):
 	case message.GetTo() == s.raftID:
 		s.stepMessage(message)
 	case message.GetType() == raftpb.MsgSnap:
 		s.snapshotSender.beginSnapshotTransfer(message)
-	case !s.recovery.isBelowFloor(message):
+	default:
 		s.outbox.addMessage(message)
 	}
 }

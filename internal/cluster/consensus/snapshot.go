@@ -120,6 +120,7 @@ func (s *snapshotSender) sendChunk(ctx context.Context, chunk *wire.SnapshotChun
 // snapshotReceiver is the one incoming transfer. A new transfer replaces it.
 type snapshotReceiver struct {
 	*core
+	lag *lagMeter
 	// install runs on the loop.
 	install func(fromNodeID uint64, staging *store.Staging, trailer *wire.SnapshotTrailer) error
 
@@ -167,6 +168,10 @@ func (r *snapshotReceiver) handleSnapshotChunk(ctx context.Context, fromNodeID u
 		return nil, err
 	}
 	r.nextSequence++
+	// A snapshot within the sender's burst is installed at once, so it is no sign of lag.
+	if chunk.Sequence > maxReadAheadPages && r.isPromoted.Load() {
+		r.lag.hasSnapshotChunk.Store(true)
+	}
 	if err = r.staging.AddPage(chunk.Pairs); err == nil && chunk.Trailer != nil {
 		err = r.runOnLoop(ctx, func() error { return r.install(fromNodeID, r.staging, chunk.Trailer) })
 	}
@@ -184,8 +189,8 @@ func (s *session) installSnapshot(fromNodeID uint64, staging *store.Staging, tra
 		Type: raftpb.MsgSnap.Enum(), From: &trailer.FromRaftId, To: &trailer.ToRaftId, Term: &trailer.LeaderTerm,
 		Snapshot: buildRaftSnapshot(trailer.Applied.GetPosition(), trailer.Membership),
 	}
-	if extractNodeID(trailer.FromRaftId) != fromNodeID || !s.recovery.isAcceptable(message, trailer.IncarnationNumber) {
-		return errors.New("the replica is starting, or the snapshot's sender is fenced")
+	if extractNodeID(trailer.FromRaftId) != fromNodeID || !s.recovery.isAcceptable(message, trailer.IncarnationNumber) || !s.history.verifyMessage(message) {
+		return errors.New("the replica is starting, or the snapshot's sender is fenced or has a conflicting history")
 	}
 	if err := s.drainWorkers(); err != nil {
 		return err

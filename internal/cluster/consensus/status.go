@@ -151,7 +151,7 @@ func (s *session) publishState() {
 		next.leadership != current.leadership || next.isLagging != current.isLagging || !slices.Equal(next.alarms, current.alarms) {
 		s.publishView(new(next))
 	}
-	s.reads.releaseThrough(s.applied.Position.GetIndex())
+	s.reads.releaseThrough(s.applied.Position)
 }
 
 func (s *session) computeState() string {

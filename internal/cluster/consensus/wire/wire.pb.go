@@ -78,7 +78,7 @@ func (x ChangeRequest_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Type.Descriptor instead.
 func (ChangeRequest_Type) EnumDescriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Identity is the stored description of one replica.
@@ -583,8 +583,10 @@ type Envelope struct {
 	Messages          [][]byte               `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender has few requests, so each answer is worth an envelope of its own.
 	IsLightlyLoaded bool `protobuf:"varint,3,opt,name=is_lightly_loaded,json=isLightlyLoaded,proto3" json:"is_lightly_loaded,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's applied index. A heartbeat's own commit index never exceeds the receiver's log.
+	AppliedIndex  uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -638,12 +640,22 @@ func (x *Envelope) GetIsLightlyLoaded() bool {
 	return false
 }
 
+func (x *Envelope) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 // PollRequest asks a peer to fence the sender's earlier incarnations and to
 // report what it knows.
 type PollRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RaftId        uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Incarnation   *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RaftId      uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Incarnation *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// As applied by the sender. Release 0.3.0 sends neither this nor history.
+	Membership    *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	History       *History    `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +704,83 @@ func (x *PollRequest) GetIncarnation() *Incarnation {
 	return nil
 }
 
+func (x *PollRequest) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *PollRequest) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History lets two replicas check that they have applied prefixes of one log.
+type History struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied *Position              `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Of the data of the entry at applied. Absent if that entry is compacted.
+	EntryChecksum *uint64 `protobuf:"fixed64,2,opt,name=entry_checksum,json=entryChecksum,proto3,oneof" json:"entry_checksum,omitempty"`
+	// The replicas whose history is known to conflict with the sender's.
+	ConflictingRaftIds []uint64 `protobuf:"varint,3,rep,packed,name=conflicting_raft_ids,json=conflictingRaftIds,proto3" json:"conflicting_raft_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *History) GetApplied() *Position {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *History) GetEntryChecksum() uint64 {
+	if x != nil && x.EntryChecksum != nil {
+		return *x.EntryChecksum
+	}
+	return 0
+}
+
+func (x *History) GetConflictingRaftIds() []uint64 {
+	if x != nil {
+		return x.ConflictingRaftIds
+	}
+	return nil
+}
+
 type PollReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RaftId uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
@@ -701,16 +790,19 @@ type PollReply struct {
 	Fence *Incarnation `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// From a leader only: the last entry that the requester acknowledged. Its
 	// term is 0 if the entry is compacted.
-	Match         *Position   `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
-	Membership    *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
-	LeaderNodeId  uint64      `protobuf:"varint,7,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	Match        *Position   `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
+	Membership   *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	LeaderNodeId uint64      `protobuf:"varint,7,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	History      *History    `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	// The latest term that this incarnation has finished leading, and an upper bound of the commit index in that term.
+	FinalCommit   *Position `protobuf:"bytes,9,opt,name=final_commit,json=finalCommit,proto3" json:"final_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +814,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +827,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PollReply) GetRaftId() uint64 {
@@ -787,6 +879,20 @@ func (x *PollReply) GetLeaderNodeId() uint64 {
 	return 0
 }
 
+func (x *PollReply) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *PollReply) GetFinalCommit() *Position {
+	if x != nil {
+		return x.FinalCommit
+	}
+	return nil
+}
+
 // ProbeRequest asks for a node's Raft ID and its state hash at index.
 type ProbeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -797,7 +903,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +915,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +928,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeRequest) GetIndex() uint64 {
@@ -833,16 +939,18 @@ func (x *ProbeRequest) GetIndex() uint64 {
 }
 
 type ProbeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RaftId        uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	StateHash     *uint64                `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3,oneof" json:"state_hash,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RaftId    uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	StateHash *uint64                `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3,oneof" json:"state_hash,omitempty"`
+	// Absent in release 0.3.0.
+	Incarnation   *Incarnation `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +962,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +975,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeReply) GetRaftId() uint64 {
@@ -884,6 +992,13 @@ func (x *ProbeReply) GetStateHash() uint64 {
 	return 0
 }
 
+func (x *ProbeReply) GetIncarnation() *Incarnation {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
 // ChangeRequest asks the leader for a membership change.
 type ChangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -897,7 +1012,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1024,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1037,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeRequest) GetType() ChangeRequest_Type {
@@ -963,7 +1078,7 @@ type ChangeReply struct {
 
 func (x *ChangeReply) Reset() {
 	*x = ChangeReply{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1090,7 @@ func (x *ChangeReply) String() string {
 func (*ChangeReply) ProtoMessage() {}
 
 func (x *ChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1103,7 @@ func (x *ChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReply.ProtoReflect.Descriptor instead.
 func (*ChangeReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeReply) GetRejection() string {
@@ -1016,7 +1131,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1143,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1156,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1100,7 +1215,7 @@ type SnapshotTrailer struct {
 
 func (x *SnapshotTrailer) Reset() {
 	*x = SnapshotTrailer{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1227,7 @@ func (x *SnapshotTrailer) String() string {
 func (*SnapshotTrailer) ProtoMessage() {}
 
 func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1240,7 @@ func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTrailer.ProtoReflect.Descriptor instead.
 func (*SnapshotTrailer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotTrailer) GetApplied() *Applied {
@@ -1178,7 +1293,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1305,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1318,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 var File_wire_proto protoreflect.FileDescriptor
@@ -1248,14 +1363,24 @@ const file_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"\x81\x01\n" +
+	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"\xa6\x01\n" +
 	"\bEnvelope\x12-\n" +
 	"\x12incarnation_number\x18\x01 \x01(\x04R\x11incarnationNumber\x12\x1a\n" +
 	"\bmessages\x18\x02 \x03(\fR\bmessages\x12*\n" +
-	"\x11is_lightly_loaded\x18\x03 \x01(\bR\x0fisLightlyLoaded\"e\n" +
+	"\x11is_lightly_loaded\x18\x03 \x01(\bR\x0fisLightlyLoaded\x12#\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"\xd4\x01\n" +
 	"\vPollRequest\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12=\n" +
-	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\"\xab\x02\n" +
+	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\x12:\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x1a.acfl.consensus.MembershipR\n" +
+	"membership\x121\n" +
+	"\ahistory\x18\x04 \x01(\v2\x17.acfl.consensus.HistoryR\ahistory\"\xae\x01\n" +
+	"\aHistory\x122\n" +
+	"\aapplied\x18\x01 \x01(\v2\x18.acfl.consensus.PositionR\aapplied\x12*\n" +
+	"\x0eentry_checksum\x18\x02 \x01(\x06H\x00R\rentryChecksum\x88\x01\x01\x120\n" +
+	"\x14conflicting_raft_ids\x18\x03 \x03(\x04R\x12conflictingRaftIdsB\x11\n" +
+	"\x0f_entry_checksum\"\x9b\x03\n" +
 	"\tPollReply\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -1265,14 +1390,17 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x1a.acfl.consensus.MembershipR\n" +
 	"membership\x12$\n" +
-	"\x0eleader_node_id\x18\a \x01(\x04R\fleaderNodeId\"$\n" +
+	"\x0eleader_node_id\x18\a \x01(\x04R\fleaderNodeId\x121\n" +
+	"\ahistory\x18\b \x01(\v2\x17.acfl.consensus.HistoryR\ahistory\x12;\n" +
+	"\ffinal_commit\x18\t \x01(\v2\x18.acfl.consensus.PositionR\vfinalCommit\"$\n" +
 	"\fProbeRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"X\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x97\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\"\n" +
 	"\n" +
-	"state_hash\x18\x02 \x01(\x06H\x00R\tstateHash\x88\x01\x01B\r\n" +
+	"state_hash\x18\x02 \x01(\x06H\x00R\tstateHash\x88\x01\x01\x12=\n" +
+	"\vincarnation\x18\x03 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnationB\r\n" +
 	"\v_state_hash\"\xee\x01\n" +
 	"\rChangeRequest\x126\n" +
 	"\x04type\x18\x01 \x01(\x0e2\".acfl.consensus.ChangeRequest.TypeR\x04type\x12\x17\n" +
@@ -1325,7 +1453,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_proto_goTypes = []any{
 	(ChangeRequest_Type)(0), // 0: acfl.consensus.ChangeRequest.Type
 	(*Identity)(nil),        // 1: acfl.consensus.Identity
@@ -1338,14 +1466,15 @@ var file_wire_proto_goTypes = []any{
 	(*Command)(nil),         // 8: acfl.consensus.Command
 	(*Envelope)(nil),        // 9: acfl.consensus.Envelope
 	(*PollRequest)(nil),     // 10: acfl.consensus.PollRequest
-	(*PollReply)(nil),       // 11: acfl.consensus.PollReply
-	(*ProbeRequest)(nil),    // 12: acfl.consensus.ProbeRequest
-	(*ProbeReply)(nil),      // 13: acfl.consensus.ProbeReply
-	(*ChangeRequest)(nil),   // 14: acfl.consensus.ChangeRequest
-	(*ChangeReply)(nil),     // 15: acfl.consensus.ChangeReply
-	(*SnapshotChunk)(nil),   // 16: acfl.consensus.SnapshotChunk
-	(*SnapshotTrailer)(nil), // 17: acfl.consensus.SnapshotTrailer
-	(*SnapshotReply)(nil),   // 18: acfl.consensus.SnapshotReply
+	(*History)(nil),         // 11: acfl.consensus.History
+	(*PollReply)(nil),       // 12: acfl.consensus.PollReply
+	(*ProbeRequest)(nil),    // 13: acfl.consensus.ProbeRequest
+	(*ProbeReply)(nil),      // 14: acfl.consensus.ProbeReply
+	(*ChangeRequest)(nil),   // 15: acfl.consensus.ChangeRequest
+	(*ChangeReply)(nil),     // 16: acfl.consensus.ChangeReply
+	(*SnapshotChunk)(nil),   // 17: acfl.consensus.SnapshotChunk
+	(*SnapshotTrailer)(nil), // 18: acfl.consensus.SnapshotTrailer
+	(*SnapshotReply)(nil),   // 19: acfl.consensus.SnapshotReply
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: acfl.consensus.Identity.incarnation:type_name -> acfl.consensus.Incarnation
@@ -1353,19 +1482,25 @@ var file_wire_proto_depIdxs = []int32{
 	5,  // 2: acfl.consensus.Applied.position:type_name -> acfl.consensus.Position
 	8,  // 3: acfl.consensus.Batch.commands:type_name -> acfl.consensus.Command
 	2,  // 4: acfl.consensus.PollRequest.incarnation:type_name -> acfl.consensus.Incarnation
-	5,  // 5: acfl.consensus.PollReply.last:type_name -> acfl.consensus.Position
-	2,  // 6: acfl.consensus.PollReply.fence:type_name -> acfl.consensus.Incarnation
-	5,  // 7: acfl.consensus.PollReply.match:type_name -> acfl.consensus.Position
-	4,  // 8: acfl.consensus.PollReply.membership:type_name -> acfl.consensus.Membership
-	0,  // 9: acfl.consensus.ChangeRequest.type:type_name -> acfl.consensus.ChangeRequest.Type
-	17, // 10: acfl.consensus.SnapshotChunk.trailer:type_name -> acfl.consensus.SnapshotTrailer
-	6,  // 11: acfl.consensus.SnapshotTrailer.applied:type_name -> acfl.consensus.Applied
-	4,  // 12: acfl.consensus.SnapshotTrailer.membership:type_name -> acfl.consensus.Membership
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 5: acfl.consensus.PollRequest.membership:type_name -> acfl.consensus.Membership
+	11, // 6: acfl.consensus.PollRequest.history:type_name -> acfl.consensus.History
+	5,  // 7: acfl.consensus.History.applied:type_name -> acfl.consensus.Position
+	5,  // 8: acfl.consensus.PollReply.last:type_name -> acfl.consensus.Position
+	2,  // 9: acfl.consensus.PollReply.fence:type_name -> acfl.consensus.Incarnation
+	5,  // 10: acfl.consensus.PollReply.match:type_name -> acfl.consensus.Position
+	4,  // 11: acfl.consensus.PollReply.membership:type_name -> acfl.consensus.Membership
+	11, // 12: acfl.consensus.PollReply.history:type_name -> acfl.consensus.History
+	5,  // 13: acfl.consensus.PollReply.final_commit:type_name -> acfl.consensus.Position
+	2,  // 14: acfl.consensus.ProbeReply.incarnation:type_name -> acfl.consensus.Incarnation
+	0,  // 15: acfl.consensus.ChangeRequest.type:type_name -> acfl.consensus.ChangeRequest.Type
+	18, // 16: acfl.consensus.SnapshotChunk.trailer:type_name -> acfl.consensus.SnapshotTrailer
+	6,  // 17: acfl.consensus.SnapshotTrailer.applied:type_name -> acfl.consensus.Applied
+	4,  // 18: acfl.consensus.SnapshotTrailer.membership:type_name -> acfl.consensus.Membership
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1373,14 +1508,15 @@ func file_wire_proto_init() {
 	if File_wire_proto != nil {
 		return
 	}
-	file_wire_proto_msgTypes[12].OneofWrappers = []any{}
+	file_wire_proto_msgTypes[10].OneofWrappers = []any{}
+	file_wire_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
