@@ -93,6 +93,24 @@ func (r *Replica) OfferLeadership(ctx context.Context, nodeID uint64) error {
 	})
 }
 
+// ResignLeadership is OfferLeadership for a leader whose links are too slow to bring nodeID up to date.
+// It drops its queued messages, which would keep the followers from starting an election.
+func (r *Replica) ResignLeadership(ctx context.Context, nodeID uint64) error {
+	s, err := r.getSession()
+	if err != nil {
+		return err
+	}
+	return s.runOnLoop(ctx, func() error {
+		for _, member := range s.membership.Members {
+			if s.isLeader() && member.NodeId == nodeID {
+				r.options.Transport.ResetConnections()
+				s.leadership.stepDown(member.VoterId)
+			}
+		}
+		return nil
+	})
+}
+
 // hasRecentContact reports whether raftID sent a message, or this node began to lead, within an election timeout.
 func (l *leadership) hasRecentContact(raftID uint64) bool {
 	return l.tickCount-max(l.contactTicks[raftID], l.lastNonLeaderTick) < electionTicks
@@ -158,7 +176,11 @@ func (l *leadership) checkQuorumContact() {
 	}) {
 		return
 	}
-	successor := l.findSuccessor()
+	l.stepDown(l.findSuccessor())
+}
+
+// stepDown ends this node's leadership at once, and tells successor, unless it is raft.None, to campaign.
+func (l *leadership) stepDown(successor uint64) {
 	// RawNode has no call to step down. CheckQuorum fails within 2*electionTicks ticks.
 	for l.isLeader() {
 		l.raft.Tick()
