@@ -45,7 +45,7 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 		return err
 	}
 	if formatVersion >= Format3 {
-		if err := l.copyBlocks(store, namespace); err != nil {
+		if err := l.copyBlocks(store, namespace, formatVersion); err != nil {
 			return err
 		}
 	}
@@ -67,15 +67,15 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 	return l.loadLineage(store)
 }
 
-// copyBlocks blocks in namespace the clients that were blocked while the ledger had no task.
-func (l *Ledger) copyBlocks(store kv.Store, namespace uint32) (err error) {
+// copyBlocks repeats in namespace the blocks, and from Format4 the unblocks, that were applied while the ledger had no task.
+func (l *Ledger) copyBlocks(store kv.Store, namespace, formatVersion uint32) (err error) {
 	scanErr := l.view.ScanClients(store, func(entry *ledgerpb.ClientEntry) bool {
-		if !entry.Client.Blocked {
+		if !entry.Client.Blocked && formatVersion < Format4 {
 			return true
 		}
 		client := &ledgerpb.Client{}
 		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err == nil {
-			client.Blocked = true
+			client.Blocked = entry.Client.Blocked
 			writeClient(store, namespace, entry.Key, client)
 		}
 		return err == nil

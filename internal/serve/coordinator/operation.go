@@ -15,7 +15,11 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-const maxFlushAdvance = 365 * 24 * time.Hour
+const (
+	maxFlushAdvance = 365 * 24 * time.Hour
+	// erasureSealDelay keeps a batch of erasures from shortening the epochs: an upload fails if it outlasts two of them.
+	erasureSealDelay = requestTimeout / 2
+)
 
 // Operate queues an operation for the next publication, and returns the first event that it caused.
 func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.Event, error) {
@@ -142,9 +146,11 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 		return err
 	}
 	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
 	for range 1 + ledger.StampWindow {
-		if _, err := c.Flush(ctx, api.FlushRequest{}); err != nil {
-			return markOutcomeUnknown(err)
+		if _, err := c.Ledger.PublishOpenEpoch(ctx, erasureSealDelay); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -34,3 +34,19 @@ func TestBlockedClientUsesNoCheckInQuota(t *testing.T) {
 		c.prepareUpload(1, 0, 0)
 	})
 }
+
+// A restore and an inheritance both copy a client table before their task has a model.
+func TestUnblockHoldsForAClientTableThatIsBeingCopied(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", true))
+		var file bytes.Buffer
+		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &file))
+		copied := c.selectTask("copy")
+		_, _, err := c.getCoordinator(1).AddTask(c.ctx, copied.taskName)
+		require.NoError(c, err)
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", false))
+		require.Value(c.nodes[1].RestoreTask(c.ctx, copied.taskName, &file))
+		copied.task = require.Value(copied.getCoordinator(1).GetTask(c.ctx))
+		copied.contributeUpdate(1, 0, 0)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -224,7 +225,14 @@ func (n *Node) changeClient(ctx context.Context, change func(*runningTask, conte
 	if len(tasks) == 1 && !n.ledger.GetView().HasTask() {
 		return coordinator.NewTaskNotFoundProblem(api.DefaultTaskName)
 	}
-	err = runOnTasks(ctx, tasks, change)
+	if err = runOnTasks(ctx, tasks, change); err == nil {
+		// A task that was added meanwhile can have inherited the client's record from before the change.
+		current, err := n.readTasks(ctx)
+		added := slices.DeleteFunc(current, func(task *runningTask) bool { return slices.Contains(tasks, task) })
+		if err := errors.Join(err, runOnTasks(ctx, added, change)); err != nil {
+			return api.NewProblem(api.CodeOutcomeUnknown, "%v", err)
+		}
+	}
 	// A refusal would state that the request had no effect, but the other tasks have carried it out.
 	if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && len(tasks) > 1 {
 		return api.NewProblem(api.CodeOutcomeUnknown, "%v", err)

@@ -155,8 +155,33 @@ func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration) (uint64, 
 	}
 }
 
-// Flush returns a view in which every update accepted before the call is published.
+// PublishOpenEpoch returns a view in which every update accepted before the call is published.
+// It seals their epoch only if no other caller does within sealDelay of the previous publication, so concurrent calls share an epoch.
+func (l *Ledger) PublishOpenEpoch(ctx context.Context, sealDelay time.Duration) (*ledger.View, error) {
+	view, err := l.ReadView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	epoch := view.GetOpenEpoch()
+	if _, err := l.WaitForVersion(ctx, epoch-1); err != nil {
+		return nil, err
+	}
+	delayContext, cancel := context.WithTimeout(ctx, sealDelay)
+	defer cancel()
+	if _, err := l.WaitForView(delayContext, func(view *ledger.View) bool { return view.GetOpenEpoch() > epoch }); err != nil {
+		_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: epoch}}})
+		if err != nil && !errors.Is(err, ledger.ErrRejected) {
+			return nil, err
+		}
+	}
+	return l.WaitForVersion(ctx, epoch)
+}
+
+// Flush is PublishOpenEpoch without a delay. It also adds elapsed to the task time, which needs a seal of its own.
 func (l *Ledger) Flush(ctx context.Context, elapsed time.Duration) (*ledger.View, error) {
+	if elapsed == 0 {
+		return l.PublishOpenEpoch(ctx, 0)
+	}
 	epoch, snapshot, err := l.SealEpoch(ctx, elapsed)
 	if err != nil {
 		return nil, err
