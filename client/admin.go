@@ -10,6 +10,7 @@ import (
 	"net/url"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/backupframe"
 )
 
 // Admin makes the operator's calls. It is safe for concurrent use.
@@ -177,13 +178,10 @@ func (a *Admin) EraseClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodDelete, clientID, "")
 }
 
-// Backup streams a consistent backup to w. After an error, w holds an incomplete one.
+// Backup streams a consistent backup to w, and verifies its checksums and its end. After an error, w holds an incomplete one.
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	r := a.newRequest(http.MethodGet, "/v1/backup", "")
-	r.readReply = func(reply *http.Response) error {
-		_, err := io.Copy(w, reply.Body)
-		return err
-	}
+	r.readReply = func(reply *http.Response) error { return backupframe.VerifyStream(io.TeeReader(reply.Body, w)) }
 	return a.sender.sendOnce(ctx, r, nil)
 }
 

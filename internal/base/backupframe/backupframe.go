@@ -1,0 +1,140 @@
+// Package backupframe reads and writes the frames of a backup, without decoding their records.
+//
+// A backup is fileHeader followed by frames. Integers are little-endian.
+//
+//	length (4) | checksum (8) | backuppb.Record (length)
+//
+// The checksum is the record's XXH3, seeded with the previous frame's checksum, so a missing frame is detected too.
+package backupframe
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// The version in fileHeader is the earliest ledger format that can hold the records.
+	fileHeader = "acfl backup 3\n"
+	// maxRecordBytes fits the largest blob, which is a task that release 0.1.x stored in one part.
+	maxRecordBytes = 129 << 20
+	// lastRecordTag is the first byte of the last record: the protobuf tag of Record.state.
+	lastRecordTag = 3<<3 | 2
+)
+
+// checksumSeeds holds the seed of the first checksum for each readable header. From version 3 it detects a damaged version digit.
+var checksumSeeds = map[string]uint64{"acfl backup 1\n": 0, "acfl backup 2\n": 0, fileHeader: 3}
+
+// ErrInvalid is wrapped by the errors that a damaged or foreign file causes.
+var ErrInvalid = errors.New("invalid backup")
+
+type frameHeader struct {
+	Length   uint32
+	Checksum uint64
+}
+
+// Writer writes a backup.
+type Writer struct {
+	writer   io.Writer
+	checksum uint64
+}
+
+// NewWriter writes the header of the file.
+func NewWriter(writer io.Writer) (*Writer, error) {
+	_, err := io.WriteString(writer, fileHeader)
+	return &Writer{writer: writer, checksum: checksumSeeds[fileHeader]}, err
+}
+
+// WriteFrame writes one encoded record.
+func (w *Writer) WriteFrame(record []byte) error {
+	w.checksum = xxh3.HashSeed(record, w.checksum)
+	if err := binary.Write(w.writer, binary.LittleEndian, frameHeader{Length: uint32(len(record)), Checksum: w.checksum}); err != nil {
+		return err
+	}
+	_, err := w.writer.Write(record)
+	return err
+}
+
+// Reader reads a backup.
+type Reader struct {
+	reader      *bufio.Reader
+	checksum    uint64
+	recordCount int
+	isComplete  bool
+}
+
+// NewReader reads the header of the file.
+func NewReader(reader io.Reader) (*Reader, error) {
+	buffered, header := bufio.NewReader(reader), make([]byte, len(fileHeader))
+	_, err := io.ReadFull(buffered, header)
+	if seed, isReadable := checksumSeeds[string(header)]; isReadable {
+		return &Reader{reader: buffered, checksum: seed}, nil
+	}
+	if err != nil && !isEndOfFile(err) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil, fmt.Errorf("%w: the file does not start with %q or an earlier version", ErrInvalid, fileHeader)
+}
+
+// VerifyStream reads reader to its end, and fails unless that is one whole, undamaged backup.
+func VerifyStream(reader io.Reader) error {
+	frames, err := NewReader(reader)
+	for err == nil && !frames.isComplete {
+		err = frames.ReadFrame(func([]byte) error { return nil })
+	}
+	return err
+}
+
+// ReadFrame passes the next encoded record to decode.
+func (r *Reader) ReadFrame(decode func(record []byte) error) error {
+	r.recordCount++
+	record, err := r.readRecord()
+	if err == nil {
+		err = decode(record)
+	}
+	if err == nil && len(record) > 0 && record[0] == lastRecordTag {
+		r.isComplete, err = true, r.checkEndOfFile()
+	}
+	if isEndOfFile(err) {
+		err = fmt.Errorf("the file is truncated: %w", err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: record %d: %w", ErrInvalid, r.recordCount, err)
+	}
+	return nil
+}
+
+func isEndOfFile(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// checkEndOfFile refuses concatenated backups, of which a restore would load only the oldest.
+func (r *Reader) checkEndOfFile() error {
+	if _, err := r.reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return cmp.Or(err, errors.New("data follows the last record"))
+	}
+	return nil
+}
+
+func (r *Reader) readRecord() ([]byte, error) {
+	var header frameHeader
+	if err := binary.Read(r.reader, binary.LittleEndian, &header); err != nil {
+		return nil, err
+	}
+	if header.Length > maxRecordBytes {
+		return nil, fmt.Errorf("length %d exceeds %d", header.Length, maxRecordBytes)
+	}
+	record := make([]byte, header.Length)
+	if _, err := io.ReadFull(r.reader, record); err != nil {
+		return nil, err
+	}
+	if r.checksum = xxh3.HashSeed(record, r.checksum); r.checksum != header.Checksum {
+		return nil, errors.New("checksum mismatch")
+	}
+	return record, nil
+}
