@@ -61,13 +61,18 @@ func (e *exchange) readBody(r *reservation, capacityLimit int64) ([]byte, error)
 	for int64(len(body)) < capacityLimit {
 		if len(body) == cap(body) {
 			capacity := min(capacityLimit, max(initialBufferBytes, bufferGrowthFactor*int64(len(body))))
-			if !r.growBytes(capacity) {
+			reservedBytes := capacity
+			if len(body) > 0 {
+				reservedBytes = max(capacity, e.request.ContentLength)
+			}
+			if !r.growBytes(reservedBytes) {
 				return nil, api.NewProblem(api.CodeOverloaded, "the node's memory for request bodies (limits.max_buffered_bytes) is full")
 			}
 			body = append(make([]byte, 0, capacity), body...)
 		}
 		count, err := e.Read(body[len(body):cap(body)])
 		body = body[:len(body)+count]
+		r.recordProgress(int64(len(body)), e.limits.MinBytesPerSecond)
 		if errors.Is(err, io.EOF) {
 			break
 		}

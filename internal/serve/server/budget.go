@@ -3,14 +3,15 @@ package server
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// preallocationDivisor gives the share of a budget that may be allocated for bytes that have not arrived.
 	preallocationDivisor = 4
-	// evictionAge protects a body that is arriving at an ordinary speed.
-	evictionAge = time.Second
+	// evictionAge exceeds the 2 s in which a TLS record arrives at the default minimum rate.
+	evictionAge = 3 * time.Second
 )
 
 // bodyBudget bounds the memory of request bodies, such that slow senders cannot take it from the others.
@@ -18,7 +19,8 @@ const (
 // A plain semaphore on Content-Length fails: a few thousand headers with no body would hold all of it. So:
 //   - An exact-size buffer, which needs no copy, is granted only from a share of the budget.
 //     Once stalled senders hold that share, buffers grow with the bytes that have arrived.
-//   - Once the whole budget is in use, the oldest incomplete bodies are evicted.
+//   - Such a body reserves its declared length once it has filled its first buffer, so that it is refused early or not at all.
+//   - Once the whole budget is in use, the oldest bodies that are stalled or under the minimum rate are evicted.
 //
 // A complete body is never evicted, and counts until its reply. journal/admission.md has the measurements.
 type bodyBudget struct {
@@ -44,6 +46,8 @@ type reservation struct {
 	taskName  string
 	start     time.Time
 	interrupt func()
+	// protectedDuration is the time.Duration by which the body's progress extends evictionAge. It needs no mutex.
+	protectedDuration atomic.Int64
 	// element is nil once the body is complete or evicted.
 	element      *list.Element
 	byteCount    int64
@@ -81,7 +85,18 @@ func (r *reservation) preallocateBytes(byteCount int64) bool {
 	return true
 }
 
-// growBytes raises the reservation to byteCount, evicting older incomplete bodies if necessary.
+// recordProgress protects a body of which receivedBytes have arrived, until its mean rate
+// falls under minBytesPerSecond, or it has paused for about as long as it was arriving.
+func (r *reservation) recordProgress(receivedBytes, minBytesPerSecond int64) {
+	r.protectedDuration.Store(min(receivedBytes*int64(time.Second)/minBytesPerSecond, int64((2 * time.Since(r.start)).Truncate(evictionAge))))
+}
+
+func (r *reservation) canEvictLocked(other *reservation, now time.Time) bool {
+	return other != r && now.Sub(other.start) >= evictionAge+time.Duration(other.protectedDuration.Load()) &&
+		(other.taskName == r.taskName || r.budget.taskBytes[other.taskName] > r.budget.guaranteedBytes)
+}
+
+// growBytes raises the reservation to byteCount, evicting slow bodies if necessary.
 func (r *reservation) growBytes(byteCount int64) bool {
 	b := r.budget
 	b.mutex.Lock()
@@ -89,10 +104,14 @@ func (r *reservation) growBytes(byteCount int64) bool {
 	if r.evicted {
 		return false
 	}
-	for b.usedBytes-r.byteCount+byteCount > b.limitBytes && b.taskBytes[r.taskName]-r.byteCount+byteCount > b.guaranteedBytes {
-		oldest := b.incomplete.Front().Value.(*reservation)
-		if oldest == r || time.Since(oldest.start) < evictionAge {
+	next, now := b.incomplete.Front(), time.Now()
+	for byteCount > r.byteCount && b.usedBytes-r.byteCount+byteCount > b.limitBytes && b.taskBytes[r.taskName]-r.byteCount+byteCount > b.guaranteedBytes {
+		if next == nil {
 			return false
+		}
+		oldest := next.Value.(*reservation)
+		if next = next.Next(); !r.canEvictLocked(oldest, now) {
+			continue
 		}
 		// The evicted handler drops its buffer as soon as it is scheduled, so its bytes count as free now.
 		oldest.evicted = true
