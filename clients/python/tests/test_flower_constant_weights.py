@@ -1,0 +1,33 @@
+"""A Flower client's signature is a gradient at constant weights."""
+
+import numpy as np
+from torch.utils.checkpoint import checkpoint
+
+from acfl.flower import FlowerLearner, encode_task
+from configurable_client import ConfigurableClient
+from known_issue import expect_failure
+
+
+def assert_parallel_signatures(reference, *clients):
+    first, second = (FlowerLearner(client).compute_signature(reference, {}) for client in clients)
+    cosine = first @ second / np.linalg.norm(first) / np.linalg.norm(second)
+    assert cosine > 0.99, f"the signatures of equal data have the cosine {cosine}"
+
+
+@expect_failure("^the signatures of equal data")
+def test_local_array_does_not_train_during_signature(cluster):
+    small, large = ConfigurableClient(), ConfigurableClient()
+    large.batches *= 10
+    cluster.create_task(encode_task(small.initial_arrays, frozen_indices=[2, 3]))
+    assert_parallel_signatures(cluster.get_reference(), small, large)
+
+
+@expect_failure("^the signatures of equal data")
+def test_reentrant_checkpoint_keeps_signature(cluster):
+    class CheckpointingClient(ConfigurableClient):
+        def compute_logits(self, inputs):
+            return checkpoint(self.module[1:], self.module[0](inputs), use_reentrant=True)
+
+    plain = ConfigurableClient()
+    cluster.create_task(encode_task(plain.initial_arrays))
+    assert_parallel_signatures(cluster.get_reference(), plain, CheckpointingClient())

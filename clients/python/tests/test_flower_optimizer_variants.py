@@ -1,0 +1,68 @@
+"""The Flower adapter's preparation of Adam, in less common training loops."""
+
+import math
+
+import torch
+
+from acfl.flower import FlowerLearner, encode_task
+from configurable_client import LEARNING_RATE, ConfigurableClient
+from known_issue import expect_failure
+
+
+@expect_failure("^the fused optimizer changes")
+def test_fused_adam_learns_with_grad_scaler():
+    scaler = torch.amp.GradScaler("cpu")
+
+    class FusedClient(ConfigurableClient):
+        def create_optimizer(self):
+            return torch.optim.Adam(self.module.parameters(), lr=LEARNING_RATE, fused=True)
+
+        def take_step(self, optimizer, loss):
+            scaler.scale(loss).backward()
+            scaler.step(optimizer)
+            scaler.update()
+
+    ratio = FusedClient().measure_change() / ConfigurableClient().measure_change()
+    assert ratio > 0.5, f"the fused optimizer changes the weights {ratio} times as much"
+
+
+@expect_failure("^the compiled step gives")
+def test_compiled_adam_step_is_finite():
+    class CompiledClient(ConfigurableClient):
+        def take_step(self, optimizer, loss):
+            loss.backward()
+            torch.compile(lambda: optimizer.step(), backend="eager")()
+
+    assert math.isfinite(CompiledClient().measure_change()), "the compiled step gives NaN"
+
+
+@expect_failure("^one step changes")
+def test_adam_with_weight_decay_steps_at_most_learning_rate():
+    class DecayingClient(ConfigurableClient):
+        def create_optimizer(self):
+            return torch.optim.Adam(self.module.parameters(), lr=LEARNING_RATE, weight_decay=1e-4)
+
+    client = DecayingClient()
+    # As in a new LoRA adapter, the second matrix is 0, so the first has no gradient.
+    client.initial_arrays[2] *= 0
+    del client.batches[1:]
+    change = client.measure_change()
+    assert change < 1.01 * LEARNING_RATE, f"one step changes the weights by {change}"
+
+
+@expect_failure("^the training changes")
+def test_restored_adam_state_steps_at_most_learning_rate(cluster):
+    class StatefulClient(ConfigurableClient):
+        optimizer = None
+
+        def create_optimizer(self):
+            previous, self.optimizer = self.optimizer, super().create_optimizer()
+            if previous is not None:
+                self.optimizer.load_state_dict(previous.state_dict())
+            return self.optimizer
+
+    client = StatefulClient()
+    cluster.create_task(encode_task(client.initial_arrays))
+    FlowerLearner(client).compute_signature(cluster.get_reference(), {})
+    change, max_change = client.measure_change(), len(client.batches) * LEARNING_RATE
+    assert change < max_change, f"the training changes the weights by {change}"
