@@ -30,6 +30,8 @@ const (
 	rateLimitDelay = 500 * time.Millisecond
 	// maxDiscardBytes is the largest refused body that is read to its end; no valid request is larger.
 	maxDiscardBytes = task.MaxTaskBytes
+	// discardChunkBytes is the part of a refused body that is read under one deadline.
+	discardChunkBytes = 32 << 10
 )
 
 // newHandler wraps a route in the steps that every request takes.
@@ -51,12 +53,12 @@ func (s *Server) newHandler(r route) http.Handler {
 				requestBytes.Add(float64(e.readBytes))
 				replyBytes.Add(float64(e.writtenBytes))
 			}
+			if slices.Equal(r.roles, adminRoles) && e.isOperator {
+				s.options.Logger.Info("admin request", "route", r.name, "task", e.taskName, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
+			}
 		}()
 		if err := s.runRoute(r, e); err != nil {
 			s.writeProblem(r, e, err)
-		}
-		if slices.Equal(r.roles, adminRoles) && e.isOperator {
-			s.options.Logger.Info("admin request", "route", r.name, "task", e.taskName, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
 		}
 	})
 }
@@ -222,10 +224,13 @@ func (e *exchange) prepareEarlyReply() (mustDiscard bool) {
 }
 
 // discardBody sends the reply, then consumes the body so that the connection stays usable.
+// The deadline grows with the bytes that have arrived, not with Content-Length, which a caller without a token chooses.
 func (e *exchange) discardBody() {
-	err := errors.Join(e.controller.Flush(), e.controller.SetReadDeadline(e.computeDeadline(0)))
-	if err == nil {
-		_, err = io.CopyN(io.Discard, e.request.Body, maxDiscardBytes+1)
+	startTime, err := time.Now(), e.controller.Flush()
+	for byteCount := int64(0); err == nil && byteCount <= maxDiscardBytes; byteCount += discardChunkBytes {
+		if err = e.controller.SetReadDeadline(e.computeDeadline(byteCount + discardChunkBytes).Add(-time.Since(startTime))); err == nil {
+			_, err = io.CopyN(io.Discard, e.request.Body, discardChunkBytes)
+		}
 	}
 	if !errors.Is(err, io.EOF) {
 		// The connection must close, or the rest of the body would be parsed as a request.
