@@ -113,6 +113,13 @@ func startActiveNode(t *testing.T) (_ *localcluster.Cluster, taskID string) {
 
 func scrapeActiveNode(t *testing.T) string {
 	nodes, _ := startActiveNode(t)
+	// Only a private task has the privacy metrics.
+	admin := require.Value(client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), RootCAs: nodes.Credentials.RootCAs, Task: "private"}, nodes.Credentials.AdminToken))
+	defer admin.Close()
+	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{
+		Parameters: client.Parameters{"weight": {1}}, Options: api.TaskOptions{Privacy: &api.PrivacyOptions{ClipNorm: 1}},
+	}))))
+	require.Value(admin.ListGroups(t.Context()))
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, nodes.GetEndpoints()[0]+"/metrics", nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+nodes.Credentials.AdminToken)

@@ -44,7 +44,10 @@ groups:
           description: Read it with "acfl status --task NAME" or on that node's dashboard.
 
       - alert: AcflPublicationStalled
-        expr: min by (task) (acfl_publication_delay_seconds) > 60
+        # A node without a leader may have missed the epoch's seal or its publication.
+        expr: |
+          min by (task) (acfl_publication_delay_seconds unless on (instance) acfl_consensus_leader_id == 0) > 60
+          or min by (task) (acfl_publication_delay_seconds) > 60
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -120,6 +123,7 @@ groups:
           max by (task, group) (acfl_group_clipped_share + acfl_group_excluded_share) > 0.3
           or max by (task, group) (min_over_time(acfl_group_unreleased_updates[30m])) > 100
           unless max by (task, group) (resets(acfl_group_unreleased_updates[30m])) > 0
+          unless on (task) acfl_privacy_window
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -140,7 +144,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A certificate of node {{ $labels.instance }} expires within 14 days.
-          description: Run "acfl init renew".
+          description: Run "acfl init renew". If the alert remains, the authority expires; rotate it.
 
       - alert: AcflReloadFailed
         expr: increase(acfl_reload_failures_total[15m]) > 0

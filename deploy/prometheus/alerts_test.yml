@@ -59,3 +59,28 @@ tests:
           - {labels: '{alertname="AcflReleaseHeld"}', value: 1}
           - {labels: '{alertname="AcflCertificateExpiring"}', value: 1}
           - {labels: '{alertname="AcflReloadFailed"}', value: 1}
+
+  - name: a partitioned node neither silences nor causes the alert of a stalled epoch
+    interval: 1m
+    input_series:
+      - {series: 'acfl_consensus_leader_id{instance="1"}', values: 1x10}
+      - {series: 'acfl_consensus_leader_id{instance="2"}', values: 0x10}
+      - {series: 'acfl_publication_delay_seconds{instance="1",task="stalled"}', values: 0+60x10}
+      - {series: 'acfl_publication_delay_seconds{instance="2",task="stalled"}', values: 0x10}
+      - {series: 'acfl_publication_delay_seconds{instance="1",task="healthy"}', values: 0x10}
+      - {series: 'acfl_publication_delay_seconds{instance="2",task="healthy"}', values: 0+60x10}
+    promql_expr_test:
+      - expr: count by (task) (ALERTS{alertname="AcflPublicationStalled",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{task="stalled"}', value: 1}]
+
+  - name: the updates of a private task wait for the end of their window without an alert
+    interval: 1m
+    input_series:
+      - {series: acfl_privacy_window, values: 1x120}
+      - {series: 'acfl_group_unreleased_updates{group="1"}', values: 200+1x120}
+      - {series: 'acfl_group_unreleased_updates{task="ordinary",group="1"}', values: 200+1x120}
+    promql_expr_test:
+      - expr: count by (task) (ALERTS{alertname="AcflGroupNotLearning"})
+        eval_time: 2h
+        exp_samples: [{labels: '{task="ordinary"}', value: 1}]

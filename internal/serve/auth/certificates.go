@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ type Certificates struct {
 	nodeID      uint64
 	authorities *x509.CertPool
 	peer, http  atomic.Pointer[tls.Certificate]
+	expiry      atomic.Pointer[time.Time]
 }
 
 // LoadCertificates reads the files that settings names, and checks that the peers will accept them as nodeID.
@@ -33,8 +35,9 @@ func LoadCertificates(settings config.TLS, nodeID uint64) (*Certificates, error)
 // Reload reads the certificates again, for new connections. After an error the previous ones stay in use.
 func (c *Certificates) Reload() error {
 	peer, err := loadKeyPair(c.settings.CertificateFile, c.settings.KeyFile)
+	var expiry time.Time
 	if err == nil {
-		err = c.verifyPeerCertificate(peer)
+		expiry, err = c.verifyPeerCertificate(peer)
 	}
 	if err != nil {
 		return fmt.Errorf("tls.certificate_file: %w", err)
@@ -47,6 +50,7 @@ func (c *Certificates) Reload() error {
 	}
 	c.peer.Store(peer)
 	c.http.Store(http)
+	c.expiry.Store(new(slices.MinFunc([]time.Time{expiry, http.Leaf.NotAfter}, time.Time.Compare)))
 	return nil
 }
 
@@ -63,35 +67,36 @@ func loadKeyPair(certificateFile, keyFile string) (*tls.Certificate, error) {
 	return &certificate, err
 }
 
-func (c *Certificates) verifyPeerCertificate(certificate *tls.Certificate) error {
+// verifyPeerCertificate returns the time until which certificate has a valid chain to an authority.
+func (c *Certificates) verifyPeerCertificate(certificate *tls.Certificate) (expiry time.Time, _ error) {
 	intermediates := x509.NewCertPool()
 	for _, der := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(der)
 		if err != nil {
-			return err
+			return time.Time{}, err
 		}
 		intermediates.AddCert(intermediate)
 	}
 	// A node both accepts and dials. Verify would accept any one usage of a list, so each is checked alone.
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		_, err := certificate.Leaf.Verify(x509.VerifyOptions{
+		chains, err := certificate.Leaf.Verify(x509.VerifyOptions{
 			DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
 		})
 		if err != nil {
-			return err
+			return time.Time{}, err
+		}
+		for _, chain := range chains {
+			earliest := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+			if earliest.NotAfter.After(expiry) {
+				expiry = earliest.NotAfter
+			}
 		}
 	}
-	return nil
+	return expiry, nil
 }
 
-// GetExpiry returns the time at which the first of the certificates in use expires.
-func (c *Certificates) GetExpiry() time.Time {
-	peer, http := c.peer.Load().Leaf.NotAfter, c.http.Load().Leaf.NotAfter
-	if http.Before(peer) {
-		return http
-	}
-	return peer
-}
+// GetExpiry returns the time at which the first of the certificates in use expires, the node's authority included.
+func (c *Certificates) GetExpiry() time.Time { return *c.expiry.Load() }
 
 // NewPeerConfig returns the mutual-TLS configuration for both directions of peer connections.
 func (c *Certificates) NewPeerConfig() *tls.Config {
