@@ -1,0 +1,55 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// uploadDistinctSignature uploads an update of the client "alice" with losses, and returns its group and the bytes of its signature.
+func (c *testCluster) uploadDistinctSignature() (group uint64, signatureBytes []byte) {
+	signature := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), testSignatureSize, 1)
+	var builder tensor.Builder
+	builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, signature, tensor.F32)
+	reply := c.checkInWithLocale("alice", "", builder.Encode())
+	builder.AddFloats("w", []int{testParameterCount}, slices.Repeat([]float32{1}, testParameterCount), tensor.F32)
+	builder.Metadata = map[string]string{"served_loss": "2.5", "local_loss": "3.5"}
+	receipt := c.sendUpload(1, api.UploadRequest{ClientID: "alice", Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+	c.flushEpoch(1)
+	return receipt.Group, require.Value(binary.Append(nil, binary.LittleEndian, signature))
+}
+
+func (c *testCluster) isInBackup(data []byte) bool {
+	var backup bytes.Buffer
+	require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
+	return bytes.Contains(backup.Bytes(), data)
+}
+
+func TestErasureRemovesSignatureOfOnlyClient(t *testing.T) {
+	for _, operationType := range []api.EventType{api.EventPin, api.EventRetire} {
+		t.Run(string(operationType), func(t *testing.T) {
+			runWithCluster(t, func(c *testCluster) {
+				group, signature := c.uploadDistinctSignature()
+				c.applyOperation(api.Operation{Type: operationType, Group: group})
+				require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
+				require.True(xfail.Mark(c), !c.isInBackup(signature), "a backup after the erasure contains the signature")
+			})
+		})
+	}
+}
+
+func TestErasureRemovesLossesOfOnlyClient(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group, _ := c.uploadDistinctSignature()
+		require.True(c, c.findLiveGroup(group).ServedLoss != nil, "group %d has no served loss before the erasure", group)
+		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
+		require.True(xfail.Mark(c), c.findLiveGroup(group).ServedLoss == nil, "group %d has the served loss of its erased client", group)
+	})
+}
