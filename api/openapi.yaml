@@ -258,6 +258,8 @@ paths:
       tags: [operators]
       summary: Get this node's local state; needs no quorum
       security: [viewer: [], admin: []]
+      parameters:
+        - {name: probe_members, in: query, description: "Ask every member, for up to 2 s, whether it serves", schema: {type: boolean}}
       responses:
         "200":
           description: The status
@@ -886,3 +888,4 @@ components:
         peer_address: {type: string, description: "HOST:PORT"}
         voter: {type: boolean, readOnly: true}
         reachable: {type: boolean, readOnly: true}
+        unavailable_reason: {type: string, readOnly: true, description: "With probe_members, why the member does not vote and serve"}
