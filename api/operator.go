@@ -229,4 +229,9 @@ type Member struct {
 	Voter       bool   `json:"voter"`
 	// Reachable reports whether the answering node has recently heard from this one.
 	Reachable bool `json:"reachable"`
+	// UnavailableReason is set only under ProbeMembersParameter, for a node that does not vote and serve under the answering node's leader.
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
 }
+
+// ProbeMembersParameter is the query parameter of GET /v1/status that, if "true", makes the node ask every member whether it serves.
+const ProbeMembersParameter = "probe_members"

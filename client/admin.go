@@ -72,6 +72,11 @@ func (a *Admin) GetStatus(ctx context.Context) (api.Status, error) {
 	return getJSON[api.Status](ctx, a, "/v1/status")
 }
 
+// GetClusterStatus is GetStatus with each member's UnavailableReason. The node waits up to 2 s for its peers.
+func (a *Admin) GetClusterStatus(ctx context.Context) (api.Status, error) {
+	return getJSON[api.Status](ctx, a, "/v1/status?"+api.ProbeMembersParameter+"=true")
+}
+
 // GetSettings returns the task's settings.
 func (a *Admin) GetSettings(ctx context.Context) (api.Settings, error) {
 	return getJSON[api.Settings](ctx, a, "/v1/settings")

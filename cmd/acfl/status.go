@@ -93,7 +93,7 @@ func newClusterStatusCommand() *cobra.Command {
 	var failure error
 	command := defineOperatorCommand(&cobra.Command{
 		Use:   "status",
-		Short: "Show the state of every endpoint; fail unless all are serving and epochs are published",
+		Short: "Show the state of every endpoint; fail unless every member votes and serves, and epochs are published",
 	}, func(call operatorCall) ([]endpointStatus, error) {
 		statuses := make([]endpointStatus, len(call.target.Endpoints))
 		var requests sync.WaitGroup
@@ -113,12 +113,47 @@ func newClusterStatusCommand() *cobra.Command {
 		if len(failedEndpoints) > 0 {
 			failure = fmt.Errorf("%d of %d endpoints are not confirmed as serving: %s", len(failedEndpoints), len(statuses), strings.Join(failedEndpoints, ", "))
 		} else if failure == nil {
-			failure = checkTaskProgress(call)
+			failure = errors.Join(checkMembers(statuses), checkTaskProgress(call))
 		}
 		return statuses, nil
 	}, printEndpointStatuses)
 	command.PostRunE = func(*cobra.Command, []string) error { return failure }
 	return command
+}
+
+// checkMembers fails unless the endpoints, which have all answered, are in one cluster whose members all vote and serve.
+func checkMembers(statuses []endpointStatus) error {
+	first := statuses[0]
+	for _, s := range statuses {
+		if s.Status.ClusterID != first.Status.ClusterID || s.Status.LeaderID != first.Status.LeaderID {
+			return fmt.Errorf("%s follows node %d of cluster %q, but %s follows node %d of cluster %q",
+				first.Endpoint, first.Status.LeaderID, first.Status.ClusterID, s.Endpoint, s.Status.LeaderID, s.Status.ClusterID)
+		}
+		var err error
+		for _, member := range s.Status.Members {
+			if reason := describeUnavailability(member); reason != "" {
+				err = errors.Join(err, fmt.Errorf("node %d cannot confirm node %d as serving: %s", s.Status.NodeID, member.NodeID, reason))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describeUnavailability returns "" for a member that serves. An endpoint of release 0.3.0 reports no UnavailableReason.
+func describeUnavailability(member api.Member) string {
+	switch {
+	case member.UnavailableReason != "":
+		return member.UnavailableReason
+	case !member.Reachable:
+		return "it is unreachable"
+	case !member.Voter:
+		return "it does not vote yet"
+	default:
+		return ""
+	}
 }
 
 // checkTaskProgress fails if any task has a stalled epoch.
@@ -141,7 +176,7 @@ func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {
 	defer admin.Close()
 	ctx, cancel := context.WithTimeout(call.ctx, nodeStatusTimeout)
 	defer cancel()
-	status, err := admin.GetStatus(ctx)
+	status, err := admin.GetClusterStatus(ctx)
 	if networkError, ok := errors.AsType[*url.Error](err); ok {
 		err = networkError.Err // The row already names the endpoint.
 	}

@@ -157,6 +157,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	o.Registerer.MustRegister(namedTaskCollector{n})
 	n.transport.Handle(methodEnsureBlobs, n.newBlobHandler(blob.GoalMargin))
 	n.transport.Handle(methodRecodeBlobs, n.newBlobHandler(blob.GoalSmallerCode))
+	n.transport.Handle(methodCheckServing, n.handleCheckServing)
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
 	transport.HandleProto(n.transport, methodGetTaskList, n.handleGetTaskList)
 	if err := n.reconcileTasks(context.Background()); err != nil {

@@ -55,7 +55,17 @@ func (s *Server) deleteTask(e *exchange) error {
 	return e.writeNoContent(s.tasks.DeleteTask(e.ctx, e.request.PathValue("name")))
 }
 
-func (s *Server) getStatus(e *exchange) error { return e.writeResult(e.coordinator.GetStatus(), nil) }
+func (s *Server) getStatus(e *exchange) error {
+	status := e.coordinator.GetStatus()
+	switch value := e.request.URL.Query().Get(api.ProbeMembersParameter); value {
+	case "", "false":
+	case "true":
+		s.tasks.ProbeMembers(e.ctx, status.Members)
+	default:
+		return api.NewProblem(api.CodeInvalidRequest, "%s is %q, expected true or false", api.ProbeMembersParameter, value)
+	}
+	return e.writeResult(status, nil)
+}
 
 func (s *Server) listGroups(e *exchange) error { return e.writeResult(e.coordinator.ListGroups(e.ctx)) }
 

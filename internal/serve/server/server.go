@@ -43,6 +43,8 @@ type TaskSet interface {
 	// ShedCheckIn runs before authentication.
 	ShedCheckIn(name string) error
 	CheckReady() error
+	// ProbeMembers sets the UnavailableReason of each of members that does not vote and serve.
+	ProbeMembers(ctx context.Context, members []api.Member)
 
 	ListTasks(ctx context.Context) (api.TaskList, error)
 	CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, err error)

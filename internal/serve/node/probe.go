@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/transport"
+)
+
+// memberProbeTimeout is shorter than the time for which `acfl cluster status` waits.
+const memberProbeTimeout = 2 * time.Second
+
+// The reply of methodCheckServing is the node ID of the leader, as a uvarint.
+var methodCheckServing = transport.Method{Name: "node.v1.CheckServing"}
+
+// ProbeMembers implements server.TaskSet.
+func (n *Node) ProbeMembers(ctx context.Context, members []api.Member) {
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	for index, member := range members {
+		probes.Go(func() {
+			if err := n.probeMember(ctx, member.NodeID); err != nil {
+				members[index].UnavailableReason = err.Error()
+			}
+		})
+	}
+	probes.Wait()
+}
+
+// probeMember returns nil if nodeID votes, and serves under this node's leader.
+func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
+	reply, err := n.transport.Call(ctx, nodeID, methodCheckServing, nil)
+	status := n.ledger.Replica.GetStatus()
+	leaderID, _ := binary.Uvarint(reply)
+	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
+	case isRemote && strings.HasPrefix(remote.Message, "unknown method"):
+		// The node runs release 0.3.0, so only its role is known.
+	case isRemote:
+		return errors.New(remote.Message)
+	case errors.Is(err, transport.ErrUnreachable):
+		return transport.ErrUnreachable
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("no linearizable read within %v", memberProbeTimeout)
+	case err != nil:
+		return err
+	case leaderID != status.LeaderID:
+		return fmt.Errorf("its leader is node %d, expected node %d", leaderID, status.LeaderID)
+	}
+	if !slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.NodeID == nodeID && m.Voter && !m.Recovering }) {
+		return errors.New("it does not vote yet")
+	}
+	return nil
+}
+
+func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
+	if err := n.CheckReady(); err != nil {
+		return nil, err
+	}
+	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
+		return nil, err
+	}
+	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), nil
+}
