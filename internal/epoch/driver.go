@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,6 @@ const (
 	// A step's timeout doubles with each attempt that lasted that long, so that a large epoch completes.
 	// Attempts that fail at once leave it alone, or one lost reply after them would stall the epoch for minutes.
 	initialStepTimeout = 4 * time.Second
-	maxStepTimeout     = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxRetryDelay      = 2 * time.Second
 	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
@@ -38,6 +38,7 @@ const (
 type driver struct {
 	*Runner
 	reviewer                      *backgroundReviewer
+	links                         *linkMonitor
 	suspectWorkers, suspectOwners suspects
 	// lastCandidates are the nodes that the last attempt could use as workers.
 	lastCandidates []uint64
@@ -82,10 +83,13 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
 		return
 	}
-	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
+	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
 	d.waitForUpgrade(ctx)
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
+	var monitoring sync.WaitGroup
+	defer monitoring.Wait()
+	monitoring.Go(func() { d.links.runChecks(ctx) })
 	for ctx.Err() == nil {
 		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
 			d.publishEpoch(ctx, seal.Epoch)
@@ -109,6 +113,7 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	if view.Control.Sealed != nil {
 		return nil
 	}
+	d.links.beginEpoch(d.getInitialTimeout())
 	now := time.Now()
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(now.Sub(d.lastSealTime).Milliseconds())}
 	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
@@ -121,12 +126,26 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	return err
 }
 
+func (d *driver) getInitialTimeout() time.Duration { return max(initialStepTimeout, 2*d.lastDuration) }
+
+// attemptState is what one attempt at an epoch passes to the next.
+type attemptState struct {
+	// count includes the running attempt.
+	count       int
+	stepTimeout time.Duration
+	// wasInterrupted is set once the link monitor has ended an attempt. It ends no further one, so unsteady links cannot prevent publication.
+	wasInterrupted bool
+}
+
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
-	startTime, timeout, delay := time.Now(), max(initialStepTimeout, 2*d.lastDuration), retryDelay
-	for attempt := 1; d.Ledger.GetView().Catalog.Version < number; attempt++ {
+	d.links.beginEpoch(d.getInitialTimeout())
+	defer d.links.endEpoch()
+	startTime, delay := time.Now(), retryDelay
+	attempts := &attemptState{count: 1, stepTimeout: d.getInitialTimeout()}
+	for ; d.Ledger.GetView().Catalog.Version < number; attempts.count++ {
 		attemptTime := time.Now()
-		err := d.attemptEpoch(ctx, number, timeout, attempt == 1)
+		err := d.attemptEpoch(ctx, number, attempts)
 		if ctx.Err() != nil {
 			return
 		}
@@ -137,20 +156,38 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 			return
 		}
 		d.failureCount.Inc()
-		if attempt < stalledAttemptCount {
-			d.Logger.Warn("epoch attempt failed", "epoch", number, "attempt", attempt, "error", err)
-		} else {
-			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempt, "error", err)
+		if attempts.count >= linkCheckAttempt {
+			d.links.requestCheck()
 		}
-		if time.Since(attemptTime) >= timeout {
-			timeout = min(2*timeout, maxStepTimeout)
+		if attempts.count < stalledAttemptCount {
+			d.Logger.Warn("epoch attempt failed", "epoch", number, "attempt", attempts.count, "error", err)
+		} else {
+			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempts.count, "error", err)
+		}
+		if time.Since(attemptTime) >= attempts.stepTimeout {
+			attempts.stepTimeout *= 2
 		}
 		syncutil.Sleep(ctx, delay)
 		delay = min(2*delay, maxRetryDelay)
 	}
 }
 
-func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.Duration, isFirstAttempt bool) error {
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, attempts *attemptState) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if attempts.wasInterrupted {
+		cancel = nil
+	}
+	err := d.runSteps(ctx, number, d.links.beginAttempt(cancel), attempts)
+	if err != nil && errors.Is(context.Cause(ctx), errDegradedLink) {
+		attempts.wasInterrupted, err = true, errDegradedLink
+	}
+	return err
+}
+
+// runSteps computes the epoch on some of the available nodes, and publishes it.
+func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64, attempts *attemptState) error {
+	timeout := attempts.stepTimeout
 	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
 	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
@@ -162,7 +199,6 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 	// startReview is skipped if the outcome of Publish stays unknown.
 	d.reviewer.queueErasures(sealed.erasedClients)
 	control := d.Ledger.GetView().Control
-	available := d.listAvailableVoters()
 	if len(available) == 0 {
 		return errors.New("no voter is available")
 	}
@@ -179,7 +215,7 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, timeout time.D
 		return err
 	})
 	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, isFirstAttempt)
+	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, attempts.count == 1)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		return err
 	}

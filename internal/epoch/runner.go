@@ -12,6 +12,7 @@ package epoch
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -32,9 +33,11 @@ import (
 var (
 	methodProbe             = transport.Method{Name: "epoch.v4.Probe"}
 	methodSumSlice          = transport.Method{Name: "epoch.v4.SumSlice", Background: true}
-	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true}
-	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true}
-	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true}
+	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true, HasLargeReply: true}
+	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true, HasLargeReply: true}
+	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true, HasLargeReply: true}
+	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
+	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
@@ -60,6 +63,8 @@ type Runner struct {
 	duration       prometheus.Histogram
 	failureCount   prometheus.Counter
 	payloadEncoder *zstd.Encoder
+	// lastProbeTime is when a leader last had this node probe its links.
+	lastProbeTime atomic.Pointer[time.Time]
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -95,6 +100,8 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.handleAdvanceSeeds)
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
+	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)
+	options.Transport.Handle(methodEcho, handleEcho)
 	options.Transport.Handle(methodProbe, handleProbe)
 	return runner
 }

@@ -499,6 +499,104 @@ func (x *PartialSum) GetPayloads() map[uint32][]byte {
 	return nil
 }
 
+// ProbeLinksRequest asks a node to exchange max_bytes with each of the other nodes, within a fixed time.
+type ProbeLinksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint64               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeLinksRequest) Reset() {
+	*x = ProbeLinksRequest{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeLinksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeLinksRequest) ProtoMessage() {}
+
+func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeLinksRequest.ProtoReflect.Descriptor instead.
+func (*ProbeLinksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProbeLinksRequest) GetNodes() []uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ProbeLinksRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type ProbeLinksReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes that each peer returned in time.
+	EchoedBytes   map[uint64]uint64 `protobuf:"bytes,1,rep,name=echoed_bytes,json=echoedBytes,proto3" json:"echoed_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeLinksReply) Reset() {
+	*x = ProbeLinksReply{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeLinksReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeLinksReply) ProtoMessage() {}
+
+func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeLinksReply.ProtoReflect.Descriptor instead.
+func (*ProbeLinksReply) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProbeLinksReply) GetEchoedBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.EchoedBytes
+	}
+	return nil
+}
+
 var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
@@ -541,7 +639,15 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a;\n" +
 	"\rPayloadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B-Z+github.com/acfl/acfl/internal/epoch/epochpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"F\n" +
+	"\x11ProbeLinksRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x04R\x05nodes\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xa2\x01\n" +
+	"\x0fProbeLinksReply\x12O\n" +
+	"\fechoed_bytes\x18\x01 \x03(\v2,.acfl.epoch.ProbeLinksReply.EchoedBytesEntryR\vechoedBytes\x1a>\n" +
+	"\x10EchoedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B-Z+github.com/acfl/acfl/internal/epoch/epochpbb\x06proto3"
 
 var (
 	file_internal_epoch_epochpb_epoch_proto_rawDescOnce sync.Once
@@ -555,7 +661,7 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
 	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
@@ -566,26 +672,30 @@ var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*GetPartialSumsRequest)(nil), // 6: acfl.epoch.GetPartialSumsRequest
 	(*GetPartialSumsReply)(nil),   // 7: acfl.epoch.GetPartialSumsReply
 	(*PartialSum)(nil),            // 8: acfl.epoch.PartialSum
-	nil,                           // 9: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	nil,                           // 10: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 11: acfl.epoch.PartialSum.PayloadsEntry
-	(*ledgerpb.Seed)(nil),         // 12: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 13: acfl.ledger.Tally
+	(*ProbeLinksRequest)(nil),     // 9: acfl.epoch.ProbeLinksRequest
+	(*ProbeLinksReply)(nil),       // 10: acfl.epoch.ProbeLinksReply
+	nil,                           // 11: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	nil,                           // 12: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 13: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 14: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 15: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 16: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
 	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	9,  // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	12, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	13, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	11, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	15, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	16, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
 	8,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	13, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	10, // 6: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	11, // 7: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	12, // 6: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	13, // 7: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	14, // 8: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -599,7 +709,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,129 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/transport"
+)
+
+const (
+	// The links are checked while an epoch is overdue or has failed linkCheckAttempt times, and while a node is excluded.
+	maxLinkCheckDelay = initialStepTimeout + transport.SteadyPacingDuration
+	linkCheckAttempt  = 3
+	linkCheckInterval = 10 * time.Second
+)
+
+var errDegradedLink = errors.New("a node of the attempt has a cut or slow link")
+
+// linkMonitor keeps nodes with cut or slow links out of the epochs. Every owner fetches from every worker, so one such link
+// fails each attempt, and the failed call does not show which of its ends is at fault. It is safe for concurrent use.
+type linkMonitor struct {
+	*Runner
+	isCheckRequested atomic.Bool
+
+	// mutex guards the remaining fields.
+	mutex         sync.Mutex
+	excludedNodes []uint64
+	// epochDeadline is zero between a publication and the next seal.
+	epochDeadline time.Time
+	// cancelAttempt, unless it is nil, ends the attempt that may use attemptNodes.
+	cancelAttempt context.CancelCauseFunc
+	attemptNodes  []uint64
+}
+
+// newLinkMonitor starts with a check if the previous leader was checking the links.
+func newLinkMonitor(r *Runner) *linkMonitor {
+	m := &linkMonitor{Runner: r}
+	if probeTime := r.lastProbeTime.Load(); probeTime != nil && time.Since(*probeTime) < 2*linkCheckInterval {
+		m.requestCheck()
+	}
+	return m
+}
+
+func (m *linkMonitor) requestCheck() { m.isCheckRequested.Store(true) }
+
+// beginEpoch makes the epoch overdue after timeout, or after maxLinkCheckDelay. It has no effect if it was already called since endEpoch.
+func (m *linkMonitor) beginEpoch(timeout time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.epochDeadline.IsZero() {
+		m.epochDeadline = time.Now().Add(min(timeout, maxLinkCheckDelay))
+	}
+}
+
+func (m *linkMonitor) endEpoch() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.epochDeadline = time.Time{}
+}
+
+// beginAttempt returns the available voters that are not excluded, or all of them instead of none.
+// cancel, which may be nil, is called if one of them is excluded later.
+func (m *linkMonitor) beginAttempt(cancel context.CancelCauseFunc) []uint64 {
+	available := m.listAvailableVoters()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cancelAttempt, m.attemptNodes = cancel, subtractNodes(available, m.excludedNodes); len(m.attemptNodes) == 0 {
+		return available
+	}
+	return m.attemptNodes
+}
+
+func (m *linkMonitor) setExcludedNodes(excluded []uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !slices.Equal(excluded, m.excludedNodes) {
+		m.Logger.Warn("changed the nodes that epochs exclude for cut or slow links", "excluded_nodes", excluded)
+	}
+	if m.excludedNodes = excluded; m.cancelAttempt != nil && len(subtractNodes(m.attemptNodes, excluded)) < len(m.attemptNodes) {
+		m.cancelAttempt(errDegradedLink)
+	}
+}
+
+// runChecks returns when ctx ends.
+func (m *linkMonitor) runChecks(ctx context.Context) {
+	for syncutil.Sleep(ctx, lagPollInterval) {
+		if m.isCheckDue() {
+			m.checkLinks(ctx)
+			syncutil.Sleep(ctx, linkCheckInterval)
+		}
+	}
+}
+
+func (m *linkMonitor) isCheckDue() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isOverdue := !m.epochDeadline.IsZero() && time.Now().After(m.epochDeadline)
+	return m.isCheckRequested.Swap(false) || isOverdue || len(m.excludedNodes) > 0
+}
+
+func (m *linkMonitor) checkLinks(ctx context.Context) {
+	nodes := m.listAvailableVoters()
+	if len(nodes) < 2 {
+		return
+	}
+	network := topology{speeds: m.probeLinks(ctx, nodes), nodes: nodes, majority: len(m.Ledger.GetView().Control.Voters)/2 + 1}
+	// The better of two probes counts, so that a brief stall excludes no node.
+	if len(network.selectConnectedNodes(m.NodeID)) < len(nodes) {
+		for probed, speed := range m.probeLinks(ctx, nodes) {
+			network.speeds[probed] = max(network.speeds[probed], speed)
+		}
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	connected := network.selectConnectedNodes(m.NodeID)
+	m.setExcludedNodes(subtractNodes(nodes, connected))
+	if !slices.Contains(connected, m.NodeID) {
+		m.Logger.Warn("resigning leadership because this node's links to a majority are slow", "successor", connected[0])
+		if err := m.Ledger.Replica.ResignLeadership(ctx, connected[0]); err != nil && ctx.Err() == nil {
+			m.Logger.Warn("cannot resign leadership", "successor", connected[0], "error", err)
+		}
+	}
+}
