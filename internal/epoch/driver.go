@@ -128,15 +128,6 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 
 func (d *driver) getInitialTimeout() time.Duration { return max(initialStepTimeout, 2*d.lastDuration) }
 
-// attemptState is what one attempt at an epoch passes to the next.
-type attemptState struct {
-	// count includes the running attempt.
-	count       int
-	stepTimeout time.Duration
-	// wasInterrupted is set once the link monitor has ended an attempt. It ends no further one, so unsteady links cannot prevent publication.
-	wasInterrupted bool
-}
-
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	d.links.beginEpoch(d.getInitialTimeout())
@@ -207,7 +198,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if err != nil {
 		return err
 	}
-	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters}
+	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, DefersAnyFailure: attempts.stepFailures.isPersistent}
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
 	fetching.Go(func() (err error) {
@@ -217,20 +208,18 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	advanceTime := time.Now()
 	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, attempts.count == 1)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
+		attempts.stepFailures.recordFailure()
 		return err
 	}
 	d.lastTransferDuration = time.Since(advanceTime)
-	publish, err := d.editCatalog(ctx, sealed, advanced, control)
-	if err != nil {
+	edits := newEditor(sealed, advanced, control.Generation, d.reviewer.forceSplit, &attempts.edits)
+	if err := d.proposePublish(ctx, edits, control.Voters); err != nil {
+		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
+		d.reviewer.intents = nil
+		attempts.edits.recordCause(err, edits.groupOperations...)
 		return err
 	}
-	if err := sealed.addHistory(publish, time.Now()); err != nil {
-		return err
-	}
-	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}}); err != nil {
-		return fmt.Errorf("propose Publish: %w", err)
-	}
-	for _, event := range publish.Events {
+	for _, event := range edits.publish.Events {
 		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
 			"successor", event.Successor, "child", event.Child, "by_operator", event.ByOperator)
 	}
@@ -239,4 +228,18 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		return err
 	}
 	return d.reviewer.startReview(state, sealed, samples)
+}
+
+// proposePublish carries out the pending edits, and proposes the result.
+func (d *driver) proposePublish(ctx context.Context, edits *editor, voters []uint64) error {
+	if err := d.editCatalog(ctx, edits, voters); err != nil {
+		return err
+	}
+	if err := edits.sealed.addHistory(edits.publish, time.Now()); err != nil {
+		return err
+	}
+	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: edits.publish}}); err != nil {
+		return fmt.Errorf("propose Publish: %w", err)
+	}
+	return nil
 }

@@ -3,71 +3,120 @@ package epoch
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // editor passes operations and intents to the engine, and writes the results into the Publish command.
 type editor struct {
-	engine    *engine.Editor
+	// state has the edits that have succeeded.
+	state     *engine.State
 	findSplit engine.SplitFinder
 	names     *nameEditor
 	sealed    *sealedEpoch
 	settings  catalog.Settings
 	publish   *ledgerpb.Publish
+	failures  *editFailures
+	// groupOperations are those that the engine has carried out.
+	groupOperations []*ledgerpb.Operation
 }
 
-// editCatalog returns the Publish command of the epoch, after replicating the blobs that its events create.
-func (d *driver) editCatalog(ctx context.Context, sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control) (*ledgerpb.Publish, error) {
+func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, generation uint64, findSplit engine.SplitFinder, failures *editFailures) *editor {
 	publish := &ledgerpb.Publish{
 		Epoch:      sealed.number,
-		Generation: control.Generation,
+		Generation: generation,
 		Seeds:      slices.SortedFunc(slices.Values(advanced.Seeds), func(left, right *ledgerpb.Seed) int { return cmp.Compare(left.Id, right.Id) }),
 		NextSeedId: sealed.view.Catalog.NextSeedId,
 		Tallies:    advanced.Tallies,
 	}
+	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures}
+}
+
+// editCatalog completes the Publish command of e, and replicates the blobs that its events create.
+func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) error {
+	sealed := e.sealed
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.
 	operations := d.Ledger.GetView().Control.PendingOperations
 	if len(intents)+len(operations)+len(sealed.erasedClients) == 0 {
-		return publish, nil
+		return nil
 	}
-	seeds, groups, err := d.Catalog.DecodeSeeds(ctx, publish.Seeds)
+	seeds, groups, err := d.Catalog.DecodeSeeds(ctx, e.publish.Seeds)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stepped := sealed.plan.BuildState(seeds, groups)
-	e := &editor{engine: engine.NewEditor(stepped), findSplit: d.reviewer.forceSplit, sealed: sealed, settings: sealed.state.Settings, publish: publish}
-	e.names = newNameEditor(sealed.view)
+	eraser := engine.NewEditor(stepped)
 	for _, client := range sealed.erasedClients {
-		e.engine.EraseClient(client)
+		eraser.EraseClient(client)
 	}
+	e.state = eraser.GetState()
 	for _, operation := range operations {
 		if err := e.applyOperation(ctx, operation); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if !e.settings.ReviewerPaused {
-		events, err := e.engine.ApplyIntents(ctx, d.reviewer.reviewedPool, intents)
-		if err != nil {
-			return nil, err
+		if err := e.applyIntents(ctx, d.reviewer.reviewedPool, intents); err != nil {
+			d.Logger.Warn("dropped intents that cannot be carried out", "epoch", sealed.number, "error", err)
 		}
-		e.addEvents(events...)
 	}
 	batch, err := e.encodeSeeds(stepped)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := d.Catalog.Replicate(ctx, batch, sealed.number, control.Voters); err != nil {
-		// No space or time is reserved for the intents, so they must not hold back the updates. A later review repeats them.
-		d.reviewer.intents = nil
-		return nil, err
+	return d.Catalog.Replicate(ctx, batch, sealed.number, voters)
+}
+
+// computeEdit returns the result of edit, which it rejects if the catalog cannot store it. e.state is unchanged.
+func (e *editor) computeEdit(edit func(*engine.Editor) ([]engine.Event, error)) (*engine.State, []engine.Event, error) {
+	draft := engine.NewEditor(e.state)
+	events, err := edit(draft)
+	if err != nil {
+		return nil, nil, err
 	}
-	return publish, nil
+	edited := draft.GetState()
+	for _, seed := range edited.Pool.ListSeeds() {
+		if group := edited.Groups[seed.ID]; group != e.state.Groups[seed.ID] || seed != e.state.Pool.GetSeed(seed.ID) {
+			if err := catalog.CheckFinite(seed, group); err != nil {
+				return nil, nil, engine.RejectionError{Reason: fmt.Errorf("the result cannot be stored: %w", err)}
+			}
+		}
+	}
+	return edited, events, nil
+}
+
+// applyIntents carries out all intents but those that fail, whose errors it returns.
+func (e *editor) applyIntents(ctx context.Context, reviewed *grouping.Pool, intents []grouping.Intent) (failures error) {
+	// The engine needs the intents of one review in one call.
+	computePrefix := func(count int) (*engine.State, []engine.Event, error) {
+		return e.computeEdit(func(draft *engine.Editor) ([]engine.Event, error) {
+			return draft.ApplyIntents(ctx, reviewed, intents[:count])
+		})
+	}
+	for len(intents) > 0 && ctx.Err() == nil {
+		edited, events, err := computePrefix(len(intents))
+		if err == nil {
+			e.state = edited
+			e.addEvents(events...)
+			break
+		}
+		failedIndex := sort.Search(len(intents)-1, func(index int) bool {
+			_, _, err := computePrefix(index + 1)
+			return err != nil
+		})
+		failures = errors.Join(failures, fmt.Errorf("%s of group %d: %w", intents[failedIndex].Type, intents[failedIndex].Group, err))
+		intents = slices.Concat(intents[:failedIndex], intents[failedIndex+1:])
+	}
+	return failures
 }
 
 func (e *editor) addEvents(events ...engine.Event) {
@@ -82,7 +131,7 @@ func (e *editor) addEvents(events ...engine.Event) {
 
 // encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
 func (e *editor) encodeSeeds(stepped *engine.State) (*catalog.Batch, error) {
-	edited, unchangedCentroids := e.engine.GetState(), map[uint64][]byte{}
+	edited, unchangedCentroids := e.state, map[uint64][]byte{}
 	for _, record := range e.publish.Seeds {
 		if seed := edited.Pool.GetSeed(record.Id); seed != nil && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid

@@ -15,7 +15,7 @@ import (
 func (e *editor) applyOperation(ctx context.Context, operation *ledgerpb.Operation) error {
 	outcome := &ledgerpb.Outcome{OperationId: operation.Id}
 	nextEventSequence := e.sealed.view.Catalog.EventCount + uint64(len(e.publish.Events)) + 1
-	switch err := e.executeRequest(ctx, operation.Request); {
+	switch err := e.executeOperation(ctx, operation); {
 	case err == nil:
 		outcome.EventSequence = nextEventSequence
 	case errors.As(err, &engine.RejectionError{}):
@@ -25,6 +25,24 @@ func (e *editor) applyOperation(ctx context.Context, operation *ledgerpb.Operati
 	}
 	e.publish.Outcomes = append(e.publish.Outcomes, outcome)
 	return nil
+}
+
+// executeOperation is executeRequest that turns a persistent failure into a rejection.
+func (e *editor) executeOperation(ctx context.Context, operation *ledgerpb.Operation) error {
+	cause := e.failures.causes[string(operation.Id)]
+	if cause == nil {
+		previous := e.state
+		if cause = e.executeRequest(ctx, operation.Request); e.state != previous {
+			e.groupOperations = append(e.groupOperations, operation)
+		}
+		if cause == nil || ctx.Err() != nil || errors.As(cause, &engine.RejectionError{}) {
+			return cause
+		}
+		if e.failures.recordCause(cause, operation); !e.failures.isPersistent {
+			return cause
+		}
+	}
+	return engine.RejectionError{Reason: fmt.Errorf("the operation could not be carried out within %v: %w", persistentFailureDuration, cause)}
 }
 
 // executeRequest adds at least one event, unless it fails.
@@ -39,12 +57,18 @@ func (e *editor) executeRequest(ctx context.Context, encoded []byte) error {
 	case api.EventDiscard:
 		return e.reportDiscard(request.Version)
 	default:
-		events, err := e.engine.ApplyOperation(ctx, request, e.findSplit)
-		if err == nil && request.Type == api.EventRename {
+		edited, events, err := e.computeEdit(func(draft *engine.Editor) ([]engine.Event, error) {
+			return draft.ApplyOperation(ctx, request, e.findSplit)
+		})
+		if err != nil {
+			return err
+		}
+		if request.Type == api.EventRename {
 			return e.renameGroup(request.Group, request.Name)
 		}
+		e.state = edited
 		e.addEvents(events...)
-		return err
+		return nil
 	}
 }
 

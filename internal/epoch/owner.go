@@ -14,7 +14,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
-	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -149,13 +148,23 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	}
 	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
+	s := &stepper{
+		sealedEpoch: sealed, batch: batch, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
+		gatherSum: func(seed uint64) (*seedSum, error) {
+			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
+			return sums.getSum(seed), err
+		},
+		reportDeferral: func(seed uint64, cause error) {
+			r.deferralCount.Inc()
+			r.Logger.Error("the step of a group failed; its updates stay buffered", "epoch", sealed.number, "group", seed, "error", cause)
+		},
+	}
 	for _, id := range seeds {
-		sum := sums.getSum(id)
-		record, err := sealed.advanceSeed(ctx, id, sum.vectors, batch)
+		record, tally, err := s.advanceSeed(ctx, id, sums.getSum(id))
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		steps[id] = seedStep{record, sum.tally, unreplicated, request.Voters}
+		steps[id] = seedStep{record, tally, unreplicated, request.Voters}
 	}
 	unreplicated.Store(batch)
 	return steps, nil
@@ -204,23 +213,4 @@ func (s *seedSum) addPartialSum(sealed *sealedEpoch, partial *epochpb.PartialSum
 		}
 	}
 	return nil
-}
-
-// advanceSeed returns the seed's next record, and adds its new blobs to batch.
-func (e *sealedEpoch) advanceSeed(ctx context.Context, id uint64, sums engine.Sums, batch *catalog.Batch) (*ledgerpb.Seed, error) {
-	seed, group, err := e.plan.StepSeed(ctx, id, sums)
-	if err != nil {
-		return nil, err
-	}
-	if group, err = batch.ArchiveFormerModels(ctx, e.state, id, group); err != nil {
-		return nil, err
-	}
-	if err := batch.DeriveServedModel(ctx, e.state.Groups[id], group); err != nil {
-		return nil, err
-	}
-	var centroidDigest []byte
-	if slices.Equal(seed.Centroid, e.state.Pool.GetSeed(id).Centroid) {
-		centroidDigest = e.view.FindSeed(id).Centroid
-	}
-	return batch.AddSeed(seed, group, centroidDigest)
 }

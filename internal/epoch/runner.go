@@ -62,6 +62,7 @@ type Runner struct {
 	Options
 	duration       prometheus.Histogram
 	failureCount   prometheus.Counter
+	deferralCount  prometheus.Counter
 	payloadEncoder *zstd.Encoder
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
@@ -93,6 +94,10 @@ func NewRunner(options Options) *Runner {
 		failureCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "acfl_epoch_failures_total",
 			Help: "Attempts to publish an epoch that failed and were repeated.",
+		}),
+		deferralCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "acfl_epoch_deferred_steps_total",
+			Help: "Steps of a group that failed on this node, so that the epoch only buffered the group's updates.",
 		}),
 	}
 	transport.HandleProto(options.Transport, methodSumSlice, runner.handleSumSlice)

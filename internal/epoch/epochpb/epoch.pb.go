@@ -217,9 +217,11 @@ type AdvanceSeedsRequest struct {
 	// The worker that holds the partial sums of each ingress.
 	Workers map[uint64]uint64 `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The voters of the generation that Publish will name.
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// Set once this step has failed persistently. A group whose step fails for any reason then only buffers its updates.
+	DefersAnyFailure bool `protobuf:"varint,5,opt,name=defers_any_failure,json=defersAnyFailure,proto3" json:"defers_any_failure,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdvanceSeedsRequest) Reset() {
@@ -278,6 +280,13 @@ func (x *AdvanceSeedsRequest) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *AdvanceSeedsRequest) GetDefersAnyFailure() bool {
+	if x != nil {
+		return x.DefersAnyFailure
+	}
+	return false
 }
 
 type AdvanceSeedsReply struct {
@@ -611,12 +620,13 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xdd\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8b\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\x1a:\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12,\n" +
+	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"errors"
-
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/blob"
 )
@@ -51,7 +49,7 @@ func (b *Batch) addVector(values []float32) ([]byte, error) {
 		return digest, nil
 	}
 	if !tensor.IsFinite(values) {
-		return nil, errors.New("vector has a non-finite value")
+		return nil, ErrNonFinite
 	}
 	if b.vectorDigests == nil {
 		b.vectorDigests = map[sliceIdentity][]byte{}

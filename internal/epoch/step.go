@@ -1,0 +1,82 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/storage/catalog"
+)
+
+// stepper computes the next records of an owner's seeds, and adds their new blobs to batch.
+type stepper struct {
+	*sealedEpoch
+	batch *catalog.Batch
+	// defersAnyFailure is false while another owner or a later attempt may succeed where a blob cannot be read.
+	defersAnyFailure, isDiscardAllowed bool
+	// gatherSum returns a seed's sum again, since a step modifies it.
+	gatherSum      func(seed uint64) (*seedSum, error)
+	reportDeferral func(seed uint64, cause error)
+}
+
+// advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
+func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
+	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
+		return record, sum.tally, stepErr
+	}
+	sum, err := s.gatherSum(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err = s.bufferSeed(ctx, id, sum.vectors)
+	if errors.Is(err, catalog.ErrNonFinite) && s.isDiscardAllowed {
+		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
+		record, err = s.bufferSeed(ctx, id, engine.Sums{})
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; buffer the updates instead: %w", stepErr, err)
+	}
+	s.reportDeferral(id, stepErr)
+	return record, sum.tally, nil
+}
+
+func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
+	seed, group, err := s.plan.StepSeed(ctx, id, sums)
+	if err != nil {
+		return nil, err
+	}
+	if err := catalog.CheckFinite(seed, group); err != nil {
+		return nil, err
+	}
+	// Both only save space and traffic. A blob that they cannot read stays as it is.
+	if archived, err := s.batch.ArchiveFormerModels(ctx, s.state, id, group); err == nil {
+		group = archived
+	} else if !s.defersAnyFailure {
+		return nil, err
+	}
+	if err := s.batch.DeriveServedModel(ctx, s.state.Groups[id], group); err != nil && !s.defersAnyFailure {
+		return nil, err
+	}
+	return s.encodeSeed(seed, group)
+}
+
+func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
+	seed, group, err := s.plan.BufferSeed(ctx, id, sums)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeSeed(seed, group)
+}
+
+func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
+	var centroidDigest []byte
+	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) {
+		centroidDigest = s.view.FindSeed(seed.ID).GetCentroid()
+	}
+	return s.batch.AddSeed(seed, group, centroidDigest)
+}
