@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // Epoch is the plan that leads from one State to the next. It is immutable, so any of its steps may be repeated.
@@ -72,10 +71,10 @@ func (v Values) VisitValues(visit func(offset int, values []float32)) { visit(0,
 func (e *Epoch) AddSignature(getSums func(seed uint64) Sums, updateIndex int, signature []float32) {
 	step := e.plan.Steps[updateIndex]
 	if step.Winner != 0 {
-		tensor.Axpy(step.Pull, signature, getSums(step.Winner).AllocateVector(centroidSum, len(signature)))
+		grouping.AddToCentroidSum(getSums(step.Winner).AllocateVector(centroidSum, len(signature)+1), step.Pull, signature)
 	}
 	if step.Rival != 0 {
-		tensor.Axpy(step.Push, signature, getSums(step.Rival).AllocateVector(centroidSum, len(signature)))
+		grouping.AddToCentroidSum(getSums(step.Rival).AllocateVector(centroidSum, len(signature)+1), step.Push, signature)
 	}
 }
 

@@ -18,7 +18,7 @@ type Outcome struct {
 	// Group serves the client and receives the delta. It is never a spare.
 	Group uint64
 	// Winner is Group, or a spare that is nearer than every group. Rival is the nearest other
-	// seed, or 0 if there is none.
+	// seed, or 0 if there is none or the signature is an outlier for it.
 	Winner, Rival uint64
 	// SquaredDistance is from the signature to the winner's centroid.
 	SquaredDistance float32
@@ -45,10 +45,17 @@ func (p *Pool) Compete(signature []float32) Outcome {
 		squaredDistance = p.measureSquaredDistance(signature, winner)
 	}
 	outcome := Outcome{Group: p.seeds[group].ID, Winner: p.seeds[winner].ID, SquaredDistance: float32(squaredDistance)}
-	if rival := ranking.findNearest(func(index int) bool { return index != winner }); rival >= 0 {
+	if rival := ranking.findNearest(func(index int) bool { return index != winner }); rival >= 0 && !ranking.isOutlier(rival) {
 		outcome.Rival = p.seeds[rival].ID
 	}
 	return outcome
+}
+
+// isOutlier reports whether the signature is far larger than those of the seed at index. Its push on that seed
+// would have no bound, since the weight of a push depends on the distance from the winner.
+func (r ranking) isOutlier(index int) bool {
+	state := r.pool.seeds[index].state
+	return state.CentroidMass > 0 && r.squaredNorm > state.getOutlierLimit(r.pool.squaredNorms[index])
 }
 
 func (p *Pool) measureSquaredDistance(signature []float32, index int) float64 {

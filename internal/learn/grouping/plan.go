@@ -7,10 +7,13 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// Step holds the coefficients of one update. The caller computes
+// minCentroidWeight is the total weight below which a centroid sum can be mostly float32 rounding error.
+const minCentroidWeight = 1e-5
+
+// Step holds the coefficients of one update. The caller runs
 //
-//	centroidSum[Winner] += Pull * signature
-//	centroidSum[Rival]  += Push * signature
+//	AddToCentroidSum(centroidSum[Winner], Pull, signature)
+//	AddToCentroidSum(centroidSum[Rival], Push, signature)
 //
 // Winner and Rival are live or 0.
 type Step struct {
@@ -18,7 +21,13 @@ type Step struct {
 	Pull, Push           float32
 }
 
-// Plan is one epoch's step. It depends on no vector, so every node derives it from the ledger.
+// AddToCentroidSum adds coefficient times signature to centroidSum, whose one further element is the sum of the coefficients.
+func AddToCentroidSum(centroidSum []float32, coefficient float32, signature []float32) {
+	tensor.Axpy(coefficient, signature, centroidSum[:len(signature)])
+	centroidSum[len(signature)] += coefficient
+}
+
+// Plan is one epoch's step. It depends on no payload, so every node derives it from the ledger.
 type Plan struct {
 	// Steps[i] belongs to the i-th update.
 	Steps []Step
@@ -68,6 +77,7 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		}
 	}
 	for _, seed := range plan.seeds {
+		seed.next.state.repairNoise()
 		plan.planPull(seed)
 		plan.planPush(seed)
 		plan.recordActivity(seed)
@@ -86,9 +96,13 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) *Seed {
 	}
 	next := seed.next.clone()
 	if centroidSum != nil {
-		centroid := slices.Clone(centroidSum)
+		size := len(next.GetCentroid())
+		centroid := slices.Clone(centroidSum[:size])
 		tensor.Axpy(float32(seed.retention), next.GetCentroid(), centroid)
-		if tensor.IsFinite(centroid) {
+		// totalWeight is 1 unless an operator has discarded payloads that the plan counted.
+		totalWeight := seed.retention + float64(centroidSum[size])
+		tensor.Scale(float32(1/totalWeight), centroid)
+		if totalWeight > minCentroidWeight && tensor.IsFinite(centroid) {
 			next.setCentroid(centroid)
 		}
 	}
@@ -118,7 +132,9 @@ func (p *Plan) planPull(seed *seedPlan) {
 	state.SquaredRadius = state.SquaredRadius.addValues(distances)
 	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }
 	if state.Composite {
-		computeWeight = (*Update).GetWeight
+		// A small cluster can be at any multiple of the median radius, so only the norm of the signatures sets the limit.
+		limit := state.getOutlierLimit(computeSquaredNorm(seed.next.GetCentroid()))
+		computeWeight = func(update *Update) float64 { return min(computePullWeight(update, limit), update.GetWeight()) }
 	}
 	mass := state.CentroidMass
 	for _, index := range seed.won {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/optimizer"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // newTestPool returns groups with IDs from 1 at centroids, each the mean of 10 clients.
@@ -43,8 +42,8 @@ func advancePool(pool *Pool, updates []Update, signatures [][]float32, now float
 			step := plan.Steps[index]
 			for id, coefficient := range map[uint64]float32{step.Winner: step.Pull, step.Rival: step.Push} {
 				if id == seed.ID {
-					sum = append(sum, make([]float32, len(signature)-len(sum))...)
-					tensor.Axpy(coefficient, signature, sum)
+					sum = append(sum, make([]float32, len(signature)+1-len(sum))...)
+					AddToCentroidSum(sum, coefficient, signature)
 				}
 			}
 		}

@@ -39,7 +39,7 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 	}
 	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
 	for index, seed := range sorted {
-		p.squaredNorms[index] = clampStatistic(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()), 0)
+		p.squaredNorms[index] = computeSquaredNorm(seed.GetCentroid())
 		if p.IsAnchored(seed) {
 			p.squaredNorms[index] = math.Inf(1) // It ranks last.
 		}
@@ -89,12 +89,12 @@ func (p *Pool) GetDefaultGroup() uint64 {
 // FindNearestGroup returns the eligible group whose centroid is nearest to point, or nil.
 func (p *Pool) FindNearestGroup(point []float32, isEligible func(*Seed) bool) *Seed {
 	var nearest *Seed
-	nearestScore := math.Inf(1)
+	nearestScore, squaredNorm := math.Inf(1), computeSquaredNorm(point)
 	for _, seed := range p.seeds {
 		if seed.Spare || !isEligible(seed) {
 			continue
 		}
-		score := clampStatistic(tensor.SquaredDistance(point, seed.GetCentroid()), 0) - seed.state.CentroidNoise
+		score := clampStatistic(tensor.SquaredDistance(point, seed.GetCentroid()), 0) - seed.state.getNoiseCorrection(squaredNorm)
 		if score < nearestScore {
 			nearest, nearestScore = seed, score
 		}

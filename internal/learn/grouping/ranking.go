@@ -13,6 +13,8 @@ type ranking struct {
 	signature []float32
 	scores    []float64
 	isExact   []bool
+	// squaredNorm is that of signature.
+	squaredNorm float64
 }
 
 func (p *Pool) quantizeCentroids() *tensor.QuantizedMatrix {
@@ -25,14 +27,15 @@ func (p *Pool) quantizeCentroids() *tensor.QuantizedMatrix {
 
 func (p *Pool) newRanking(signature []float32) ranking {
 	scores := p.getQuantizedCentroids().AppendUpperBounds(make([]float64, 0, len(p.seeds)), signature)
+	r := ranking{p, signature, scores, make([]bool, len(scores)), computeSquaredNorm(signature)}
 	for index, productBound := range scores {
-		scores[index] = p.computeScore(index, productBound)
+		scores[index] = p.computeScore(index, productBound, r.squaredNorm)
 	}
-	return ranking{p, signature, scores, make([]bool, len(scores))}
+	return r
 }
 
-func (p *Pool) computeScore(index int, product float64) float64 {
-	return p.squaredNorms[index] - 2*clampStatistic(product, -maxStatistic) - p.seeds[index].state.CentroidNoise
+func (p *Pool) computeScore(index int, product, squaredNorm float64) float64 {
+	return p.squaredNorms[index] - 2*clampStatistic(product, -maxStatistic) - p.seeds[index].state.getNoiseCorrection(squaredNorm)
 }
 
 // findNearest returns the first index with the lowest score among the eligible ones, or -1.
@@ -53,7 +56,7 @@ func (r ranking) findNearest(isEligible func(index int) bool) int {
 
 func (r ranking) scoreExactly(index int) {
 	product := tensor.Dot(r.signature, r.pool.seeds[index].GetCentroid())
-	r.scores[index], r.isExact[index] = r.pool.computeScore(index, float64(product)), true
+	r.scores[index], r.isExact[index] = r.pool.computeScore(index, float64(product), r.squaredNorm), true
 }
 
 // isWithin reports whether the score at index is at most limit.

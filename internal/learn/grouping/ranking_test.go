@@ -37,7 +37,7 @@ func TestRankingEqualsExactScoring(t *testing.T) {
 				signature := drawVectorNear(random, center, 1)
 				exact := make([]float64, len(pool.seeds))
 				for index, seed := range pool.seeds {
-					exact[index] = pool.computeScore(index, float64(tensor.Dot(signature, seed.Centroid)))
+					exact[index] = pool.computeScore(index, float64(tensor.Dot(signature, seed.Centroid)), computeSquaredNorm(signature))
 				}
 				r, isTaken := pool.newRanking(signature), make([]bool, len(exact))
 				for rank := range 3 {

@@ -101,10 +101,7 @@ func newCohort(members []*member) *cohort {
 // signature's squared distance from it, with a floor.
 func estimateCentroid(signatures matrix) (*grouping.Estimate, []float64) {
 	estimate := &grouping.Estimate{Centroid: make([]float32, len(signatures[0])), Mass: float64(len(signatures))}
-	squaredRadii := make([]float64, len(signatures))
-	for index := range squaredRadii {
-		squaredRadii[index] = 1
-	}
+	squaredRadii := computeInitialSquaredRadii(signatures)
 	for range 3 {
 		totalWeight := 0.0
 		for _, squaredRadius := range squaredRadii {
@@ -121,6 +118,24 @@ func estimateCentroid(signatures matrix) (*grouping.Estimate, []float64) {
 		estimate.Noise = 1 / totalWeight
 	}
 	return estimate, squaredRadii
+}
+
+// computeInitialSquaredRadii returns the inverse weights of estimateCentroid's first pass, which are 1 except for outliers.
+// It measures from the signature of median norm, since one signature can move the plain mean by any distance.
+func computeInitialSquaredRadii(signatures matrix) []float64 {
+	squaredNorms, squaredRadii := make([]float64, len(signatures)), make([]float64, len(signatures))
+	for index, signature := range signatures {
+		squaredNorms[index] = float64(tensor.Dot(signature, signature))
+	}
+	center := signatures[sortIndexes(squaredNorms)[(len(signatures)-1)/2]]
+	for index, signature := range signatures {
+		squaredRadii[index] = min(float64(tensor.SquaredDistance(signature, center)), math.MaxFloat32)
+	}
+	limit := grouping.OutlierSquaredRatio * applyRadiusFloor(squaredRadii)
+	for index, squaredRadius := range squaredRadii {
+		squaredRadii[index] = max(squaredRadius/limit, 1)
+	}
+	return squaredRadii
 }
 
 // estimateMembers returns the centroid of members, which is not empty.
