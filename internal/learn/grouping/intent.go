@@ -228,7 +228,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}
 	parent := group.clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
-		CreatedAt: now, FadedAt: now, ActiveAt: now,
+		CreatedAt: now, FadedAt: now, ActiveAt: now, Traffic: group.state.Traffic,
 		Optimizer: group.state.Optimizer.NewChild(), Aggregator: group.state.Aggregator.NewChild(),
 		LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
 	}}

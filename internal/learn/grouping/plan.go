@@ -57,8 +57,13 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		seeds:                 make(map[uint64]*seedPlan, len(p.seeds)),
 		isAlignmentConclusive: p.isAlignmentConclusive(),
 	}
+	traffic := p.advanceTraffic(updates, now)
 	for _, seed := range p.seeds {
-		plan.seeds[seed.ID] = &seedPlan{next: seed.clone(), retention: 1}
+		next := seed.clone()
+		if !next.Spare {
+			next.state.Traffic = traffic
+		}
+		plan.seeds[seed.ID] = &seedPlan{next: next, retention: 1}
 	}
 	for index := range updates {
 		update, step := &updates[index], &plan.Steps[index]
@@ -184,7 +189,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	}
 	if len(indexes) > 0 {
 		gap := clampStatistic(p.now-state.ActiveAt, 0)
-		state.LongestGap = max(state.LongestGap*math.Exp2(-gap/p.config.RetireAfterSeconds), gap)
+		state.LongestGap = p.config.advanceLongestGap(state.LongestGap, gap)
 		state.UsualGap = state.UsualGap.addValue(gap, 1)
 		state.ActiveAt = p.now
 	}

@@ -121,6 +121,9 @@ func (p *Pool) EraseClient(client ClientKey) *Pool {
 		}
 		seeds[index].state.Aggregator.EraseClient(id)
 		seeds[index].state.eraseLocale(client)
+		if traffic := seeds[index].state.Traffic; traffic != nil {
+			traffic.ClientMask &^= client.getLocaleMask()
+		}
 	}
 	return NewPool(p.config, seeds)
 }

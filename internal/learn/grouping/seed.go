@@ -90,7 +90,7 @@ func (s *Seed) clone() *Seed {
 // StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
-	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Locales = nil, nil, nil
+	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Locales, stripped.state.Traffic = nil, nil, nil, nil
 	return stripped
 }
 

@@ -71,7 +71,9 @@ type SeedState struct {
 	// The locale hints since the group's last split.
 	Locales []*LocaleCount `protobuf:"bytes,62,rep,name=locales,proto3" json:"locales,omitempty"`
 	// Set if the group is inherited from a predecessor task. It remains after the transition.
-	Transition    *Transition `protobuf:"bytes,80,opt,name=transition,proto3" json:"transition,omitempty"`
+	Transition *Transition `protobuf:"bytes,80,opt,name=transition,proto3" json:"transition,omitempty"`
+	// Each epoch gives every group the same copy, so that it outlasts any of them.
+	Traffic       *Traffic `protobuf:"bytes,81,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,76 @@ func (x *SeedState) GetTransition() *Transition {
 	return nil
 }
 
+func (x *SeedState) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic measures the outages of the whole task. An interval ends once several distinct clients have sent an update in it.
+type Traffic struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IntervalStartedAt float64                `protobuf:"fixed64,1,opt,name=interval_started_at,json=intervalStartedAt,proto3" json:"interval_started_at,omitempty"`
+	// One of 64 bits for each client of the open interval.
+	ClientMask uint64 `protobuf:"fixed64,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
+	// The longest recent interval, in seconds.
+	LongestInterval float64 `protobuf:"fixed64,3,opt,name=longest_interval,json=longestInterval,proto3" json:"longest_interval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Traffic) GetIntervalStartedAt() float64 {
+	if x != nil {
+		return x.IntervalStartedAt
+	}
+	return 0
+}
+
+func (x *Traffic) GetClientMask() uint64 {
+	if x != nil {
+		return x.ClientMask
+	}
+	return 0
+}
+
+func (x *Traffic) GetLongestInterval() float64 {
+	if x != nil {
+		return x.LongestInterval
+	}
+	return 0
+}
+
 // Transition counts a group's active clients in the predecessor task, and its former clients with an update in this one.
 type Transition struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +394,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +406,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +419,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Transition) GetFormerClientCount() uint64 {
@@ -382,7 +454,7 @@ type LocaleCount struct {
 
 func (x *LocaleCount) Reset() {
 	*x = LocaleCount{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +466,7 @@ func (x *LocaleCount) String() string {
 func (*LocaleCount) ProtoMessage() {}
 
 func (x *LocaleCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +479,7 @@ func (x *LocaleCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocaleCount.ProtoReflect.Descriptor instead.
 func (*LocaleCount) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocaleCount) GetLocale() string {
@@ -446,7 +518,7 @@ type NeighborComparison struct {
 
 func (x *NeighborComparison) Reset() {
 	*x = NeighborComparison{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +530,7 @@ func (x *NeighborComparison) String() string {
 func (*NeighborComparison) ProtoMessage() {}
 
 func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +543,7 @@ func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
 func (*NeighborComparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NeighborComparison) GetNeighbor() uint64 {
@@ -521,7 +593,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +605,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +618,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -583,7 +655,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +667,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +680,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -646,7 +718,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +730,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +743,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -706,7 +778,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +790,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +803,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -759,7 +831,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +843,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +856,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -805,7 +877,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xd2\v\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x84\f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -845,9 +917,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\alocales\x18> \x03(\v2\x1a.acfl.grouping.LocaleCountR\alocales\x129\n" +
 	"\n" +
 	"transition\x18P \x01(\v2\x19.acfl.grouping.TransitionR\n" +
-	"transitionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"transition\x120\n" +
+	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x85\x01\n" +
+	"\aTraffic\x12.\n" +
+	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
+	"\vclient_mask\x18\x02 \x01(\x06R\n" +
+	"clientMask\x12)\n" +
+	"\x10longest_interval\x18\x03 \x01(\x01R\x0flongestInterval\"\x8c\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13former_client_count\x18\x01 \x01(\x04R\x11formerClientCount\x122\n" +
@@ -897,42 +975,44 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
-	(*Transition)(nil),         // 1: acfl.grouping.Transition
-	(*LocaleCount)(nil),        // 2: acfl.grouping.LocaleCount
-	(*NeighborComparison)(nil), // 3: acfl.grouping.NeighborComparison
-	(*DiscardedRange)(nil),     // 4: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 5: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 6: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 7: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),      // 8: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 9: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 10: acfl.aggregator.State
+	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
+	(*Transition)(nil),         // 2: acfl.grouping.Transition
+	(*LocaleCount)(nil),        // 3: acfl.grouping.LocaleCount
+	(*NeighborComparison)(nil), // 4: acfl.grouping.NeighborComparison
+	(*DiscardedRange)(nil),     // 5: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 6: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 7: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 8: acfl.grouping.RunningMean
+	(*RunningMedian)(nil),      // 9: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 10: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 11: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	8,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	9,  // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	10, // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	7,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	7,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	7,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	7,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	7,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	7,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	7,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	6,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	4,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	5,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	3,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	2,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	1,  // 15: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	10, // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	11, // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	8,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	8,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	8,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	7,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	5,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	6,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	4,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	3,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	2,  // 15: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	1,  // 16: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -946,7 +1026,7 @@ func file_internal_learn_grouping_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

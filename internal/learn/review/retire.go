@@ -19,8 +19,8 @@ const (
 
 // getAbsenceLimit returns the time after which a client of group is taken to have left.
 func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
-	// No absence is unusual during the longest recent gap of the largest group.
-	outageSeconds := r.largestGroup.GetState().LongestGap
+	// No absence is unusual during an outage, or the longest recent gap of the largest group. The sample can be newer than the pool.
+	outageSeconds := max(r.pool.MeasureOutage(r.lastSeenAt), r.largestGroup.GetState().LongestGap)
 	return max(r.config.RetireAfterSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*outageSeconds)
 }
 
