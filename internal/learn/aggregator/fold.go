@@ -46,7 +46,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	m.buffer.Mass += weight * added.Mass
 	m.buffer.CoefficientSum += weight * added.CoefficientSum
 	m.buffer.UpdateCount += added.UpdateCount
-	m.buffer.MaxNorm = max(m.buffer.MaxNorm, added.MaxNorm)
+	m.buffer.MaxNorm = max(m.buffer.MaxNorm, weight*added.MaxNorm)
 	for _, base := range added.Bases {
 		m.buffer.Bases = append(m.buffer.Bases, &Base{Version: base.Version, Weight: weight * base.Weight, Lagging: base.Lagging, Initial: base.Initial})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
@@ -115,7 +116,7 @@ func (s *State) describeMissingClients(id uint64) string {
 }
 
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.
-func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change) error {
+func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change, candidateWeight float32) error {
 	rule, reader := e.state.newAggregator(), &vectorReader{ctx: ctx}
 	buffer, foldedBuffer := e.state.Groups[change.Successor].readBuffer(reader, rule), e.state.Groups[change.Group].readBuffer(reader, rule)
 	if reader.err != nil {
@@ -124,9 +125,12 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	// The successor's former models hold nothing of the folded group's, so a step from them would undo the mix.
 	folded = proto.CloneOf(folded)
 	folded.Buffer.Bases = []*aggregator.Base{{Version: e.state.Version, Weight: folded.Buffer.CoefficientSum}}
-	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
+	if change.Type == api.EventRetire {
+		folded.RecentUpdates = nil // They would count toward the successor's typical norm.
+	}
+	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(candidateWeight))
 	successor.writeBuffer(buffer)
-	return successor.addToVector(ctx, ReleasedSum, 1, remainder)
+	return e.foldReleasedSums(ctx, successor, change, candidateWeight, remainder)
 }
 
 func (g *Group) readBuffer(reader *vectorReader, rule aggregator.Aggregator) Sums {

@@ -151,7 +151,7 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion, Check: parent.Check.NewChild()}
 	case change.Successor != 0:
 		folded := e.state.Groups[change.Group]
-		if err := e.foldGroup(ctx, previous, change); err != nil {
+		if err := e.foldGroup(ctx, previous, change, intent.ByOperator); err != nil {
 			return nil, fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
 		}
 		// An operator's retirement withdraws the model.
@@ -176,7 +176,11 @@ func (e *Editor) replacePool(pool *grouping.Pool) {
 
 // foldGroup carries out a merge or a retirement. previous is the pool before it.
 // The mix of the two candidates becomes the candidate. It keeps the buffered updates of both for an ordinary release.
-func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change grouping.Change) (err error) {
+func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change grouping.Change, byOperator bool) error {
+	weight, err := e.computeCandidateWeight(ctx, previous, change, byOperator)
+	if err != nil {
+		return err
+	}
 	folded, successor := e.state.Groups[change.Group], e.state.Groups[change.Successor].clone()
 	// Retirements of unused initial seeds would evict the checkpoints of real merges.
 	state := previous.GetSeed(change.Group).GetState()
@@ -187,14 +191,14 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
 		})
 	}
-	if successor.Vectors, err = foldVectors(ctx, successor, folded, change.FoldWeight); err != nil {
+	if successor.Vectors, err = foldVectors(ctx, successor, folded, weight); err != nil {
 		return err
 	}
-	if err := e.foldBuffers(ctx, successor, state.Aggregator, change); err != nil {
+	if err := e.foldBuffers(ctx, successor, state.Aggregator, change, weight); err != nil {
 		return err
 	}
 	if isUsed {
-		model, err := mixVectors(ctx, successor.Vectors[CandidateModel], folded.Vectors[CandidateModel], change.FoldWeight)
+		model, err := mixVectors(ctx, successor.Vectors[CandidateModel], folded.Vectors[CandidateModel], weight)
 		if err != nil {
 			return err
 		}

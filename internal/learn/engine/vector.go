@@ -53,7 +53,7 @@ func isCoverage(name string) bool {
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
 // child of a split, the successor of a fold and a group that was rolled back all lack the vector.
-// The buffer's vectors have no policy: Editor.foldBuffers mixes them.
+// The buffer's vectors have no policy: Editor.foldBuffers mixes them, and ReleasedSum.
 type vectorPolicy struct {
 	// startsAsModel sets the vector to the initial model in a new task, and to the checkpoint's model in a rollback.
 	startsAsModel bool
@@ -64,7 +64,7 @@ type vectorPolicy struct {
 }
 
 var vectorPolicies = map[string]vectorPolicy{
-	ReleasedSum:            {startsAsModel: true, foldVectors: mixVectors},
+	ReleasedSum:            {startsAsModel: true},
 	ServedModel:            {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	CandidateModel:         {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	servedCoverage:         {isInherited: true, foldVectors: keepSuccessorVector},

@@ -68,7 +68,7 @@ type Change struct {
 	// Type is empty if no group was added, removed, pinned or unpinned. There is then no event.
 	Type                    api.EventType
 	Group, Successor, Child uint64
-	// FoldWeight w sets model[Successor] = (1-w) model[Successor] + w model[Group].
+	// FoldWeight w sets the working model of Successor to (1-w) times itself plus w times that of Group.
 	FoldWeight float32
 	Evidence   json.RawMessage
 }

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+const (
+	// maxRetirementWeight keeps a retired group's updates observable in the candidate, without an effect on the successor's clients.
+	maxRetirementWeight = 1e-4
+	// minCandidateWeight keeps every weight positive in float32.
+	minCandidateWeight = 1e-20
+	// maxFoldDistance is the distance between two candidates from which the folded one loses weight, relative to
+	// the successor's distance from the initial model. Equally trained models have at most 2.
+	maxFoldDistance = 3
+)
+
+// computeCandidateWeight returns the folded group's weight in the successor's candidate, buffer and optimizer state.
+// It is at most change.FoldWeight. Beyond maxFoldDistance it falls with the squared distance, as a clipped delta's does.
+func (e *Editor) computeCandidateWeight(ctx context.Context, previous *grouping.Pool, change grouping.Change, byOperator bool) (float32, error) {
+	weight := float64(change.FoldWeight)
+	if change.Type == api.EventRetire {
+		weight = min(weight, maxRetirementWeight)
+	} else if byOperator && weight > 0.5 {
+		return change.FoldWeight, nil // The successor can be untrained, and most clients need the folded model.
+	}
+	reader := vectorReader{ctx: ctx}
+	successor, folded := reader.readVector(e.state.Groups[change.Successor].Vectors[CandidateModel]), reader.readVector(e.state.Groups[change.Group].Vectors[CandidateModel])
+	initial := reader.readVector(e.state.InitialModel)
+	if reader.err != nil {
+		return 0, reader.err
+	}
+	squaredDistance := float64(tensor.SquaredDistance(folded, successor))
+	// A buffer without a scale takes that of the successor.
+	if buffer := previous.GetSeed(change.Group).GetState().Aggregator.Buffer; buffer.Scale > 0 {
+		squaredDistance = max(squaredDistance, buffer.MaxNorm*buffer.MaxNorm)
+	}
+	typicalNorm := previous.GetSeed(change.Successor).GetState().Aggregator.TypicalNorm
+	squaredScale := cmp.Or(max(float64(tensor.SquaredDistance(successor, initial)), typicalNorm*typicalNorm), float64(tensor.Dot(initial, initial)))
+	if limit := maxFoldDistance * maxFoldDistance * squaredScale; limit > 0 && squaredDistance > limit {
+		weight = max(weight*limit/squaredDistance, minCandidateWeight)
+	}
+	return float32(weight), nil
+}
+
+// foldReleasedSums sets the ReleasedSum with which the working model of successor, the result of change, is the mix by change.FoldWeight.
+// The buffers were mixed by candidateWeight, and remainder is the result of Aggregator.FoldBuffer.
+func (e *Editor) foldReleasedSums(ctx context.Context, successor *Group, change grouping.Change, candidateWeight float32, remainder []float32) error {
+	own, folded := e.state.Groups[change.Successor].Vectors, e.state.Groups[change.Group].Vectors
+	mix, err := mixVectors(ctx, own[ReleasedSum], folded[ReleasedSum], change.FoldWeight)
+	reader := vectorReader{ctx: ctx, err: err}
+	sum := reader.readVector(mix)
+	if missingWeight := float64(change.FoldWeight - candidateWeight); missingWeight > 0 {
+		reader.addVector(missingWeight, folded[BufferedSum], sum)
+		reader.addVector(-missingWeight, own[BufferedSum], sum)
+	}
+	reader.addVector(1, Values(remainder), sum)
+	successor.Vectors[ReleasedSum] = Values(sum)
+	return reader.err
+}
