@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
@@ -19,6 +20,8 @@ type Checkpoint struct {
 	Version     uint64
 	TaskTime    float64
 	ServedModel Vector
+	// ServedMass is the released mass that ServedModel holds. It is nil if that was also the candidate, or if release 0.3.0 stored the checkpoint.
+	ServedMass *float64
 	// Fold is nil in a periodic checkpoint.
 	Fold *Fold
 }
@@ -29,6 +32,14 @@ type Fold struct {
 	ServedModel Vector
 	// Successor is the seed of the checkpoint's group before the fold. It is nil if release 0.1.x stored the checkpoint.
 	Successor *SavedSeed
+}
+
+// loadSides returns the two seeds just before the fold. successor is nil if f.Successor is.
+func (f *Fold) loadSides(ctx context.Context) (folded, successor *grouping.Seed, err error) {
+	if folded, err = f.Seed.LoadSeed(ctx); err == nil && f.Successor != nil {
+		successor, err = f.Successor.LoadSeed(ctx)
+	}
+	return folded, successor, err
 }
 
 // SavedSeed is a seed in its stored form, whose centroid is read only on demand.
@@ -58,20 +69,29 @@ func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {
 
 // addPeriodicCheckpoint saves model, which the group served at version, unless the hour of taskTime has a checkpoint.
 // If the checkpoint of a fold has that version, it waits for the next release, since a rollback selects by version.
-func (g *Group) addPeriodicCheckpoint(model Vector, version uint64, taskTime float64) {
+// It returns the new checkpoint, or nil.
+func (g *Group) addPeriodicCheckpoint(model Vector, version uint64, taskTime float64) *Checkpoint {
 	hasCheckpoint := slices.ContainsFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool {
 		if checkpoint.Fold != nil {
 			return checkpoint.Version == version
 		}
 		return int(checkpoint.TaskTime/secondsPerHour) == int(taskTime/secondsPerHour)
 	})
-	if !hasCheckpoint {
-		g.addCheckpoint(model, version, taskTime, nil)
+	if hasCheckpoint {
+		return nil
+	}
+	return g.addCheckpoint(model, version, taskTime, nil)
+}
+
+// setServedMass completes a new checkpoint with the lag of its model. Both may be nil.
+func (c *Checkpoint) setServedMass(lag *check.Lag) {
+	if c != nil && lag != nil {
+		c.ServedMass = new(lag.ServedMass)
 	}
 }
 
-// addCheckpoint saves a served model, and drops the checkpoints that are no longer kept.
-func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fold *Fold) {
+// addCheckpoint saves a served model, and drops the checkpoints that are no longer kept. It returns the new one.
+func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fold *Fold) *Checkpoint {
 	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: model, Fold: fold})
 	var folds, hourly, daily []*Checkpoint
 	for _, checkpoint := range g.Checkpoints {
@@ -89,4 +109,5 @@ func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fo
 		kept = append(kept, kind[max(0, len(kind)-checkpointsPerKind):]...)
 	}
 	g.Checkpoints = slices.DeleteFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool { return !slices.Contains(kept, checkpoint) })
+	return g.Checkpoints[len(g.Checkpoints)-1]
 }

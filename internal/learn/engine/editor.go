@@ -143,6 +143,7 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	case change.Type == "":
 		return nil, nil
 	case change.Child != 0:
+		e.replacePool(pool.RecordSplit(change.Group, change.Child, e.state.Version))
 		parent := e.state.Groups[change.Group]
 		vectors, err := inheritVectors(ctx, parent)
 		if err != nil {
@@ -189,7 +190,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		// The checkpoint holds the served model, and so none of the unreleased updates.
 		successor.addCheckpoint(successor.Vectors[ServedModel], e.state.Version, e.state.TaskTime, &Fold{
 			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
-		})
+		}).setServedMass(successor.Check.Lag)
 	}
 	if successor.Vectors, err = foldVectors(ctx, successor, folded, weight); err != nil {
 		return err

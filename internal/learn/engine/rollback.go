@@ -16,6 +16,8 @@ import (
 //   - If a later split gave the folded clients a group, that group is rolled back to their model.
 //   - If a later split left them in this group and moved its original clients out, the two models are exchanged.
 //   - Otherwise the folded seed returns under a new ID, pinned so that the reviewer does not merge it again.
+//
+// Only a recorded split of this group or its descendants counts, so no other group changes.
 type rollback struct {
 	*Editor
 	group  uint64
@@ -26,7 +28,9 @@ type rollback struct {
 	restoredSupports map[uint64]float64
 	// isCentroidFinal is set once an undone fold has decided which clients the group keeps.
 	isCentroidFinal bool
-	events          []Event
+	// isTransitionFinal is set once the group has the transition from before the first undone fold.
+	isTransitionFinal bool
+	events            []Event
 }
 
 func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event, error) {
@@ -35,13 +39,13 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if index < 0 {
 		return nil, newRejection("group %d has no checkpoint of version %d", id, version)
 	}
-	r := rollback{Editor: e, group: id, target: checkpoints[index], previous: e.state.Pool, restoredSupports: map[uint64]float64{}}
+	r := rollback{Editor: NewEditor(&e.state), group: id, target: checkpoints[index], previous: e.state.Pool, restoredSupports: map[uint64]float64{}}
 	// The version of a fold's checkpoint already serves the fold's result.
 	keptCount, firstDiscardedVersion := index, version
 	if r.target.Fold == nil {
 		keptCount, firstDiscardedVersion = index+1, version+1
 	}
-	r.resetModel(id, r.target.ServedModel, firstDiscardedVersion, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
+	r.resetModel(id, r.target.ServedModel, firstDiscardedVersion, r.target.ServedMass, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
 	e.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	for _, checkpoint := range checkpoints[index:] {
 		if checkpoint.Fold != nil {
@@ -50,6 +54,10 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 			}
 		}
 	}
+	if count, limit := len(r.state.Groups), e.state.Pool.GetConfig().MaxGroups; count > max(limit, len(e.state.Groups)) {
+		return nil, newRejection("the rollback restores merged groups, which raises the group count to %d, above max_groups (%d); raise grouping.max_groups or merge other groups first", count, limit)
+	}
+	e.state = r.state
 	for _, event := range r.events {
 		if err := e.repairVariances(ctx, e.state.Groups[cmp.Or(event.Child, event.Group)]); err != nil {
 			return nil, err
@@ -58,32 +66,38 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	return r.events, e.addCoverages(ctx, nil)
 }
 
-func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, evidence []byte) {
+func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, restoredMass *float64, evidence []byte) {
 	group := r.state.Groups[id].clone()
 	group.Vectors, group.ReleasedVersion, group.Check = newVectors(model), r.state.Version, group.Check.Restart(r.state.Version)
 	r.state.Groups[id] = group
-	r.replacePool(r.state.Pool.DiscardModels(id, firstDiscardedVersion, r.state.Version))
+	r.replacePool(r.state.Pool.DiscardModels(id, firstDiscardedVersion, r.state.Version, restoredMass))
 	r.events = append(r.events, Event{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence})
 }
 
 func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) error {
-	folded, err := fold.Seed.LoadSeed(ctx)
+	folded, successor, err := fold.loadSides(ctx)
 	if err != nil {
 		return err
 	}
-	foldedGroup := r.previous.FindCoincidentGroup(folded)
-	if r.isCreatedSince(foldedGroup, version) {
+	if successor != nil && !r.isTransitionFinal {
+		r.isTransitionFinal = true
+		r.replacePool(r.state.Pool.RevertTransition(successor, folded))
+		// An anchored group keeps its former clients, wherever a split has moved its centroid.
+		if r.isCentroidFinal = r.state.Pool.IsAnchored(successor); r.isCentroidFinal {
+			r.replacePool(r.state.Pool.RevertSuccessor(successor, folded))
+		}
+	}
+	foldedGroup := r.previous.FindCoincidentGroup(folded, successor)
+	if foldedGroup.IsDescendant(r.group, version) {
 		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)
+		// It now continues the folded group, so the rollback of an earlier fold must not replace its model.
+		r.replacePool(r.state.Pool.SetLineage(foldedGroup.ID, nil))
 		return nil
 	}
-	if fold.Successor != nil && !r.isCentroidFinal {
+	if successor != nil && !r.isCentroidFinal {
 		r.isCentroidFinal = true
-		successor, err := fold.Successor.LoadSeed(ctx)
-		if err != nil {
-			return err
-		}
-		switch successorGroup := r.previous.FindCoincidentGroup(successor); {
-		case !r.isCreatedSince(successorGroup, version):
+		switch successorGroup := r.previous.FindCoincidentGroup(successor, folded); {
+		case !successorGroup.IsDescendant(r.group, version):
 			r.replacePool(r.state.Pool.RevertSuccessor(successor, folded))
 		case foldedGroup != nil && foldedGroup.ID == r.group:
 			r.restoreModel(successorGroup.ID, successor, r.target.ServedModel, version)
@@ -95,16 +109,11 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 	return nil
 }
 
-// isCreatedSince reports whether seed is another group, created at version or later.
-func (r *rollback) isCreatedSince(seed *grouping.Seed, version uint64) bool {
-	return seed != nil && seed.ID != r.group && r.state.Groups[seed.ID].CreatedVersion >= version
-}
-
 // restoreModel gives the live group id the model that saved had before the fold at version.
 func (r *rollback) restoreModel(id uint64, saved *grouping.Seed, model Vector, version uint64) {
 	if support, found := r.restoredSupports[id]; !found || saved.GetState().Support > support {
 		r.restoredSupports[id] = saved.GetState().Support
-		r.resetModel(id, model, version, encodeRestoredGroup(saved.ID))
+		r.resetModel(id, model, version, nil, encodeRestoredGroup(saved.ID))
 		r.events[len(r.events)-1].RestoredGroup = saved.ID
 	}
 }

@@ -5,19 +5,18 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // maxDiscardedRanges bounds the rollbacks that one seed remembers.
 const maxDiscardedRanges = 64
 
 // DiscardModels returns the pool after a rollback of the live group id. The models that the group served
-// in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates.
-func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64) *Pool {
+// in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates. restoredMass is that of DiscardedRange, or nil.
+func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *float64) *Pool {
 	next := p.GetSeed(id).clone()
 	next.state.Optimizer, next.state.Aggregator = next.state.Optimizer.Restart(), next.state.Aggregator.Restart()
 	next.state.Revision++
-	next.state.addDiscardedRanges(&DiscardedRange{Group: id, FirstVersion: firstVersion, EndVersion: endVersion})
+	next.state.addDiscardedRanges(&DiscardedRange{Group: id, FirstVersion: firstVersion, EndVersion: endVersion, RestoredMass: restoredMass})
 	return p.replaceSeeds(0, next)
 }
 
@@ -39,7 +38,8 @@ func (p *Pool) markDiscardedBases(updates []Update) {
 	for index := range updates {
 		update := &updates[index]
 		update.IsBaseDiscarded = slices.ContainsFunc(ranges[update.BaseGroup], func(discarded *DiscardedRange) bool {
-			return discarded.FirstVersion <= update.BaseVersion && update.BaseVersion < discarded.EndVersion
+			isLaterCandidate := discarded.RestoredMass != nil && update.BaseMass > *discarded.RestoredMass
+			return (isLaterCandidate || discarded.FirstVersion <= update.BaseVersion) && update.BaseVersion < discarded.EndVersion
 		})
 	}
 }
@@ -58,7 +58,7 @@ func (p *Pool) AddGroup(seed *Seed) *Pool {
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.
 		seed.state.Transition = nil
 	}
-	seed.state.Optimizer, seed.state.Traffic = seed.state.Optimizer.Restart(), p.getTraffic()
+	seed.state.Optimizer, seed.state.Traffic, seed.state.Lineage = seed.state.Optimizer.Restart(), p.getTraffic(), nil
 	return p.replaceSeeds(0, seed)
 }
 
@@ -70,24 +70,23 @@ func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next.state.CentroidMass, next.state.CentroidNoise = saved.CentroidMass, saved.CentroidNoise
 	next.state.SquaredRadius, next.state.Composite = saved.SquaredRadius, saved.Composite
 	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
-	if transition := next.state.Transition; transition != nil {
-		transition.FormerClientCount = saved.Transition.GetFormerClientCount()
-	}
 	return p.replaceSeeds(0, next)
 }
 
-// FindCoincidentGroup returns the live group that has the clients of saved, a seed of an earlier pool, or nil.
-//
-// Without estimation noise, the squared distance between two centroids of one community is 0, and
-// that between two communities is about that from a group to its nearest neighbor. The threshold is halfway.
-func (p *Pool) FindCoincidentGroup(saved *Seed) *Seed {
-	nearest := p.FindNearestGroup(saved.GetCentroid(), func(*Seed) bool { return true })
-	neighbor := p.FindNearestGroup(nearest.GetCentroid(), func(seed *Seed) bool { return seed != nearest })
-	measureFromNearest := func(seed *Seed) float64 {
-		return float64(tensor.SquaredDistance(seed.GetCentroid(), nearest.GetCentroid())) - seed.state.CentroidNoise - nearest.state.CentroidNoise
+// RevertTransition returns the pool in which the live group successor.ID has the transition that it had before it
+// took over folded. The arguments are those of RevertSuccessor.
+func (p *Pool) RevertTransition(successor, folded *Seed) *Pool {
+	next, saved, added := p.GetSeed(successor.ID).clone(), successor.state.Transition, folded.state.Transition
+	transition := next.state.Transition
+	if transition == nil || saved == nil {
+		return p
 	}
-	if neighbor != nil && measureFromNearest(saved) > measureFromNearest(neighbor)/2 {
-		return nil
+	// A migration since the fold counts only if it cannot be that of another group's client.
+	otherCount := transition.FormerClientCount - saved.FormerClientCount + max(added.GetMigratedClientCount(), added.GetFormerClientCount()) - added.GetFormerClientCount()
+	transition.MigratedClientCount = max(transition.MigratedClientCount, saved.MigratedClientCount+otherCount) - otherCount
+	transition.FormerClientCount, transition.Anchored = saved.FormerClientCount, saved.Anchored
+	if p.IsAnchored(successor) { // Any boundaries were fitted to the clients of folded.
+		next.Centroid, next.state.Boundaries, next.state.ConfirmedClients = next.GetCentroid(), nil, successor.state.ConfirmedClients
 	}
-	return nearest
+	return p.replaceSeeds(0, next)
 }

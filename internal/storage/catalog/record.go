@@ -80,7 +80,7 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	}
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
-			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds),
+			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
 			ServedModel: blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel},
 		}
 		if stored.Merged != nil {
@@ -162,7 +162,7 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 	}
 	for _, checkpoint := range group.Checkpoints {
 		stored := &ledgerpb.Checkpoint{
-			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)),
+			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)), ServedMass: checkpoint.ServedMass,
 			ServedModel: e.addCommonVector("checkpoint", checkpoint.ServedModel),
 		}
 		if model, isStored := checkpoint.ServedModel.(blobVector); isStored {

@@ -24,7 +24,7 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 		},
 		CreatedVersion: 2, ReleasedVersion: 5,
 		Checkpoints: []*engine.Checkpoint{{
-			Version: 3, TaskTime: 1.001, ServedModel: engine.Values{6},
+			Version: 3, TaskTime: 1.001, ServedModel: engine.Values{6}, ServedMass: new(0.0),
 			Fold: &engine.Fold{Seed: engine.SaveSeed(seeds[1]), ServedModel: engine.Values{7}, Successor: new(engine.SaveSeed(seeds[2]))},
 		}},
 	}
@@ -42,6 +42,9 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 		if !slices.Equal(actual, expected.(engine.Values)) {
 			t.Errorf("vector %q is %v, expected %v", name, actual, expected)
 		}
+	}
+	if mass := decoded.Checkpoints[0].ServedMass; mass == nil || *mass != 0 {
+		t.Errorf("the checkpoint's ServedMass is %v, expected a pointer to 0", mass)
 	}
 	laterRecord := require.Value(laterBatch.AddSeed(seeds[0], decoded, record.Centroid))
 	if !proto.Equal(laterRecord, record) || len(laterBatch.blobs) > 0 {

@@ -2627,6 +2627,8 @@ type Checkpoint struct {
 	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
 	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
+	// The released mass that served_model holds, if it lagged behind the candidate. Release 0.3.0 did not store it.
+	ServedMass    *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2701,6 +2703,13 @@ func (x *Checkpoint) GetOriginalModel() []byte {
 		return x.OriginalModel
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetServedMass() float64 {
+	if x != nil && x.ServedMass != nil {
+		return *x.ServedMass
+	}
+	return 0
 }
 
 type Event struct {
@@ -3199,7 +3208,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\"9\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x82\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xb8\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -3207,7 +3216,10 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fserved_model\x18\x03 \x01(\fR\vservedModel\x12)\n" +
 	"\x06merged\x18\x04 \x01(\v2\x11.acfl.ledger.SeedR\x06merged\x12/\n" +
 	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12%\n" +
-	"\x0eoriginal_model\x18\x06 \x01(\fR\roriginalModel\"\xcf\x02\n" +
+	"\x0eoriginal_model\x18\x06 \x01(\fR\roriginalModel\x12$\n" +
+	"\vserved_mass\x18\a \x01(\x01H\x00R\n" +
+	"servedMass\x88\x01\x01B\x0e\n" +
+	"\f_served_mass\"\xcf\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
@@ -3358,6 +3370,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_DeleteTask)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
