@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // FoldBuffer implements Aggregator. It modifies foldedVectors, but not folded.
@@ -25,6 +27,15 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 		successorVectors[name] = values
 	}
 	return mix.remainder[DeltaSum]
+}
+
+// ScaleCoefficients multiplies the coefficients of a Robust buffer, whose vectors are given, by factor. It leaves Bases unchanged.
+func (b *Buffer) ScaleCoefficients(vectors Sums, factor float64) {
+	b.Mass, b.CoefficientSum, b.MaxNorm, b.SquaredNorm = factor*b.Mass, factor*b.CoefficientSum, factor*b.MaxNorm, factor*factor*b.SquaredNorm
+	b.scaleSlots(factor)
+	for name, vectorFactor := range map[string]float64{DeltaSum: factor, SquareSums: factor, SlotSums: factor * factor, ParallelSums: factor * factor} {
+		tensor.Scale(float32(vectorFactor), vectors[name])
+	}
 }
 
 // bufferMix is a weighted sum of buffers. Its scale is 1, unless typicalNorm is 0.

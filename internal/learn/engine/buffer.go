@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // newAggregator returns the task's rule for aggregation.
@@ -116,6 +117,7 @@ func (s *State) describeMissingClients(id uint64) string {
 }
 
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.
+// The folded buffer has candidateWeight.
 func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change, candidateWeight float32) error {
 	rule, reader := e.state.newAggregator(), &vectorReader{ctx: ctx}
 	buffer, foldedBuffer := e.state.Groups[change.Successor].readBuffer(reader, rule), e.state.Groups[change.Group].readBuffer(reader, rule)
@@ -124,13 +126,22 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	}
 	// The successor's former models hold nothing of the folded group's, so a step from them would undo the mix.
 	folded = proto.CloneOf(folded)
+	folded.Buffer.ScaleCoefficients(foldedBuffer, float64(candidateWeight)/float64(change.FoldWeight))
 	folded.Buffer.Bases = []*aggregator.Base{{Version: e.state.Version, Weight: folded.Buffer.CoefficientSum}}
 	if change.Type == api.EventRetire {
 		folded.RecentUpdates = nil // They would count toward the successor's typical norm.
 	}
-	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(candidateWeight))
+	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)
-	return e.foldReleasedSums(ctx, successor, change, candidateWeight, remainder)
+	// The working model is the mix by change.FoldWeight, whatever candidateWeight is.
+	foldedVectors := e.state.Groups[change.Group].Vectors
+	sum := reader.readVector(e.state.Groups[change.Successor].Vectors[ReleasedSum])
+	tensor.Scale(1-change.FoldWeight, sum)
+	reader.addVector(float64(change.FoldWeight), foldedVectors[ReleasedSum], sum)
+	reader.addVector(float64(change.FoldWeight-candidateWeight), foldedVectors[BufferedSum], sum)
+	reader.addVector(1, Values(remainder), sum)
+	successor.Vectors[ReleasedSum] = Values(sum)
+	return reader.err
 }
 
 func (g *Group) readBuffer(reader *vectorReader, rule aggregator.Aggregator) Sums {

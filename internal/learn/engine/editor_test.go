@@ -39,15 +39,15 @@ func TestEditsFollowThePolicyOfEachVector(t *testing.T) {
 }
 
 func TestFoldMixesTheModelsAndKeepsBufferedUpdatesUnreleased(t *testing.T) {
-	for eventType, expectedServed := range map[api.EventType]float32{api.EventMerge: 5, api.EventRetire: 2 + 6*maxRetirementWeight} {
+	for eventType, candidateWeight := range map[api.EventType]float32{api.EventMerge: 0.5, api.EventRetire: maxRetirementWeight} {
 		c := newTestTask(t, Values{2, 0}, []float32{0}, []float32{9})
 		c.Groups[2].Vectors = newVectors(Values{8, 0})
 		c.runEpoch(c.newUpdates(1, 1, c.GetBase(1), Values{0, 1}))
 		c.runEpoch(c.newUpdates(1, 2, c.GetBase(2), Values{0, 3}))
 		coefficient := c.readVector(1, BufferedSum)[1]
 		c.applyOperation(api.Operation{Type: eventType, Group: 2, Successor: 1})
-		c.expectVector(1, ServedModel, expectedServed, 0)
-		expectedBuffered := (1 + (expectedServed-2)/3) * coefficient
+		c.expectVector(1, ServedModel, 2+6*candidateWeight, 0)
+		expectedBuffered := (0.5 + 3*candidateWeight) * coefficient
 		c.expectVector(1, ReleasedSum, 5, 2*coefficient-expectedBuffered)
 		c.expectVector(1, BufferedSum, 0, expectedBuffered)
 	}

@@ -46,19 +46,3 @@ func (e *Editor) computeCandidateWeight(ctx context.Context, previous *grouping.
 	}
 	return float32(weight), nil
 }
-
-// foldReleasedSums sets the ReleasedSum with which the working model of successor, the result of change, is the mix by change.FoldWeight.
-// The buffers were mixed by candidateWeight, and remainder is the result of Aggregator.FoldBuffer.
-func (e *Editor) foldReleasedSums(ctx context.Context, successor *Group, change grouping.Change, candidateWeight float32, remainder []float32) error {
-	own, folded := e.state.Groups[change.Successor].Vectors, e.state.Groups[change.Group].Vectors
-	mix, err := mixVectors(ctx, own[ReleasedSum], folded[ReleasedSum], change.FoldWeight)
-	reader := vectorReader{ctx: ctx, err: err}
-	sum := reader.readVector(mix)
-	if missingWeight := float64(change.FoldWeight - candidateWeight); missingWeight > 0 {
-		reader.addVector(missingWeight, folded[BufferedSum], sum)
-		reader.addVector(-missingWeight, own[BufferedSum], sum)
-	}
-	reader.addVector(1, Values(remainder), sum)
-	successor.Vectors[ReleasedSum] = Values(sum)
-	return reader.err
-}

@@ -46,7 +46,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 		keptCount, firstDiscardedVersion = index+1, version+1
 	}
 	r.resetModel(id, r.target.ServedModel, firstDiscardedVersion, r.target.ServedMass, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
-	e.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
+	r.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	for _, checkpoint := range checkpoints[index:] {
 		if checkpoint.Fold != nil {
 			if err := r.undoFold(ctx, checkpoint.Fold, checkpoint.Version); err != nil {
