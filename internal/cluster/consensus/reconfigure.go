@@ -147,12 +147,12 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 		if err != nil {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
 		}
-		if err = c.checkQuorumAfter(ctx, next, request); err == nil {
+		if err = c.checkQuorumAfter(ctx, current, next, request); err == nil {
 			err = c.prepareChange(ctx, current, next, request)
 		}
 		if err == nil {
 			// The preparation can take minutes, in which a voter may have failed.
-			err = c.checkQuorumAfter(ctx, next, request)
+			err = c.checkQuorumAfter(ctx, current, next, request)
 		}
 		if errors.Is(err, errNoQuorumAfter) {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
@@ -167,7 +167,7 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 
 // checkQuorumAfter refuses an operator's change that would stop the cluster. A voter counts only if its Raft ID
 // acknowledges a new entry: the process at its address may have an empty or full disk, or may not run Raft yet.
-func (c *reconfigurer) checkQuorumAfter(ctx context.Context, next *wire.Membership, request *wire.ChangeRequest) error {
+func (c *reconfigurer) checkQuorumAfter(ctx context.Context, current, next *wire.Membership, request *wire.ChangeRequest) error {
 	if request.Type != wire.ChangeRequest_REMOVE && request.Type != wire.ChangeRequest_REPLACE {
 		return nil
 	}
@@ -179,6 +179,9 @@ func (c *reconfigurer) checkQuorumAfter(ctx context.Context, next *wire.Membersh
 		err := c.runOnLoop(ctx, func() error {
 			if !c.isLeader() {
 				return errNotLeader
+			}
+			if c.membership != current {
+				return nil // An earlier attempt may have taken effect. proposeChange drops this plan.
 			}
 			progress := c.raft.Status().Progress
 			if next.HasMajority(func(member *wire.Member) bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -44,4 +45,28 @@ func TestRemovalCountsOnlyDisksThatAcknowledge(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The entry of an earlier attempt commits along with the quorum check's own.
+func TestChangeThatTakesEffectIsNotRejected(t *testing.T) {
+	runClusterTest(t, 3, 72, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.crashNodes(followers[0])
+		c.runOnLoop(followers[1], func(s *session) {
+			s.log.queueTask(func() error {
+				time.Sleep(electionTimeout / 2)
+				return nil
+			})
+		})
+		request := &wire.ChangeRequest{Type: wire.ChangeRequest_REPLACE, NodeId: followers[1], PeerAddress: "elsewhere"}
+		s := c.nodes[leader].view.Load().session
+		current := s.view.Load().membership
+		next := require.Value(planChange(current, request))
+		c.runOnLoop(leader, func(s *session) {
+			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(current, next))); err != nil {
+				t.Error(err)
+			}
+		})
+		require.NoError(t, s.reconfigurer.checkQuorumAfter(c.newContext(waitTimeout), current, next, request))
+	})
 }
