@@ -88,13 +88,14 @@ func (a *applier) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *ap
 	isLocal := commands.Proposer == a.incarnation.Nonce
 	for _, command := range commands.Commands {
 		var value any
-		if !command.IsBarrier {
+		isOutdated := command.MembershipIndex != 0 && command.MembershipIndex != result.membership.Index
+		if !command.IsBarrier && !isOutdated {
 			if value, err = a.options.StateMachine.Apply(batch, command.Data); err != nil {
 				return false, err
 			}
 		}
 		if isLocal {
-			result.outcomes = append(result.outcomes, outcome{sequence: command.Sequence, value: value})
+			result.outcomes = append(result.outcomes, outcome{sequence: command.Sequence, value: value, isOutdated: isOutdated})
 		}
 	}
 	a.metrics.appliedCommands.Add(float64(len(commands.Commands)))

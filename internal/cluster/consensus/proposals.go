@@ -31,6 +31,8 @@ type outcome struct {
 	sequence uint64
 	value    any
 	snapshot Snapshot
+	// isOutdated: the command required an earlier membership, and had no effect.
+	isOutdated bool
 }
 
 type proposal struct {
@@ -51,7 +53,21 @@ type proposal struct {
 // does not wrap ErrRejected the command may still be applied, and the caller
 // must not modify it.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
-	result, err := r.submitProposal(ctx, &wire.Command{Data: command}, false)
+	return r.ProposeInMembership(ctx, command, 0)
+}
+
+// GetMembershipIndex identifies the locally applied membership. It also changes when a node joins with a new disk.
+func (r *Replica) GetMembershipIndex() uint64 {
+	return max(r.view.Load().membership.GetIndex(), bootstrapIndex)
+}
+
+// ProposeInMembership is Propose that returns ErrMembershipChanged if command would be applied in another membership than
+// membershipIndex, unless that is 0. Release 0.3.0 ignores the condition, so command must be one that it cannot apply.
+func (r *Replica) ProposeInMembership(ctx context.Context, command []byte, membershipIndex uint64) (any, error) {
+	result, err := r.submitProposal(ctx, &wire.Command{Data: command, MembershipIndex: membershipIndex}, false)
+	if result.isOutdated {
+		return nil, ErrMembershipChanged
+	}
 	return result.value, err
 }
 

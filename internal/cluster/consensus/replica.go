@@ -33,6 +33,8 @@ const reopenInterval = time.Second
 var (
 	// ErrRejected is wrapped by refusals of a request that had no effect.
 	ErrRejected = errors.New("rejected")
+	// ErrMembershipChanged is the refusal of ProposeInMembership.
+	ErrMembershipChanged = errors.New("a node joined, rejoined or was removed during the request; send it again")
 
 	errClosed       = errors.New("replica is closed")
 	errRemoved      = errors.New("this node was removed from the cluster")

@@ -520,9 +520,11 @@ type Command struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// A barrier is replicated, but not passed to the state machine.
-	IsBarrier     bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBarrier bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
+	// If not 0, the command is passed to the state machine only while the membership has this index.
+	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -574,6 +576,13 @@ func (x *Command) GetIsBarrier() bool {
 		return x.IsBarrier
 	}
 	return false
+}
+
+func (x *Command) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
 }
 
 // Envelope holds the Raft messages of one flush to one node.
@@ -1358,12 +1367,13 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x123\n" +
 	"\bcommands\x18\x03 \x03(\v2\x17.acfl.consensus.CommandR\bcommands\x12)\n" +
-	"\x10capture_snapshot\x18\x04 \x01(\bR\x0fcaptureSnapshot\"X\n" +
+	"\x10capture_snapshot\x18\x04 \x01(\bR\x0fcaptureSnapshot\"\x83\x01\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"\xa6\x01\n" +
+	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x12)\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\xa6\x01\n" +
 	"\bEnvelope\x12-\n" +
 	"\x12incarnation_number\x18\x01 \x01(\x04R\x11incarnationNumber\x12\x1a\n" +
 	"\bmessages\x18\x02 \x03(\fR\bmessages\x12*\n" +
