@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+func TestRollbackWithSilentPeerLosesNoEntry(t *testing.T) {
+	runClusterTest(t, 3, 73, nil, func(t *testing.T, c *testCluster) {
+		_, rolledBack, stale := c.commitOnTwoOfThree()
+		c.startNodes(rolledBack, stale)
+		var loss error
+		if node := c.nodes[stale]; node.WaitForRead(c.newContext(waitTimeout)) == nil && require.Value(node.Get([]byte(c.listAcknowledged()[0]))) == nil {
+			loss = errors.New("a linearizable read lacks an acknowledged key")
+		}
+		require.NoError(xfail.Mark(t), loss)
+	})
+}
+
+func TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection(t *testing.T) {
+	runClusterTest(t, 5, 74, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.crashNodes(followers[0], followers[1])
+		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
+		c.crashNodes(leader)
+		c.startNodes(leader, followers[1])
+		require.NoError(xfail.Mark(t), c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
+	})
+}
