@@ -41,6 +41,8 @@ type leadership struct {
 	lastHeartbeatTick uint64
 	lastNonLeaderTick uint64
 	slowDiskScore     int
+	// isLeaderUnreachable is sampled in each heartbeat interval. Heartbeats can arrive although this node cannot dial the leader.
+	isLeaderUnreachable bool
 }
 
 // WaitForLeadership blocks until this node leads and has applied every entry

@@ -126,6 +126,7 @@ func (s *session) handleTick() {
 		return
 	}
 	s.leadership.forgetSilentLeader()
+	s.leadership.isLeaderUnreachable = s.hasLeader() && !s.recovery.hasReachableLeader()
 	deadline := time.Now().Add(-electionTimeout)
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)

@@ -29,7 +29,7 @@ type Health struct {
 	State string
 	// LeaderID is the leader's node ID, or 0.
 	LeaderID uint64
-	// LeaderlessSince is zero while there is a leader.
+	// LeaderlessSince is zero while there is a leader that this node can call.
 	LeaderlessSince time.Time
 	// IsLagging is true if a committed entry recently waited over a second to be applied here.
 	IsLagging bool
@@ -53,14 +53,15 @@ type view struct {
 	session   *session // nil after stopCause
 	stopCause error
 
-	state           string
-	leaderNodeID    uint64
-	leaderlessSince time.Time
-	term            uint64
-	isLagging       bool
-	membership      *wire.Membership
-	alarms          []string
-	leadership      context.Context // nil unless this node leads
+	state               string
+	leaderNodeID        uint64
+	leaderlessSince     time.Time
+	term                uint64
+	isLagging           bool
+	isLeaderUnreachable bool
+	membership          *wire.Membership
+	alarms              []string
+	leadership          context.Context // nil unless this node leads
 }
 
 // publishView is called by one goroutine at a time: the loop or, between
@@ -68,7 +69,7 @@ type view struct {
 func (r *Replica) publishView(next *view) {
 	previous := r.view.Load()
 	next.replaced = make(chan struct{})
-	if next.leaderNodeID == 0 {
+	if next.leaderNodeID == 0 || next.isLeaderUnreachable {
 		if next.leaderlessSince = previous.leaderlessSince; next.leaderlessSince.IsZero() {
 			next.leaderlessSince = time.Now()
 		}
@@ -134,6 +135,7 @@ func (s *session) publishState() {
 	next := view{
 		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
 		membership: s.membership, leadership: s.leadership.termContext, isLagging: s.lag.isLagging(),
+		isLeaderUnreachable: s.leadership.isLeaderUnreachable,
 	}
 	if len(s.alarms.texts) > 0 {
 		next.alarms = slices.Sorted(maps.Values(s.alarms.texts))
@@ -148,6 +150,7 @@ func (s *session) publishState() {
 		s.reads.retryIfSentBefore(time.Now())
 	}
 	if isNewLeader || current.session != s || next.state != current.state || next.membership != current.membership ||
+		next.isLeaderUnreachable != current.isLeaderUnreachable ||
 		next.leadership != current.leadership || next.isLagging != current.isLagging || !slices.Equal(next.alarms, current.alarms) {
 		s.publishView(new(next))
 	}

@@ -40,7 +40,10 @@ func (c *Coordinator) checkQuorum() error {
 	if health.State != consensus.StateServing {
 		return api.NewProblem(api.CodeUnavailable, "node %d is %s", c.NodeID, health.State)
 	}
-	if health.LeaderID == 0 && time.Since(health.LeaderlessSince) > electionWaitDuration {
+	if !health.LeaderlessSince.IsZero() && time.Since(health.LeaderlessSince) > electionWaitDuration {
+		if health.LeaderID != 0 {
+			return api.NewProblem(api.CodeUnavailable, "node %d cannot reach its leader, node %d", c.NodeID, health.LeaderID)
+		}
 		return api.NewProblem(api.CodeUnavailable, "node %d has no leader", c.NodeID)
 	}
 	if health.IsLagging {

@@ -1,9 +1,14 @@
 package node
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -16,5 +21,37 @@ func TestProbeReportsReachableMemberThatDoesNotServe(t *testing.T) {
 		if members[0].UnavailableReason != "" || members[1].UnavailableReason != "" || members[2].UnavailableReason == "" || !members[2].Reachable {
 			c.Errorf("members are %+v, expected that only node 3 is unavailable, although it is reachable", members)
 		}
+	})
+}
+
+// dialFilter refuses connections to address until isAllowed is set.
+type dialFilter struct {
+	transport.Network
+	address   string
+	isAllowed atomic.Bool
+}
+
+func (f *dialFilter) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == f.address && !f.isAllowed.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
+	return f.Network.Dial(ctx, address)
+}
+
+func TestFollowerThatCannotDialItsLeaderIsNotReady(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		leaderID := c.getCoordinator(1).GetStatus().LeaderID
+		followerID := 1 + leaderID%testNodeCount
+		options := c.options[followerID]
+		network := &dialFilter{Network: options.Network, address: options.Peers[leaderID]}
+		options.Network = network
+		c.options[followerID] = options
+		c.stopNode(followerID)
+		c.startNode(followerID)
+		time.Sleep(startupDuration)
+		require.ErrorContains(c, c.nodes[followerID].CheckReady(), "cannot reach its leader")
+		network.isAllowed.Store(true)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.nodes[followerID].CheckReady())
 	})
 }
