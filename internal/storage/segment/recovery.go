@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,13 +33,21 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	return syncDirectory(fileSystem, parent)
 }
 
+func (s *Store) isDirectoryAbsent() bool {
+	_, err := s.options.FS.Stat(s.options.Directory)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // recoverSegments rebuilds the index. Recovered segments are never appended to,
 // so a torn tail needs no truncation.
 func (s *Store) recoverSegments() error {
 	if s.options.Directory == "" {
 		return errors.New("directory is not set")
 	}
-	if err := createDirectory(s.options.FS, s.options.Directory); err != nil {
+	if err := createDirectory(s.options.FS, s.options.Directory); errors.Is(err, syscall.ENOSPC) && s.isDirectoryAbsent() {
+		s.lacksDirectory.Store(true)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	names, err := s.options.FS.List(s.options.Directory)

@@ -68,11 +68,16 @@ func (s *Store) checkSpace(size int64) error {
 }
 
 func (s *Store) refreshAvailableBytes() {
+	if s.lacksDirectory.Load() && createDirectory(s.options.FS, s.options.Directory) == nil {
+		s.lacksDirectory.Store(false)
+	}
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.availableBytes = int64(min(usage.AvailBytes, unknownAvailableBytes))
-	if err != nil || usage.TotalBytes == 0 {
+	if s.lacksDirectory.Load() {
+		s.availableBytes = 0
+	} else if err != nil || usage.TotalBytes == 0 {
 		s.availableBytes = unknownAvailableBytes
 	}
 	if s.checkSpace(s.refusedBytes) == nil {

@@ -28,6 +28,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,6 +118,9 @@ type entry struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	// lacksDirectory is set while the disk has been too full to create the directory.
+	lacksDirectory atomic.Bool
+
 	options    Options
 	metrics    metrics
 	ctx        context.Context

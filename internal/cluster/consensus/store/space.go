@@ -18,7 +18,7 @@ func CountWALBytes(fs vfs.FS, directory string) (byteCount int64) {
 			continue
 		}
 		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
-			byteCount += info.Size()
+			byteCount += getAllocatedBytes(info)
 		}
 	}
 	return min(byteCount, MaxWALBytes)
