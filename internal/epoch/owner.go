@@ -115,17 +115,28 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (*epochpb.AdvanceSeedsReply, error) {
 	steps, remainingSeeds := sealed.findSteps(seeds, request.Voters)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes)
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes, nil)
 		if err != nil {
 			return nil, err
 		}
-		sealed.saveSteps(added)
-		steps = slices.AppendSeq(steps, maps.Values(added))
+		steps = append(steps, added...)
 	}
+	reply, err := r.replicateSteps(ctx, sealed, steps)
+	if err == nil || ctx.Err() != nil || !request.DefersAnyFailure || len(sealed.updates) > 0 {
+		return reply, err
+	}
+	// A task that is suspended for disk space has no reserve for a release that becomes due. Without updates, a deferral needs no space.
+	if steps, err = r.stepSeeds(ctx, sealed, request, seeds, nil, err); err != nil {
+		return nil, err
+	}
+	return r.replicateSteps(ctx, sealed, steps)
+}
+
+func (r *Runner) replicateSteps(ctx context.Context, sealed *sealedEpoch, steps []seedStep) (*epochpb.AdvanceSeedsReply, error) {
 	reply := &epochpb.AdvanceSeedsReply{}
 	for _, step := range steps {
 		if batch := step.unreplicated.Load(); batch != nil {
-			if err := r.Catalog.Replicate(ctx, batch, sealed.number, request.Voters); err != nil {
+			if err := r.Catalog.Replicate(ctx, batch, sealed.number, step.voters); err != nil {
 				return nil, err
 			}
 			step.unreplicated.Store(nil)
@@ -138,7 +149,8 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 	return reply, nil
 }
 
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (map[uint64]seedStep, error) {
+// stepSeeds computes and saves the steps of seeds. It only buffers their updates if deferralCause is set.
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time, deferralCause error) ([]seedStep, error) {
 	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds, fetchTimes)
 	if err != nil {
 		return nil, err
@@ -149,7 +161,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
-		sealedEpoch: sealed, batch: batch, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
+		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
 		gatherSum: func(seed uint64) (*seedSum, error) {
 			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
 			return sums.getSum(seed), err
@@ -167,7 +179,8 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		steps[id] = seedStep{record, tally, unreplicated, request.Voters}
 	}
 	unreplicated.Store(batch)
-	return steps, nil
+	sealed.saveSteps(steps)
+	return slices.Collect(maps.Values(steps)), nil
 }
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch.

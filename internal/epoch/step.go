@@ -18,6 +18,8 @@ type stepper struct {
 	batch *catalog.Batch
 	// defersAnyFailure is false while another owner or a later attempt may succeed where a blob cannot be read.
 	defersAnyFailure, isDiscardAllowed bool
+	// deferralCause, if set, is the failure of an earlier step of these seeds, which is not repeated.
+	deferralCause error
 	// gatherSum returns a seed's sum again, since a step modifies it.
 	gatherSum      func(seed uint64) (*seedSum, error)
 	reportDeferral func(seed uint64, cause error)
@@ -25,6 +27,9 @@ type stepper struct {
 
 // advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
 func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+	if s.deferralCause != nil {
+		return s.deferStep(ctx, id, sum, s.deferralCause)
+	}
 	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
 	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
 		return record, sum.tally, stepErr
@@ -33,7 +38,11 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*le
 	if err != nil {
 		return nil, nil, err
 	}
-	record, err = s.bufferSeed(ctx, id, sum.vectors)
+	return s.deferStep(ctx, id, sum, stepErr)
+}
+
+func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+	record, err := s.bufferSeed(ctx, id, sum.vectors)
 	if errors.Is(err, catalog.ErrNonFinite) && s.isDiscardAllowed {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
 		record, err = s.bufferSeed(ctx, id, engine.Sums{})

@@ -69,9 +69,10 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 	blobs, err := blob.Open(blob.Options{
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
 		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
-		// A suspended task lacks that space anyway, and must not keep a recovering node from voting for the other tasks.
+		// A suspended task lacks that space anyway, and must not keep a node from voting or the members from changing.
+		// Its blobs still leave free what the other tasks need to publish.
 		CheckRepairSpace: func() error {
-			if reserve.IsSuspended() && !isServing() {
+			if reserve.IsSuspended() {
 				return nil
 			}
 			return payloads.CheckWritable()

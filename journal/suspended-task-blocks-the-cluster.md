@@ -1,0 +1,18 @@
+# A task without disk space kept nodes from voting and members from changing (N3.9)
+
+**Found by** the independent testers `epochs` and `known` (models).
+
+**How it showed.** A task that was suspended for disk space stalled at a merge or at a private release, and no wiped node voted again.
+`member remove` timed out if a node had missed one of that task's blobs.
+
+**Cause.** A suspended task has no reserve, but a merge and a due release still write blobs, and the epoch waited for them.
+A serving node repaired that task's blobs only if the task's whole reserve fitted.
+
+**Fix.** The merge is rejected after 10 s (epoch-errors-repeat-forever.md). An epoch without updates whose blobs cannot be stored for 10 s defers its releases.
+A repair of a suspended task's blob now needs only the space beyond the other tasks' reserves.
+
+**Tests.** `TestEpochWithoutSpaceDefersItsReleaseAndRejectsItsMerge` and `TestServingNodeRepairsTheBlobsOfASuspendedTask` failed without the fix.
+
+**Cost.** Each epoch of such a task takes over 10 s until it has space.
+
+**Open.** A private task that is still without space when its next window ends stalls as before, because two windows cannot share one release.
