@@ -46,6 +46,10 @@ func (r *Runner) listAvailableVoters() (voters []uint64) {
 	return voters
 }
 
+func (r *Runner) listReachableVoters() []uint64 {
+	return slices.DeleteFunc(slices.Clone(r.Ledger.GetView().Control.Voters), func(voter uint64) bool { return !r.Transport.IsReachable(voter) })
+}
+
 // selectCandidates returns the nodes that may be workers, and those that may be owners.
 func (d *driver) selectCandidates(available []uint64, selectOwners func(workers []uint64) []uint64) (workers, owners []uint64) {
 	workers = d.suspectWorkers.selectNodes(available)
@@ -110,7 +114,7 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 		substitutes = slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return node == d.NodeID })
 	}
 	for ingress := range sealed.slices {
-		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress}
+		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, ReachableVoters: d.listReachableVoters()}
 		if !slices.Contains(candidates, ingress) {
 			worker = substitutes[ingress%uint64(len(substitutes))]
 		}

@@ -28,11 +28,7 @@ type updateReader func(updateIndexes []int, visit func(updateIndex int, data []b
 
 func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updateReader {
 	return func(updateIndexes []int, visit func(int, []byte) error) (missing, corrupt []int, err error) {
-		keys := make([]payload.Key, len(updateIndexes))
-		for keyIndex, updateIndex := range updateIndexes {
-			keys[keyIndex] = catalog.GetPayloadKey(sealed.view.SealedUpdates[updateIndex])
-		}
-		missingKeys, err := r.Payloads.Read(ctx, keys, r.Ledger.GetView().Control.Voters, func(keyIndex int, data []byte) error {
+		missingKeys, err := r.Payloads.Read(ctx, sealed.listPayloadKeys(updateIndexes), r.Ledger.GetView().Control.Voters, func(keyIndex int, data []byte) error {
 			err := visit(updateIndexes[keyIndex], data)
 			if errors.Is(err, errCorruptPayload) {
 				corrupt, err = append(corrupt, updateIndexes[keyIndex]), nil
@@ -44,6 +40,24 @@ func (r *Runner) newUpdateReader(ctx context.Context, sealed *sealedEpoch) updat
 		}
 		return missing, corrupt, err
 	}
+}
+
+func (e *sealedEpoch) listPayloadKeys(updateIndexes []int) []payload.Key {
+	keys := make([]payload.Key, len(updateIndexes))
+	for keyIndex, updateIndex := range updateIndexes {
+		keys[keyIndex] = catalog.GetPayloadKey(e.view.SealedUpdates[updateIndex])
+	}
+	return keys
+}
+
+// confirmLoss returns an error unless reachableVoters are a majority, and cannot rebuild any payload of updateIndexes.
+// A majority can rebuild every payload, so no fault of the network alone leads to a discard.
+func (r *Runner) confirmLoss(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, reachableVoters []uint64) error {
+	voters := r.Ledger.GetView().Control.Voters
+	if unreachable := subtractNodes(voters, reachableVoters); 2*len(unreachable) >= len(voters) {
+		return fmt.Errorf("a discard needs a majority of the voters, but %v are unreachable", unreachable)
+	}
+	return r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(updateIndexes), reachableVoters)
 }
 
 // visitBody returns errCorruptPayload unless the payload data holds the body that the ledger accepted at updateIndex.

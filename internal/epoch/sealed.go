@@ -72,12 +72,7 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 // computeLoadFactor returns how many times its usual share of the clients a node carries, from 1 to 2.
 // Its link then has less room, so the epoch's transfers are slowed by that factor.
 func (r *Runner) computeLoadFactor() float64 {
-	voters, reachableCount := r.Ledger.GetView().Control.Voters, 0
-	for _, voter := range voters {
-		if r.Transport.IsReachable(voter) {
-			reachableCount++
-		}
-	}
+	voters, reachableCount := r.Ledger.GetView().Control.Voters, len(r.listReachableVoters())
 	return min(float64(max(len(voters), 1))/float64(max(reachableCount, 1)), 2)
 }
 

@@ -82,7 +82,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 		return nil, err
 	}
 	if sealed.getSliceSum(request.Ingress) == nil {
-		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress])
+		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress], request.ReachableVoters)
 		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
@@ -103,7 +103,7 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 	return e.sums[ingress]
 }
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, reachableVoters []uint64) (*sliceSum, error) {
 	sum := newSliceSum(sealed, updateIndexes)
 	isSampled := sealed.selectSamples(updateIndexes)
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups are first, and so get the memory for sums.
@@ -119,6 +119,9 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 	})
 	if err == nil && !isDiscardAllowed {
 		err = checkPayloads(missing, corrupt)
+	}
+	if err == nil && len(missing) > 0 {
+		err = r.confirmLoss(ctx, sealed, missing, reachableVoters)
 	}
 	if err != nil {
 		return nil, err

@@ -24,11 +24,13 @@ const (
 
 // SliceRequest names the sealed updates that entered through one node.
 type SliceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ingress       uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ingress uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	// The voters that the leader reaches. A worker discards no update unless they have all answered it.
+	ReachableVoters []uint64 `protobuf:"varint,3,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SliceRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *SliceRequest) GetIngress() uint64 {
 		return x.Ingress
 	}
 	return 0
+}
+
+func (x *SliceRequest) GetReachableVoters() []uint64 {
+	if x != nil {
+		return x.ReachableVoters
+	}
+	return nil
 }
 
 type SumSliceReply struct {
@@ -611,10 +620,11 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\">\n" +
+	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"i\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\"\x0f\n" +
+	"\aingress\x18\x02 \x01(\x04R\aingress\x12)\n" +
+	"\x10reachable_voters\x18\x03 \x03(\x04R\x0freachableVoters\"\x0f\n" +
 	"\rSumSliceReply\"?\n" +
 	"\x0fGetSamplesReply\x12,\n" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +

@@ -65,6 +65,7 @@ type Options struct {
 // Store is safe for concurrent use.
 type Store struct {
 	nodeID         uint64
+	transport      *transport.Transport
 	records        *segment.Store
 	cache          *cache
 	dataShardLimit int
@@ -92,6 +93,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{
 		nodeID:         options.NodeID,
+		transport:      options.Transport,
 		records:        records,
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
@@ -108,6 +110,7 @@ func Open(options Options) (*Store, error) {
 	s.goroutines.Go(func() { s.sender.runFlushes(s.ctx) })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
+	options.Transport.Handle(fetchReadableMethod, s.handleFetchReadable)
 	return s, nil
 }
 
