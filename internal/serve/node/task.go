@@ -72,7 +72,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 		// A suspended task lacks that space anyway, and must not keep a node from voting or the members from changing.
 		// Its blobs still leave free what the other tasks need to publish.
 		CheckRepairSpace: func() error {
-			if reserve.IsSuspended() {
+			if reserve.IsSuspended() && payloads.GetSpace().AvailableBytes > reserve.GetLedgerBytes() {
 				return nil
 			}
 			return payloads.CheckWritable()
