@@ -151,9 +151,11 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 }
 
 func (c *Coordinator) commitCreateTask(ctx context.Context, view *ledger.View, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
+	// A node that rejoins before the task exists does not fetch its blobs.
+	membershipIndex := c.Ledger.Replica.GetMembershipIndex()
 	if err := c.Catalog.Replicate(ctx, batch, create.Catalog.Version, view.Control.Voters); err != nil {
 		return err
 	}
-	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
+	_, err := c.Ledger.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}}, membershipIndex)
 	return err
 }

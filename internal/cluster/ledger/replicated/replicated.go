@@ -4,6 +4,7 @@ package replicated
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
@@ -115,13 +116,20 @@ func (l *Ledger) WaitForVersion(ctx context.Context, version uint64) (*ledger.Vi
 
 // Propose commits and applies command. An error that does not wrap ledger.ErrRejected leaves the outcome unknown.
 func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger.Result, error) {
+	return l.ProposeInMembership(ctx, command, 0)
+}
+
+// ProposeInMembership is Propose with the condition of consensus.Replica.ProposeInMembership.
+func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Command, membershipIndex uint64) (ledger.Result, error) {
 	command.TaskNumber = l.taskNumber
 	encoded, err := l.GetView().EncodeCommand(command)
 	if err != nil {
 		return ledger.Result{}, err
 	}
-	applied, err := l.Replica.Propose(ctx, encoded)
-	if err != nil {
+	applied, err := l.Replica.ProposeInMembership(ctx, encoded, membershipIndex)
+	if errors.Is(err, consensus.ErrMembershipChanged) {
+		return ledger.Result{}, fmt.Errorf("%w: %w", ledger.ErrRejected, err)
+	} else if err != nil {
 		return ledger.Result{}, err
 	}
 	result := applied.(ledger.Result)
