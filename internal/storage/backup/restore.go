@@ -36,6 +36,8 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	if err != nil {
 		return 0, err
 	}
+	// A node that rejoins before the task exists does not fetch its blobs.
+	membershipIndex := replica.Replica.GetMembershipIndex()
 	control := replica.GetView().Control
 	namespace := generateNamespace()
 	defer func() {
@@ -75,7 +77,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	state.Generation, state.Task.Namespace = control.Generation, namespace
 	catalog.BindTask(state.Task, taskName)
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
-	_, err = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}})
+	_, err = replica.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}}, membershipIndex)
 	return restored.EventCount + 1, err
 }
 
