@@ -81,6 +81,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace())
 		m.reclaimFullDisk(ctx)
 		m.pollVoters(ctx)
+		m.reclaimPayloads()
 	}
 }
 
@@ -133,11 +134,15 @@ func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Repo
 
 func (m *Monitor) handleGetReport(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
 	health := m.Ledger.Replica.GetHealth()
-	return &capacitypb.Report{
+	report := &capacitypb.Report{
 		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
 		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
-	}, nil
+	}
+	if report.IsCurrent {
+		report.Version = m.Ledger.GetView().Catalog.Version
+	}
+	return report, nil
 }
 
 // countFreeFragments returns how many more fragments fit. It is negative if the reserve is in use, and infinite before the first fragment.

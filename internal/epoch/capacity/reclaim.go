@@ -59,3 +59,17 @@ func (m *Monitor) handleListLiveBlobs(context.Context, uint64, *emptypb.Empty) (
 	}
 	return reply, nil
 }
+
+// reclaimPayloads collects payloads by the peers' versions while this node has no leader. It may still receive fragments then.
+func (m *Monitor) reclaimPayloads() {
+	if m.Ledger.Replica.GetHealth().LeaderID != 0 {
+		return
+	}
+	var version uint64
+	m.mutex.Lock()
+	for _, report := range m.reports {
+		version = max(version, report.Version)
+	}
+	m.mutex.Unlock()
+	m.Catalog.CollectPayloads(version)
+}

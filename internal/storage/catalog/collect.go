@@ -84,8 +84,13 @@ func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCoun
 // CollectGarbage deletes the payloads and blobs that are not needed once version is published. live must have every blob of
 // that version. A blob of a later one is either among them or stamped with a later version.
 func (s *Store) CollectGarbage(version uint64, live []blob.Digest) {
+	s.CollectPayloads(version)
+	s.blobs.Collect(version, live)
+}
+
+// CollectPayloads deletes the payloads that are not needed once version is published.
+func (s *Store) CollectPayloads(version uint64) {
 	if version > ledger.StampWindow {
 		s.payloads.Collect(version - ledger.StampWindow)
 	}
-	s.blobs.Collect(version, live)
 }

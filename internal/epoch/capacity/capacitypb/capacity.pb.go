@@ -29,8 +29,10 @@ type Report struct {
 	CanStoreBlobs bool `protobuf:"varint,2,opt,name=can_store_blobs,json=canStoreBlobs,proto3" json:"can_store_blobs,omitempty"`
 	// The number of unpublished updates whose fragments its disk has room for, the stored ones included. It may be infinite.
 	UpdateCapacity float64 `protobuf:"fixed64,3,opt,name=update_capacity,json=updateCapacity,proto3" json:"update_capacity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last published version of a node that is current, and otherwise 0.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -80,6 +82,13 @@ func (x *Report) GetCanStoreBlobs() bool {
 func (x *Report) GetUpdateCapacity() float64 {
 	if x != nil {
 		return x.UpdateCapacity
+	}
+	return 0
+}
+
+func (x *Report) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -141,12 +150,13 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"x\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\x92\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
 	"\x0fcan_store_blobs\x18\x02 \x01(\bR\rcanStoreBlobs\x12'\n" +
-	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\"?\n" +
+	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"?\n" +
 	"\tLiveBlobs\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigestsB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
