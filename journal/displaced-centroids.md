@@ -1,0 +1,10 @@
+# One signature, or a partial discard, displaced a centroid
+
+Found by the independent testers `access` and `operator` (models): N2.7. In both cases a dialect's clients went to another group's model.
+
+**Causes.** A composite group weighed signatures by balance alone. After a discard, the plan's weights still counted the lost signatures, as zeros.
+
+**Fix.** A composite group discounts a signature beyond 4 times the norm of its clients'. The centroid sum carries the sum of its coefficients, and the step divides by the weight that arrived.
+The centroid's mass and noise still count the discarded updates.
+
+**Tests.** `TestOutlierDoesNotDisplaceCompositeCentroid`, `TestDiscardedSignaturesDoNotShrinkCentroid`.
