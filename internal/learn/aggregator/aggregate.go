@@ -20,6 +20,8 @@ type Aggregate struct {
 	DeltaSum, SquareSums []float32
 	// Mass is the sum of the weights, and CoefficientSum that of the coefficients.
 	Mass, CoefficientSum float64
+	// StaleMass is the part of Mass that was trained before the last release. Only Private sets it.
+	StaleMass float64
 	// Bases divides CoefficientSum among the models that the deltas were trained from.
 	Bases []*Base
 

@@ -11,14 +11,18 @@ import (
 )
 
 // OpenSum and ClosedSum name the sums of the open window, and of the window that awaits its release. They are stored,
-// so they must never change. Each has an integer for every parameter, and a last one for the mass.
+// so they must never change. Each has an integer for every parameter, then one for the mass and one for the stale mass.
+// A sum that release 0.3.0 stored lacks the last.
 const OpenSum, ClosedSum = "open_window", "closed_window"
 
 const (
 	// An update's norm is divided between its delta and its mass. The squares add up to 1 - 4e-5, which leaves room for float64 rounding.
 	deltaShare, massShare = 0.98, 0.1989
-	// staleWeight multiplies a delta that was trained before the group's last release.
-	staleWeight = 0.25
+	staleWeight           = privacy.StaleWeight
+	// staleMassShare is the part of the norm that staleWeight leaves unused: its square is below deltaShare^2 * (1 - staleWeight^2).
+	staleMassShare = 0.94
+	// massCount is the number of integers that follow the parameters in a sum.
+	massCount = 2
 	// massMemory is the number of releases that State.MeanMass remembers.
 	massMemory = 8
 )
@@ -39,7 +43,7 @@ type Private struct {
 func (Private) ListVectorNames() []string { return []string{OpenSum, ClosedSum} }
 
 // CountSumValues implements Aggregator.
-func (p Private) CountSumValues() int { return 2 * (p.Geometry.Length + 1) }
+func (p Private) CountSumValues() int { return 2 * (p.Geometry.Length + massCount) }
 
 // IsReleasable implements Aggregator. A closed window is releasable even if it is empty.
 func (Private) IsReleasable(state *State) bool { return state.ClosedWindow != nil }
@@ -58,15 +62,16 @@ func (s *State) RemoveWindows() {
 	s.Buffer, s.ClosedWindow = &Buffer{}, nil
 }
 
-// Release implements Aggregator. It releases only ClosedSum. The Aggregate has DeltaSum and Mass, both over the deviation of the noise.
+// Release implements Aggregator. It releases only ClosedSum. The Aggregate has DeltaSum, Mass and StaleMass, all over the deviation of the noise.
 func (p Private) Release(state *State, vectors Sums) *Aggregate {
-	sums, closed := make([]int64, p.Geometry.Length+1), limbs{vectors[ClosedSum], windowLowBitCount}
+	sums, closed := make([]int64, p.Geometry.Length+massCount), limbs{vectors[ClosedSum], windowLowBitCount}
 	for index := range closed.countIntegers() {
 		sums[index] = closed.getInteger(index)
 	}
 	p.Mechanism.AddNoise(sums)
 	deviation := float64(p.Mechanism.NoiseDeviation)
 	aggregate := &Aggregate{DeltaSum: make([]float32, p.Geometry.Length), Mass: float64(sums[p.Geometry.Length]) / (massShare * deviation)}
+	aggregate.StaleMass = float64(sums[p.Geometry.Length+1]) / (staleMassShare * deviation)
 	for index := range aggregate.DeltaSum {
 		aggregate.DeltaSum[index] = float32(float64(sums[index]) * p.Mechanism.Options.ClipNorm / deviation)
 	}
@@ -97,7 +102,7 @@ func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *Sta
 // AddWindowSum adds the exact contributions in an OpenSum or a ClosedSum to a working model. Each has a norm below 1.
 func AddWindowSum(windowSum, workingModel []float32) {
 	sum := limbs{windowSum, windowLowBitCount}
-	for index := range sum.countIntegers() - 1 {
+	for index := range min(sum.countIntegers(), len(workingModel)) {
 		workingModel[index] += float32(sum.getInteger(index)) / privacy.MaxContributionNorm
 	}
 }
@@ -145,6 +150,9 @@ func (b *privateBatch) AddDelta(sums Sums, index int, delta Delta) {
 		sum.addInteger(position, int64(factor*float64(value)))
 	}
 	sum.addInteger(len(values), int64(massShare*maxNorm))
+	if b.isStale(b.updates[index]) {
+		sum.addInteger(len(values)+1, int64(staleMassShare*maxNorm))
+	}
 	sums.AllocateVector(summedFlags, len(b.updates))[index]++
 }
 
@@ -161,14 +169,18 @@ func computeExactNorm(values []float32) float64 {
 	return math.Sqrt(sum0 + sum1 + sum2 + sum3)
 }
 
-// computeDiscount returns a factor in (0, 1] for the delta of update.
+func (b *privateBatch) isStale(update Update) bool {
+	return update.BaseVersion < b.state.ReleaseVersion
+}
+
+// computeDiscount returns a factor in (0, 1] for the delta of update. The bound on the norm requires at most staleWeight for a stale one.
 func (b *privateBatch) computeDiscount(update Update) float64 {
 	switch {
 	case update.IsExcluded:
 		return excludedWeight
 	case update.IsMisaligned:
 		return misalignedWeight
-	case update.BaseVersion < b.state.ReleaseVersion:
+	case b.isStale(update):
 		return staleWeight
 	default:
 		return 1

@@ -30,9 +30,11 @@ func TestPrivateContributionIsWithinItsNorm(t *testing.T) {
 		if rowCount := rule.Geometry.CountRows(); rapid.Bool().Draw(t, "hasRowScales") {
 			rule.RowScales = rapid.SliceOfN(rapid.Float32Range(1e-6, 1), rowCount, rowCount).Draw(t, "rowScales")
 		}
-		rule.PlanBatch(NewState(), 0, []Update{{Balance: float64(gap) / privacy.MaxGap, ExampleCount: 1e9}}).AddDelta(sums, 0, privateDelta(delta))
+		state := NewState()
+		state.ReleaseVersion = rapid.Uint64Range(0, 1).Draw(t, "releaseVersion")
+		rule.PlanBatch(state, 0, []Update{{Balance: float64(gap) / privacy.MaxGap, ExampleCount: 1e9}}).AddDelta(sums, 0, privateDelta(delta))
 		var squaredNorm int64
-		for index := range len(delta) + 1 {
+		for index := range len(delta) + massCount {
 			value := limbs{sums[OpenSum], epochLowBitCount}.getInteger(index)
 			squaredNorm += value * value
 		}
@@ -74,7 +76,7 @@ func TestPrivateWeightsFollowGapStalenessAndAlignment(t *testing.T) {
 		sums, buffer := Sums{}, Sums{}
 		batch.AddDelta(sums, index, privateDelta{1})
 		batch.Commit(buffer, sums)
-		AddWindowSum(buffer[OpenSum], weights[index:])
+		AddWindowSum(buffer[OpenSum], weights[index:index+1])
 	}
 	expected := []float32{0.49, 0.245, 0.1225, 0.0049}
 	if !slices.EqualFunc(weights, expected, func(left, right float32) bool { return math.Abs(float64(left-right)) < 1e-5 }) {

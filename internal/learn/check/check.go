@@ -169,5 +169,6 @@ func (s *State) Restart(version uint64) *State {
 		CandidateVersion: version, Paused: s.Paused, UpdatesPerSecond: s.UpdatesPerSecond, PeakTaskUpdatesPerSecond: s.PeakTaskUpdatesPerSecond,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
 		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt,
+		ConfirmedShare: s.ConfirmedShare, ConfirmedWeight: s.ConfirmedWeight, UnansweredCount: s.UnansweredCount,
 	}
 }

@@ -17,8 +17,16 @@ func (s *State) recordReporter(client uint64, now float64) {
 	if len(s.Reporters) == 0 {
 		s.ReportersSince = now
 	}
+	if !s.isReporter(client) {
+		// At minEvaluatorShare, this many requests are unanswered for each report.
+		s.addUnansweredRequests(-(1/minEvaluatorShare - 1))
+	}
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.Reporters = append(s.Reporters[max(len(s.Reporters)-maxSmallReporterCount, 0):], &Reporter{Client: client, ReportedAt: now})
+}
+
+func (s *State) isReporter(client uint64) bool {
+	return slices.ContainsFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 }
 
 // isExhausted reports whether a small group can expect no vote beyond votes: all its reporters but the share

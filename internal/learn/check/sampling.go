@@ -12,6 +12,8 @@ const (
 	minEvaluatorShare = 0.25
 	// evaluatorMemory is the update weight that State.EvaluatorShare remembers.
 	evaluatorMemory = 200
+	// Above maxUnansweredCount in State.UnansweredCount, only a confirmed offer counts.
+	maxUnansweredCount = 12
 )
 
 // Traffic describes a whole task.
@@ -56,20 +58,62 @@ type Applicant struct {
 // IsSampled reports whether the applicant is asked in a group that asks share of its clients. Repeated check-ins
 // do not raise its number of reports, and neither do frequent updates, each of which has a lower Balance.
 func (a Applicant) IsSampled(share float64) bool {
-	return share >= 1 || !a.HasReported && a.Draw < share*math.Sqrt(a.Balance)
+	return share >= 1 || !a.HasReported && a.Draw < computeRequestProbability(share, a.Balance)
+}
+
+func computeRequestProbability(sampledShare, balance float64) float64 {
+	if sampledShare >= 1 {
+		return 1
+	}
+	return sampledShare * math.Sqrt(balance)
 }
 
 // RecordUpdate counts an update of that balance in the group's share of evaluators.
 func (s *State) RecordUpdate(isEvaluator bool, balance float64) {
+	s.EvaluatorShare, s.EvaluatorWeight = advanceShare(s.EvaluatorShare, s.EvaluatorWeight, isEvaluator, balance)
+}
+
+func advanceShare(share, totalWeight float64, isIncluded bool, balance float64) (nextShare, nextWeight float64) {
 	value, weight := 0.0, math.Sqrt(balance)
-	if isEvaluator {
+	if isIncluded {
 		value = 1
 	}
-	s.EvaluatorWeight = min(s.EvaluatorWeight, evaluatorMemory) + weight
-	s.EvaluatorShare += (value - s.EvaluatorShare) * weight / s.EvaluatorWeight
+	nextWeight = min(totalWeight, evaluatorMemory) + weight
+	return share + (value-share)*weight/nextWeight, nextWeight
+}
+
+// Offer is what an update shows of its client's ability to evaluate.
+type Offer struct {
+	Client  uint64
+	Balance float64
+	// IsEvaluator is set if the client offered to evaluate, and HasLoss if the update has a held-out loss.
+	IsEvaluator, HasLoss bool
+}
+
+// ConfirmOffer counts an update whose check-in was in this group, which asks sampledShare of its clients. It follows the epoch's reports.
+// A client can offer to evaluate without having held-out data, so only its loss or its report confirms the offer.
+func (s *State) ConfirmOffer(offer Offer, sampledShare float64) {
+	// A full list lacks some reporters, and has enough of them for any trial.
+	isConfirmed := offer.IsEvaluator && (offer.HasLoss || s.isReporter(offer.Client) || len(s.Reporters) > maxSmallReporterCount)
+	s.ConfirmedShare, s.ConfirmedWeight = advanceShare(s.ConfirmedShare, s.ConfirmedWeight, isConfirmed, offer.Balance)
+	if offer.IsEvaluator && !isConfirmed {
+		s.addUnansweredRequests(computeRequestProbability(sampledShare, offer.Balance))
+	}
+}
+
+func (s *State) addUnansweredRequests(count float64) {
+	s.UnansweredCount = min(max(s.UnansweredCount+count, -maxUnansweredCount), 2*maxUnansweredCount)
+}
+
+// estimateEvaluatorShare returns the share of the group's updates whose clients can evaluate. It trusts the offers while requests are answered.
+func (s *State) estimateEvaluatorShare() float64 {
+	if s.UnansweredCount > maxUnansweredCount {
+		return s.ConfirmedShare
+	}
+	return s.EvaluatorShare
 }
 
 // HasEvaluators reports whether enough of the group's clients evaluate. A group without any update is assumed to have them.
 func (s *State) HasEvaluators() bool {
-	return s.EvaluatorWeight == 0 || s.EvaluatorShare >= minEvaluatorShare
+	return s.EvaluatorWeight == 0 || s.estimateEvaluatorShare() >= minEvaluatorShare
 }

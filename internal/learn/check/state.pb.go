@@ -92,6 +92,11 @@ type State struct {
 	// The running share of updates whose clients offered to evaluate, and the weight in it.
 	EvaluatorShare  float64 `protobuf:"fixed64,9,opt,name=evaluator_share,json=evaluatorShare,proto3" json:"evaluator_share,omitempty"`
 	EvaluatorWeight float64 `protobuf:"fixed64,10,opt,name=evaluator_weight,json=evaluatorWeight,proto3" json:"evaluator_weight,omitempty"`
+	// The same for updates whose clients have also shown that they have held-out data.
+	ConfirmedShare  float64 `protobuf:"fixed64,37,opt,name=confirmed_share,json=confirmedShare,proto3" json:"confirmed_share,omitempty"`
+	ConfirmedWeight float64 `protobuf:"fixed64,38,opt,name=confirmed_weight,json=confirmedWeight,proto3" json:"confirmed_weight,omitempty"`
+	// The expected number of evaluation requests to the other clients, less an allowance for each new reporter.
+	UnansweredCount float64 `protobuf:"fixed64,39,opt,name=unanswered_count,json=unansweredCount,proto3" json:"unanswered_count,omitempty"`
 	// The running mean of the group's rate of updates.
 	UpdatesPerSecond float64 `protobuf:"fixed64,14,opt,name=updates_per_second,json=updatesPerSecond,proto3" json:"updates_per_second,omitempty"`
 	// The slowly decaying maximum of the task's rate. After an outage the traffic returns faster than any mean rises.
@@ -226,6 +231,27 @@ func (x *State) GetEvaluatorShare() float64 {
 func (x *State) GetEvaluatorWeight() float64 {
 	if x != nil {
 		return x.EvaluatorWeight
+	}
+	return 0
+}
+
+func (x *State) GetConfirmedShare() float64 {
+	if x != nil {
+		return x.ConfirmedShare
+	}
+	return 0
+}
+
+func (x *State) GetConfirmedWeight() float64 {
+	if x != nil {
+		return x.ConfirmedWeight
+	}
+	return 0
+}
+
+func (x *State) GetUnansweredCount() float64 {
+	if x != nil {
+		return x.UnansweredCount
 	}
 	return 0
 }
@@ -558,9 +584,13 @@ type Lag struct {
 	// The version at which the two came to differ.
 	FirstVersion uint64 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// The part of the optimizer's released mass that the served model holds.
-	ServedMass    float64 `protobuf:"fixed64,2,opt,name=served_mass,json=servedMass,proto3" json:"served_mass,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ServedMass float64 `protobuf:"fixed64,2,opt,name=served_mass,json=servedMass,proto3" json:"served_mass,omitempty"`
+	// The same for the model that awaits an operator's approval.
+	PassedMass float64 `protobuf:"fixed64,3,opt,name=passed_mass,json=passedMass,proto3" json:"passed_mass,omitempty"`
+	// Set if that model had no trial.
+	PassedUnchecked bool `protobuf:"varint,4,opt,name=passed_unchecked,json=passedUnchecked,proto3" json:"passed_unchecked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lag) Reset() {
@@ -605,6 +635,20 @@ func (x *Lag) GetServedMass() float64 {
 		return x.ServedMass
 	}
 	return 0
+}
+
+func (x *Lag) GetPassedMass() float64 {
+	if x != nil {
+		return x.PassedMass
+	}
+	return 0
+}
+
+func (x *Lag) GetPassedUnchecked() bool {
+	if x != nil {
+		return x.PassedUnchecked
+	}
+	return false
 }
 
 // Trial collects the reports on the points between the served model and one frozen candidate.
@@ -991,7 +1035,8 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xd5\t\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xd4\n" +
+	"\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1007,7 +1052,10 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x12'\n" +
 	"\x0fevaluator_share\x18\t \x01(\x01R\x0eevaluatorShare\x12)\n" +
 	"\x10evaluator_weight\x18\n" +
-	" \x01(\x01R\x0fevaluatorWeight\x12,\n" +
+	" \x01(\x01R\x0fevaluatorWeight\x12'\n" +
+	"\x0fconfirmed_share\x18% \x01(\x01R\x0econfirmedShare\x12)\n" +
+	"\x10confirmed_weight\x18& \x01(\x01R\x0fconfirmedWeight\x12)\n" +
+	"\x10unanswered_count\x18' \x01(\x01R\x0funansweredCount\x12,\n" +
 	"\x12updates_per_second\x18\x0e \x01(\x01R\x10updatesPerSecond\x12>\n" +
 	"\x1cpeak_task_updates_per_second\x18\x19 \x01(\x01R\x18peakTaskUpdatesPerSecond\x12$\n" +
 	"\vreported_at\x18\v \x01(\x01H\x00R\n" +
@@ -1049,11 +1097,14 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\bReporter\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vreported_at\x18\x02 \x01(\x01R\n" +
-	"reportedAt\"K\n" +
+	"reportedAt\"\x97\x01\n" +
 	"\x03Lag\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x1f\n" +
 	"\vserved_mass\x18\x02 \x01(\x01R\n" +
-	"servedMass\"\x9f\x01\n" +
+	"servedMass\x12\x1f\n" +
+	"\vpassed_mass\x18\x03 \x01(\x01R\n" +
+	"passedMass\x12)\n" +
+	"\x10passed_unchecked\x18\x04 \x01(\bR\x0fpassedUnchecked\"\x9f\x01\n" +
 	"\x05Trial\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +

@@ -12,7 +12,7 @@ var verdictNames = map[Result_Verdict]string{Result_VERDICT_INCONCLUSIVE: "incon
 func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 	release := api.Release{
 		IsApprovable: isApprovable, HeldCount: s.HeldCount, ResetCount: s.ResetCount, ResetVersion: s.ResetVersion,
-		ReportCount: len(s.Trial.GetVotes()), EvaluatorShare: s.EvaluatorShare,
+		ReportCount: len(s.Trial.GetVotes()), EvaluatorShare: s.estimateEvaluatorShare(),
 	}
 	result := s.LastResult
 	if result != nil {

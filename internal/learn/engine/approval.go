@@ -52,7 +52,9 @@ func (g *Group) approveModel(isForced bool, version uint64, taskTime float64) bo
 		if g.ReleasedVersion < version {
 			g.addPeriodicCheckpoint(g.Vectors[ServedModel], version-1, taskTime)
 		}
-		g.serveModel(model, version, taskTime)
+		if g.serveModel(model, version, taskTime); g.Check.Lag != nil {
+			g.Check.Lag.ServedMass = max(g.Check.Lag.ServedMass, g.Check.Lag.PassedMass)
+		}
 	}
 	return model != nil
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// MigrateSeed converts a seed that release 0.1.0, 0.1.1 or 0.2.0 stored as storedState, and its group. It leaves any other seed unchanged.
+// MigrateSeed converts a seed that release 0.1.0, 0.1.1 or 0.2.0 stored as storedState, and its group. In any other seed it only repairs the step size.
 // A driver calls it for every seed of a State that it has just decoded, so no other code meets the earlier forms.
 func (s *State) MigrateSeed(ctx context.Context, id uint64, storedState []byte, appliedCount uint64) error {
 	state, group := s.Pool.GetSeed(id).GetState(), s.Groups[id]
-	if state.Aggregator != nil {
+	if state.Optimizer.RepairStepSize(); state.Aggregator != nil {
 		return nil
 	}
 	if group == nil {

@@ -130,13 +130,16 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 		return
 	}
 	aggregate := e.previous.newAggregator().Release(state, Sums{aggregator.ClosedSum: closedSum})
-	step.DeltaSum, step.Mass, step.MeanMass = aggregate.DeltaSum, aggregate.Mass, state.MeanMass
-	step.UpdateModel()
+	step.DeltaSum, step.Mass, step.StaleMass, step.MeanMass = aggregate.DeltaSum, aggregate.Mass, aggregate.StaleMass, state.MeanMass
+	// An unchanged model is no new candidate, so it evicts no checkpoint.
+	if step.UpdateModel() {
+		group.Vectors[CandidateModel], group.Vectors[velocityVector] = Values(step.Model), Values(step.Velocity)
+		group.Check.CandidateVersion = e.version
+	}
 	privacy.UpdateRowEnergies(e.previous.Layout.Geometry, energies, step.DeltaSum, e.previous.Privacy.Options.ClipNorm)
 	state.Backoff, state.NoiseEnergy, group.Vectors[rowEnergies] = step.Backoff, step.NoiseEnergy, Values(energies)
 	aggregator.AddWindowSum(closedSum, releasedSum)
 	delete(group.Vectors, aggregator.ClosedSum)
 	delete(group.Vectors, formerParentModel)
-	group.Vectors[CandidateModel], group.Vectors[velocityVector], group.Vectors[ReleasedSum] = Values(step.Model), Values(step.Velocity), Values(releasedSum)
-	group.Check.CandidateVersion, state.ReleaseVersion = e.version, e.version
+	group.Vectors[ReleasedSum], state.ReleaseVersion = Values(releasedSum), e.version
 }

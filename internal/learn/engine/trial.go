@@ -69,6 +69,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	for _, report := range e.reports[seed.ID] {
 		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
 	}
+	e.confirmOffers(seed.ID, state)
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 	}
@@ -92,6 +93,18 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
 	}
 	return e.stepCoverage(ctx, seed, group, population, isChecked)
+}
+
+// confirmOffers skips the updates whose reports went to another group, or were dropped by a rollback.
+func (e *Epoch) confirmOffers(id uint64, state *check.State) {
+	sampledShare := e.previous.Groups[id].Check.ComputeSampledShare(e.traffic)
+	for _, index := range e.plan.ListServedUpdates(id) {
+		if update := &e.updates[index]; update.BaseGroup == id && !update.IsBaseDiscarded {
+			state.ConfirmOffer(check.Offer{
+				Client: update.Client.GetContributorID(), Balance: update.GetWeight(), IsEvaluator: update.IsEvaluator, HasLoss: update.ServedLoss != nil,
+			}, sampledShare)
+		}
+	}
 }
 
 // describePopulation divides the task's clients among the groups by support.
@@ -122,8 +135,14 @@ func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version u
 		g.Check.HeldCount, g.Check.ResetCount = 0, 0
 		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {
 			g.Check.Lag = nil
+		} else {
+			g.Check.Lag.PassedUnchecked = true
 		}
 	case g.Check.NeedsTrial(candidateMass, version, taskTime):
+		// In a checked group, only a model that has passed a trial awaits approval or is the target of a reset.
+		if g.Check.Lag.PassedUnchecked {
+			delete(g.Vectors, passedModel)
+		}
 		g.Check.Trial, g.Vectors[frozenModel] = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass}, g.Vectors[CandidateModel]
 	}
 }
@@ -155,6 +174,12 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			if result.Fraction == 1 && state.CandidateVersion <= trial.Version {
 				state.Lag = nil
 			}
+		} else {
+			// A pause keeps the served model, so an unchanged candidate passes repeatedly with the same evidence.
+			if state.Lag.PassedMass == trial.Mass {
+				feedback.Mass = 0
+			}
+			state.Lag.PassedMass, state.Lag.PassedUnchecked = trial.Mass, false
 		}
 	}
 	if seed.GetState().Optimizer.AdaptToTrial(feedback) {

@@ -42,7 +42,7 @@ func (s *State) AdaptToTrial(trial Trial) (mustRestartMomentum bool) {
 		// The trials of one round together count once. A line that spans many rounds shows little of one step.
 		weight := min(trial.Mass/s.RoundMass, s.RoundMass/trial.Mass)
 		s.Expansion = min(max(s.Expansion+weight*doublingCount, 0), maxExpansion)
-		s.StepSize *= math.Exp2(weight * max(doublingCount-1, 0))
+		s.StepSize = min(s.StepSize*math.Exp2(weight*max(doublingCount-1, 0)), maxStepSize)
 	}
 	return mustRestartMomentum
 }

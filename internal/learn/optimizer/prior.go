@@ -113,7 +113,7 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	tensor.Axpy(-1, r.Served, movement)
 	// The other groups apply their step size at a gain of about a half.
 	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), r.computeMaxRowScale(1), movement), 1)
-	if share < minPredictionShare {
+	if math.IsNaN(share) || share < minPredictionShare {
 		return false
 	}
 	tensor.Axpy(float32(math.Exp2(math.Floor(math.Log2(share)))), movement, r.Served)

@@ -16,6 +16,8 @@ const (
 	staleCosineMargin = 0.6
 	// A step size of 1 applies a typical delta at its own length. At the minimum, no row moves further than its mean delta.
 	minStepSize = momentFloor
+	// maxStepSize bounds the stored step size between releases, each of which applies its own limit.
+	maxStepSize = 1e6
 	// These are fitted to the best step sizes of three architectures.
 	extrapolationFactor, minConcentration = 8, 2
 	// trustRatio bounds the step size times the scale of the deltas, relative to the scale of the initial parameters.
@@ -24,6 +26,13 @@ const (
 	// maxAdaptation is the factor by which the step size may exceed its estimate. It may always reach this value despite trustRatio, since a model can start at zero.
 	maxAdaptation = 16
 )
+
+// RepairStepSize clears a step size that is NaN or exceeds maxStepSize, which release 0.3.0 could store. The next release estimates a new one.
+func (s *State) RepairStepSize() {
+	if !(s.GetStepSize() <= maxStepSize) {
+		s.StepSize, s.StepSizeEvidence = 0, 0
+	}
+}
 
 // selectStepSize brings the group's step size within its limits, and returns its combination with the task's.
 func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64) float64 {
@@ -58,7 +67,7 @@ func (s *State) adaptToCosine(settings Settings, r *Release, cosine, staleness f
 		excess = cosine + uncheckedToleratedCosine
 		excess -= min(max(excess, 0), staleCosineMargin*(staleness-r.Mass)/(s.Damping+staleness))
 	}
-	s.StepSize = max(s.StepSize*math.Exp(adaptationRate*evidence*excess), minStepSize)
+	s.StepSize = min(max(s.StepSize*math.Exp(adaptationRate*evidence*excess), minStepSize), maxStepSize)
 	s.StepSizeEvidence += evidence
 	s.Damping = max(min(s.Damping*math.Exp(-adaptationRate*roundShare*cosine), initialDamping+r.Support), settings.MinDamping)
 }

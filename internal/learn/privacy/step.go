@@ -2,6 +2,7 @@ package privacy
 
 import (
 	"math"
+	"slices"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -10,6 +11,10 @@ import (
 const (
 	// A full step is deltaGain times the mean delta, plus velocityGain times the velocity. The first term damps the second.
 	deltaGain, velocityGain, momentum = 4, 3.5, 0.87
+	// StaleWeight multiplies a delta that was trained before the group's last release.
+	StaleWeight = 0.25
+	// staleMomentum is the momentum if all deltas are stale. They reveal an overshoot one window late, so a higher one oscillates.
+	staleMomentum = 0.3
 	// backoffRecovery is the decrease of Step.Backoff in a window.
 	backoffRecovery, maxBackoff = 0.05, 3
 	// Once a model has the noise of annealingWindowCount windows at maxNoiseShare, the step falls linearly over as many again, to minAnnealingFactor.
@@ -39,6 +44,8 @@ type Step struct {
 	// DeltaSum and Mass are the window's noisy sums, and MeanMass is the mean of Mass over the recent windows.
 	DeltaSum       []float32
 	Mass, MeanMass float64
+	// StaleMass is the noisy part of Mass whose deltas have StaleWeight.
+	StaleMass float64
 	// UpdateModel changes Model, Velocity, Backoff and NoiseEnergy.
 	Model, Velocity []float32
 	// Backoff is the logarithm of the factor by which overshoots have reduced the step.
@@ -54,7 +61,9 @@ type Step struct {
 
 // UpdateModel takes a step with momentum. A group with a parent also copies that group's change, so its own noisy sums
 // have to supply only the difference between the two.
-func (s *Step) UpdateModel() {
+//
+// It reports false, and leaves Model and Velocity unchanged, if noise explains Mass and no parent has changed.
+func (s *Step) UpdateModel() (isChanged bool) {
 	meanMass, minDivisor := max(s.MeanMass, 0), math.Sqrt(float64(len(s.Model)))/maxNoiseShare
 	// A large group has empty windows too: by day, in an outage, and after its task has ended.
 	excessMass := max(min(s.Mass, meanMass)-noiseMass, 0)
@@ -62,22 +71,32 @@ func (s *Step) UpdateModel() {
 	sumFactor := confidence / max(s.Mass, meanMass, minDivisor)
 	relativeNoise := sumFactor * minDivisor
 	stepFactor := s.updateBackoff(confidence) * s.updateAnnealing(relativeNoise)
-	tensor.Scale(momentum, s.Velocity)
+	// Only deltas correct the velocity, so a window spends it only as far as it has the group's usual mass.
+	participation := min(excessMass/max(meanMass/2, noiseMass), 1)
+	tensor.Scale(float32(1-participation*(1-s.computeMomentum())), s.Velocity)
 	tensor.Axpy(float32(sumFactor), s.DeltaSum, s.Velocity)
-	tensor.Axpy(float32(stepFactor*velocityGain), s.Velocity, s.Model)
+	tensor.Axpy(float32(stepFactor*velocityGain*participation), s.Velocity, s.Model)
 	tensor.Axpy(float32(stepFactor*deltaGain*sumFactor), s.DeltaSum, s.Model)
 	if s.PeerModel != nil {
 		ownStepNorm := (deltaGain + velocityGain) * sumFactor * math.Sqrt(float64(tensor.Dot(s.DeltaSum, s.DeltaSum)))
 		s.approachPeer(stepFactor*maxPeerPull*relativeNoise*relativeNoise, stepFactor*ownStepNorm)
 	}
-	if s.ParentModel == nil {
-		return
+	if s.ParentModel == nil || excessMass == 0 && slices.Equal(s.ParentModel, s.FormerParentModel) {
+		return excessMass > 0
 	}
 	noiseShare := minDivisor / (meanMass + minDivisor)
 	pull := float32(maxParentPull * noiseShare * noiseShare)
 	for index, parent := range s.ParentModel {
 		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
 	}
+	return true
+}
+
+// computeMomentum falls from momentum to staleMomentum with the square of the stale deltas' share of DeltaSum.
+func (s *Step) computeMomentum() float64 {
+	massShare := min(max(s.StaleMass, 0)/max(s.Mass, noiseMass), 1)
+	sumShare := StaleWeight * massShare / (1 - massShare + StaleWeight*massShare)
+	return momentum - (momentum-staleMomentum)*sumShare*sumShare
 }
 
 // approachPeer averages the noise of two models in the directions that their deltas correct only slowly.
