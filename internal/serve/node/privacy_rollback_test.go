@@ -16,6 +16,7 @@ func TestPrivateUpdateThatIsAcknowledgedAfterARollbackHasWeight(t *testing.T) {
 	for _, isSealedFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSealedFirst=", isSealedFirst), func(t *testing.T) {
 			runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+				c.contributeUpdate(1, 0, 0) // An empty window adds no checkpoint.
 				c.closeWindows(1)
 				c.flushEpoch(1)
 				checkpoint := require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups[0].Checkpoints[0]
