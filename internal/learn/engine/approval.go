@@ -50,7 +50,7 @@ func (g *Group) approveModel(isForced bool, version uint64, taskTime float64) bo
 		g.closeTrial()
 		g.closeComparison()
 		if g.ReleasedVersion < version {
-			g.addPeriodicCheckpoint(g.Vectors[ServedModel], version-1, taskTime)
+			g.addPeriodicCheckpoint(g.Vectors[ServedModel], version-1, taskTime).setServedMass(g.Check.Lag)
 		}
 		if g.serveModel(model, version, taskTime); g.Check.Lag != nil {
 			g.Check.Lag.ServedMass = max(g.Check.Lag.ServedMass, g.Check.Lag.PassedMass)

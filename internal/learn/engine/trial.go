@@ -90,7 +90,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	}
 	group.submitCandidate(isChecked, seed.GetReleasedMass(), e.version, e.taskTime)
 	if group.ReleasedVersion == e.version {
-		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime)
+		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime).setServedMass(e.previous.Groups[seed.ID].Check.Lag)
 	}
 	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }
