@@ -21,7 +21,13 @@ import (
 var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
 
 // clientKeyMap holds the keys that verify client tokens, by kid.
-type clientKeyMap map[string]clientKey
+type clientKeyMap map[string]loadedKey
+
+// loadedKey is a key with the path of its file.
+type loadedKey struct {
+	clientKey
+	path string
+}
 
 // keyEntry is one key of a file, or in err the reason why it cannot verify tokens.
 type keyEntry struct {
@@ -30,27 +36,42 @@ type keyEntry struct {
 	err   error
 }
 
-// loadClientKeys reads the KID.pem files and the JSON key files of directory.
-func loadClientKeys(directory string, logger *slog.Logger) (clientKeyMap, error) {
+// errNoEntry marks a well-formed file from which every credential was removed.
+var errNoEntry = errors.New("has no entry")
+
+// isRemoval reports whether err shows that a file's credentials were removed, and not that they cannot be read.
+func isRemoval(err error) bool { return errors.Is(err, errNoEntry) || errors.Is(err, os.ErrNotExist) }
+
+// loadClientKeys reads the KID.pem files and the JSON key files of directory. An invalid file keeps its keys of previous.
+func loadClientKeys(directory string, previous clientKeyMap, logger *slog.Logger) (clientKeyMap, error) {
 	files, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, err
+	if err != nil && !isRemoval(err) {
+		return previous, err
 	}
-	keys := clientKeyMap{}
+	keys, errs := clientKeyMap{}, []error{err}
+	var invalidPaths []string
 	for _, file := range files {
 		// macOS writes the extended attributes of NAME to ._NAME in archives and on foreign file systems.
 		if strings.HasPrefix(file.Name(), "._") || !slices.Contains([]string{".pem", ".json", ".jwks"}, filepath.Ext(file.Name())) {
 			continue
 		}
 		path := filepath.Join(directory, file.Name())
-		if err := keys.loadFile(path, logger); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		extended := maps.Clone(keys)
+		if err := extended.loadFile(path, logger); err == nil {
+			keys = extended
+		} else if errs = append(errs, fmt.Errorf("%s: %w", path, err)); !isRemoval(err) {
+			invalidPaths = append(invalidPaths, path)
+		}
+	}
+	for keyID, key := range previous {
+		if _, found := keys[keyID]; !found && slices.Contains(invalidPaths, key.path) {
+			keys[keyID] = key
 		}
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s has no KID.pem, *.jwks or *.json file", directory)
+		logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", directory)
 	}
-	return keys, nil
+	return keys, errors.Join(errs...)
 }
 
 // loadFile logs and skips the keys that it cannot use, as RFC 7517 recommends: an identity provider
@@ -59,6 +80,9 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 	entries, err := readKeyFile(path)
 	if err != nil {
 		return err
+	}
+	if len(entries) == 0 {
+		return fmt.Errorf("the file has no usable key: it %w", errNoEntry)
 	}
 	var skipReasons []string
 	for index, entry := range entries {
@@ -72,7 +96,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 		case found && !other.public.(interface{ Equal(crypto.PublicKey) bool }).Equal(entry.key.public):
 			return fmt.Errorf("kid %q already names a different key", entry.keyID)
 		default:
-			m[entry.keyID] = entry.key
+			m[entry.keyID] = loadedKey{entry.key, path}
 		}
 	}
 	if len(skipReasons) == len(entries) {

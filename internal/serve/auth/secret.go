@@ -36,7 +36,7 @@ func loadOperatorRoles(path string) (map[tokenDigest]Role, error) {
 		roles[tokenDigest(digest)] = role
 	}
 	if len(roles) == 0 {
-		return nil, fmt.Errorf("%s has no entry", path)
+		return nil, fmt.Errorf("%s %w", path, errNoEntry)
 	}
 	return roles, nil
 }

@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -107,22 +108,26 @@ func NewVerifier(settings config.Auth, logger *slog.Logger) (*Verifier, error) {
 	return v, v.Reload()
 }
 
-// Reload reads the files again. After an error the previous keys stay in use.
+// Reload reads the files again. An invalid file keeps its previous credentials, and has no effect on those of the others.
 func (v *Verifier) Reload() error {
-	clientKeys, err := loadClientKeys(v.settings.ClientKeysDirectory, v.logger)
-	if err != nil {
-		return fmt.Errorf("auth.client_keys_directory: %w", err)
-	}
-	operatorRoles, err := loadOperatorRoles(v.settings.OperatorTokensFile)
-	if err != nil {
-		return fmt.Errorf("auth.operator_tokens_file: %w", err)
-	}
 	cache, err := lru.New[tokenDigest, cachedToken](maxCachedTokenCount)
 	if err != nil {
 		return err
 	}
+	previous := cmp.Or(v.keys.Load(), &keySet{})
+	clientKeys, keysErr := loadClientKeys(v.settings.ClientKeysDirectory, previous.clientKeys, v.logger)
+	if keysErr != nil {
+		keysErr = fmt.Errorf("auth.client_keys_directory: %w", keysErr)
+	}
+	operatorRoles, rolesErr := loadOperatorRoles(v.settings.OperatorTokensFile)
+	if rolesErr != nil {
+		if !isRemoval(rolesErr) {
+			operatorRoles = previous.operatorRoles
+		}
+		rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr)
+	}
 	v.keys.Store(&keySet{clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
-	return nil
+	return errors.Join(keysErr, rolesErr)
 }
 
 // Verify returns the holder of token. Its errors never contain the token.

@@ -1,0 +1,49 @@
+package auth
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestRemovingTheOnlyClientKeyRevokesItsTokens(t *testing.T) {
+	settings, signer, _ := createSettings(t)
+	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
+	requireIdentity(t, verifier, token, aliceIdentity)
+	require.NoError(t, os.Remove(filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem")))
+	require.NoError(t, verifier.Reload())
+	requireIdentity(t, verifier, token, Identity{})
+	requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)), token, Identity{})
+}
+
+func TestInvalidFileKeepsOnlyItsOwnCredentials(t *testing.T) {
+	settings, removedSigner, adminToken := createSettings(t)
+	keptSigner, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
+	keptKey := require.Value(jose.JSONWebKey{Key: keptSigner.key.Public(), KeyID: keptSigner.KeyID}.MarshalJSON())
+	writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, keptKey))
+	verifier, keptToken := require.Value(NewVerifier(settings, discardLogger)), require.Value(keptSigner.IssueToken("alice", time.Hour))
+
+	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
+	writeEditedFile(t, settings.OperatorTokensFile, viewerLine)
+	writeEditedFile(t, setPath, `{"keys": [`)
+	require.NoError(t, os.Remove(filepath.Join(settings.ClientKeysDirectory, removedSigner.KeyID+".pem")))
+	for range 2 {
+		require.ErrorContains(t, verifier.Reload(), "keys.jwks")
+		requireIdentity(t, verifier, adminToken, Identity{})
+		requireIdentity(t, verifier, require.Value(removedSigner.IssueToken("alice", time.Hour)), Identity{})
+		requireIdentity(t, verifier, keptToken, aliceIdentity)
+		requireIdentity(t, verifier, viewerToken, Identity{Role: RoleViewer})
+	}
+
+	writeEditedFile(t, settings.OperatorTokensFile, "")
+	writeEditedFile(t, setPath, `{"keys": []}`)
+	require.ErrorContains(t, verifier.Reload(), "has no entry")
+	requireIdentity(t, verifier, keptToken, Identity{})
+	requireIdentity(t, verifier, viewerToken, Identity{})
+}
