@@ -33,11 +33,12 @@ type exchange struct {
 
 	taskName string
 	// coordinator is that of the task. It is nil in a route that needs no token or no task.
-	coordinator    Coordinator
-	clientID       string
-	isOperator     bool
-	isCohortMember bool
-	body           bodyState
+	coordinator     Coordinator
+	clientID        string
+	isAuthenticated bool
+	isOperator      bool
+	isCohortMember  bool
+	body            bodyState
 	// replyDeadline, if set, bounds all writes of a body of known length together.
 	replyDeadline           time.Time
 	readBytes, writtenBytes int

@@ -57,10 +57,23 @@ func (s *Server) newHandler(r route) http.Handler {
 				s.options.Logger.Info("admin request", "route", r.name, "task", e.taskName, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
 			}
 		}()
-		if err := s.runRoute(r, e); err != nil {
-			s.writeProblem(r, e, err)
-		}
+		s.serveRoute(r, e)
 	})
+}
+
+// serveRoute runs the route and writes its refusal, within the bound on anonymous replies.
+func (s *Server) serveRoute(r route, e *exchange) {
+	if r.roles == nil {
+		s.anonymous.sendReply(e, e.request, func() {
+			if err := s.runRoute(r, e); err != nil {
+				s.writeProblem(r, e, err)
+			}
+		})
+	} else if err := s.runRoute(r, e); err != nil && e.isAuthenticated {
+		s.writeProblem(r, e, err)
+	} else if err != nil {
+		s.anonymous.sendReply(e, e.request, func() { s.writeProblem(r, e, err) })
+	}
 }
 
 // runRoute authorizes the request, applies its client's limits and calls the handler.
@@ -84,7 +97,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	e.isOperator, e.isCohortMember = identity.Role.IsOperator(), identity.IsCohortMember
+	e.isAuthenticated, e.isOperator, e.isCohortMember = true, identity.Role.IsOperator(), identity.IsCohortMember
 	if slices.Contains(clusterRouteNames, r.name) {
 		return r.handle(e)
 	}

@@ -132,6 +132,10 @@ func (s *Server) newRouter() http.Handler {
 			refusePath.ServeHTTP(writer, request)
 			return
 		}
+		if !isFinalPath(request.URL.EscapedPath()) {
+			s.anonymous.sendReply(writer, request, func() { s.mux.ServeHTTP(writer, request) })
+			return
+		}
 		s.mux.ServeHTTP(writer, request)
 	})
 }

@@ -117,6 +117,7 @@ type Server struct {
 	metrics     *metrics
 	connections *connectionTable
 	clients     *clientLimiter
+	anonymous   anonymousReplies
 	// Operators have their own budget, so that client load cannot lock them out.
 	clientBodies, operatorBodies *bodyBudget
 	crossOrigin                  http.CrossOriginProtection
@@ -151,7 +152,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 	s.http = &http.Server{
 		Handler:           s.newRouter(),
 		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout,
 		// ReadTimeout covers a body that no handler reads; the handlers extend it for the others.
 		ReadTimeout:    options.Limits.TransferTimeout.Duration,

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"encoding/binary"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/internal/serve/auth"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload string) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(payload)), frameType, flags}, streamID), payload...)
+}
+
+// stallHTTP2Replies sends requests without a token under a flow-control window of 0, and reads the headers of their replies.
+func (f *fixture) stallHTTP2Replies(path string, requestCount uint32) *rawConnection {
+	const headersFrame, settingsFrame, endStreamAndHeaders = 1, 4, 5
+	connection := f.openConnection()
+	frames := slices.Concat([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), encodeHTTP2Frame(settingsFrame, 0, 0, "\x00\x04\x00\x00\x00\x00"))
+	for index := range requestCount {
+		frames = append(frames, encodeHTTP2Frame(headersFrame, endStreamAndHeaders, 2*index+1, "\x82\x86\x01\x01h\x04"+string(rune(len(path)))+path)...)
+	}
+	require.Value(connection.Write(frames))
+	for header := make([]byte, 9); requestCount > 0; {
+		require.Value(io.ReadFull(connection.reader, header))
+		require.Value(connection.reader.Discard(int(binary.BigEndian.Uint32(header) >> 8)))
+		if header[3] == headersFrame {
+			requestCount--
+		}
+	}
+	return connection
+}
+
+func TestUnreadAnonymousRepliesAreBounded(t *testing.T) {
+	const streamCount = 128
+	for _, path := range []string{"/v1/task", "/healthz", "//redirected"} {
+		t.Run(path, func(t *testing.T) {
+			verifier, tokens := createTokens(t)
+			f := startServer(t, &fakeCoordinator{}, func(options *Options) {
+				options.Verifier, options.Limits.TransferTimeout.Duration = verifier, 10*testTimeout
+			})
+			oldest := f.stallHTTP2Replies(path, streamCount)
+			for range maxAnonymousReplyCount / streamCount {
+				f.stallHTTP2Replies(path, streamCount)
+			}
+			if _, err := io.Copy(io.Discard, oldest.reader); os.IsTimeout(err) {
+				t.Error("the connection of the oldest unread reply is open, expected it to be closed")
+			}
+			f.requireReceipt(f.sendRequest("PUT /v1/clients/alice/updates/1", newUpdateBody(), "Authorization", "Bearer "+tokens[auth.RoleClient]))
+		})
+	}
+}
