@@ -29,8 +29,12 @@ type proxy struct {
 }
 
 func startProxy(t *testing.T, nodes *localcluster.Cluster) proxy {
+	return startProxyForAddress(t, nodes, strings.TrimPrefix(nodes.GetNodes()[0].URL, "https://"))
+}
+
+func startProxyForAddress(t *testing.T, nodes *localcluster.Cluster, address string) proxy {
 	directory, node := t.TempDir(), nodes.GetNodes()[0]
-	address, socket, nodeDirectory := strings.TrimPrefix(node.URL, "https://"), filepath.Join(directory, "socket"), filepath.Dir(node.ConfigFile)
+	socket, nodeDirectory := filepath.Join(directory, "socket"), filepath.Dir(node.ConfigFile)
 	site := strings.NewReplacer(
 		"node-1.example.com:8443", address, "node-2.example.com:8443", address, "node-3.example.com:8443", address,
 		"acfl.example.com", "node-1.acfl", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",

@@ -11,3 +11,5 @@
 **Failed attempt.** Taking the quota's token after the linearizable read made every refused check-in pay for that read, and an existing test failed.
 
 **Cost.** One more local read of the client table for an upload to a named task, and up to two for a report or a check-in under a quota.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

@@ -15,3 +15,5 @@ The remaining local answers are the status, retryable refusals, and immutable UR
 **Cost.** One batched ReadIndex for a resend, and up to two for a refusal. An invalid body is parsed twice. An accepted upload needs no further round trip.
 
 **Test.** `TestLaggingNodeGivesNoAnswerOfADeletedTask`; its four cases failed before the fix.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

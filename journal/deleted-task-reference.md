@@ -11,3 +11,5 @@
 **Cost.** One batched ReadIndex for each request. A node without a quorum now refuses the reference, as it does `GET /v1/task`.
 
 **Test.** `TestLaggingNodeGivesNoAnswerOfADeletedTask/reference`, which failed before the fix.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

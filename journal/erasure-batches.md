@@ -14,3 +14,5 @@ so two epochs last as long as an upload's timeout, or as long as the configured 
 **Not fixed.** A loop of flushes or of ordered operations still seals epochs without a pause. From reading, it fences large uploads in the same way.
 
 **Test.** `TestBatchOfErasuresStarvesNoUploadFollowerOrClock`. Before the fix it saw 325 epochs in 10 intervals, and no task time.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

@@ -16,3 +16,5 @@ The protected age rose from 1 to 3 s: at the minimum rate a TLS record takes 2 s
 The limits for each client bound that. A body without `Content-Length` can still be refused when it grows.
 
 **Tests.** `TestFullBudgetCompletesItsBodiesAndRefusesTheOthersEarly` and `TestBusyTaskEvictsNoBodyWithinAnotherTasksShare`, which failed before the fix.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

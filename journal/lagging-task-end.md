@@ -16,3 +16,5 @@ Only a `Publish` of format 4 sets the bound, so earlier logs replay as before.
 
 **Tests.** `TestLaggingNodeAcceptsNoUpdateAfterTheEnd` and `TestLaggingNodeAcceptsAnUpdateOfAResumedTask`, which failed before the fix.
 A first version isolated the node, but the epoch then took long enough for the node to notice. They use a link delay instead.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

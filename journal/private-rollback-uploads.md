@@ -16,3 +16,5 @@ a later discard, since outcomes are a prefix of the queue.
 **Cost.** The task refuses uploads for the duration of one epoch, and a rollback can take one epoch longer. It needs ledger format 4, so an upgraded node refuses it during a rolling upgrade.
 
 **Test.** `TestPrivateUpdateThatIsAcknowledgedAfterARollbackHasWeight`. Before the fix, 14 and 13 of its 32 uploads had weight 0.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

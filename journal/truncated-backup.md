@@ -12,3 +12,5 @@ The frames moved to `internal/base/backupframe`, which the client may import; th
 **Cost.** The caller hashes the stream, and holds one record in memory. A CLI refuses a backup format that is newer than itself.
 
 **Tests.** `TestBackupFailsUnlessItsStreamIsComplete` cuts and flips a stream at every byte, and failed before the fix. `TestBackupOfEachReleaseIsComplete` reads the fixtures.
+
+**Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.

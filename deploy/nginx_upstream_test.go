@@ -1,0 +1,56 @@
+package deploy_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// startProxyForHandler starts nginx in front of handler, which has the certificate of a node.
+func startProxyForHandler(t *testing.T, handler http.HandlerFunc) proxy {
+	requireSuccess(t, "nginx", "-v")
+	nodes, _ := startActiveNode(t)
+	directory, upstream := filepath.Dir(nodes.GetNodes()[0].ConfigFile), httptest.NewUnstartedServer(handler)
+	certificate := require.Value(tls.LoadX509KeyPair(filepath.Join(directory, "node.pem"), filepath.Join(directory, "node-key.pem")))
+	upstream.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	upstream.StartTLS()
+	t.Cleanup(upstream.Close)
+	return startProxyForAddress(t, nodes, upstream.Listener.Addr().String())
+}
+
+func TestNginxDisablesNoNodeAfterAFailure(t *testing.T) {
+	p := startProxyForHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/failing" {
+			panic(http.ErrAbortHandler)
+		}
+		writer.Header().Set("Location", request.URL.Path)
+	})
+	p.expectReply(502, "", "", "GET /failing")
+	p.expectReply(200, "", "", "GET /v1/task")
+	p.expectReply(200, "", "", "GET /"+strings.Repeat("a", 5000))
+}
+
+func TestNginxStoresNoBodyUnderAnotherETag(t *testing.T) {
+	var hasServedBody atomic.Bool
+	p := startProxyForHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		taskID := "new"
+		if request.Method == http.MethodGet && !hasServedBody.Swap(true) {
+			taskID = "deleted"
+		}
+		writer.Header().Set("ETag", `"`+taskID+`"`)
+		_, _ = io.WriteString(writer, taskID)
+	})
+	p.expectReply(200, "MISS", "", "GET /v1/task/reference")
+	for _, cacheStatus := range []string{"MISS", "HIT"} {
+		if _, body := p.expectReply(200, cacheStatus, "", "GET /v1/task/reference"); string(body) != "new" {
+			t.Errorf("the body is %q, expected that of the new task", body)
+		}
+	}
+}
