@@ -181,6 +181,9 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 	r.header.Set(api.HeaderFrozen, api.FrozenOmit)
 	r.readReply = func(reply *http.Response) (err error) {
 		header = reply.Header
+		if err := c.cluster.verifyReplyTask(ctx, header, c.options.Token); err != nil {
+			return err
+		}
 		if model.Group, model.Version, err = parseModelHeaders(header); err != nil {
 			return err
 		}

@@ -215,12 +215,9 @@ func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, token
 	if current.SettingsVersion >= settingsVersion {
 		return nil
 	}
-	next, err := c.downloadTask(ctx, token)
+	next, err := c.downloadSameTask(ctx, token)
 	if err != nil {
 		return err
-	}
-	if next.TaskID != current.TaskID {
-		return errors.New("the cluster now trains another task: connect again")
 	}
 	c.task.Store(&next)
 	return nil

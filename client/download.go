@@ -47,11 +47,17 @@ func (p *partialBody) setRangeHeaders(header http.Header) {
 
 // download completes body from the immutable URL r.path, and passes it to decode. Each attempt continues where
 // the last one ended, on any node, and the retry timeout restarts while that makes progress.
-// An error of decode discards the body and fails the attempt.
+// An error of decode discards the body and fails the attempt. r.readReply, if set, verifies the headers of each reply.
 func (s *sender) download(ctx context.Context, r request, body partialBody, maxBytes int64, decode func([]byte) error) error {
 	r.method, r.header = http.MethodGet, http.Header{}
 	body.setRangeHeaders(r.header)
+	verifyReply := r.readReply
 	r.readReply = func(reply *http.Response) error {
+		if verifyReply != nil {
+			if err := verifyReply(reply); err != nil {
+				return err
+			}
+		}
 		err := body.readReply(reply, maxBytes)
 		if err == nil {
 			err = decode(body.data)

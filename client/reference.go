@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -51,10 +52,13 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 		}
 		return describeInvalidModel(err)
 	}
-	if key, body := c.loadCacheFile(source.fileName); key == source.path {
+	// A key without this prefix is of release 0.3.0 or older, and can label another task's body.
+	cacheKey := "verified" + source.path
+	if key, body := c.loadCacheFile(source.fileName); key == cacheKey {
 		return decodeBody(body)
 	}
 	r := request{path: source.path + source.compressionQuery, token: c.token}
+	r.readReply = func(reply *http.Response) error { return c.verifyReplyTask(ctx, reply.Header, c.token) }
 	return c.sender.download(ctx, r, partialBody{}, maxReplyBytes, func(body []byte) (err error) {
 		if source.expand != nil {
 			if body, err = source.expand(body, c.task.Load()); err != nil {
@@ -64,7 +68,7 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 		if err := decodeBody(body); err != nil {
 			return err
 		}
-		return c.saveCacheFile(source.fileName, source.path, body)
+		return c.saveCacheFile(source.fileName, cacheKey, body)
 	})
 }
 

@@ -64,6 +64,10 @@ var suites = map[string]struct {
 		"malformed_reference":  checkMalformedReference,
 		"model_urls":           checkModelURLs,
 	}},
+	"foreign_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
+		"foreign_body":  checkForeignBody,
+		"replaced_task": checkTaskReplacedDuringDownload,
+	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},
 	"three_nodes": {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},

@@ -18,7 +18,8 @@ class Cache:
 
     def __init__(self, state: State, task_id: str) -> None:
         self._state = state
-        self._key_prefix = task_id + "/"
+        # A key without "verified/" is of release 0.3.0 or older, and can label another task's body.
+        self._key_prefix = f"verified/{task_id}/"
 
     def get_fingerprint(self, name: str) -> str | None:
         """Return the fingerprint of the stored body, or None if this task has none."""

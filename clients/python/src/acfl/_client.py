@@ -347,6 +347,7 @@ class Client:
         return replace(model, parameters=copy_parameters(model.parameters))
 
     def _parse_model(self, reply: httpx.Response) -> Model:
+        self.cluster._verify_reply_task(reply)
         version = int(reply.headers["Acfl-Version"])
         min_version = self._state.get_value("min_version", 0)
         if version < min_version:

@@ -6,7 +6,10 @@ import re
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
+import httpx
+
 from acfl._connection import Connection, Token
+from acfl._errors import RefusedError
 from acfl._shared_bodies import SharedBodies
 from acfl._signature import Reference
 from acfl._task import Task
@@ -15,6 +18,8 @@ _Self = TypeVar("_Self", bound="Cluster")
 
 _DEFAULT_TASK_NAME = "default"
 _TASK_NAME_PATTERN = "[a-z0-9][a-z0-9_-]{0,62}"
+# A node's ETag starts with at least 16 digits of the task ID. A proxy's own ETag names no task.
+_ETAG_TASK_PATTERN = '(?:W/)?"([0-9a-f]{16})(?:-[0-9a-f]{32}-|[0-9a-f]*(?:-comp|[+]frozen))'
 
 
 class Cluster:
@@ -47,7 +52,7 @@ class Cluster:
             endpoints = [f"{url.strip().rstrip('/')}/tasks/{task}" for url in endpoints]
         self.connection = Connection(endpoints, token, ca_file, request_timeout, retry_timeout)
         self._task: Task | None = None
-        self.shared_bodies = SharedBodies(self.connection, self.get_task)
+        self.shared_bodies = SharedBodies(self.connection, self.get_task, self._verify_reply_task)
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -62,9 +67,7 @@ class Cluster:
     def get_task(self, min_settings_version: int = 0) -> Task:
         """Return the task, from memory unless its settings predate min_settings_version."""
         if self._task is None or self._task.settings_version < min_settings_version:
-            self._task = self.connection.send_request(
-                "GET", "/v1/task", lambda reply: Task.from_json(reply.json())
-            )
+            self._task = self._download_task()
         return self._task
 
     def get_reference(self) -> Reference:
@@ -93,6 +96,24 @@ class Cluster:
     def list_groups(self) -> list[dict[str, Any]]:
         """Return the groups of GET /v1/groups. Needs a viewer or admin token."""
         return list(self._request_json("GET", "/v1/groups")["groups"])
+
+    def _download_task(self) -> Task:
+        """Raise task_mismatch if another task has replaced the one in memory."""
+        task = self.connection.send_request(
+            "GET", "/v1/task", lambda reply: Task.from_json(reply.json())
+        )
+        if self._task is not None and task.task_id != self._task.task_id:
+            detail = f"the cluster's task is now {task.task_id}; create a new Cluster and Client"
+            raise RefusedError(409, "task_mismatch", detail)
+        return task
+
+    def _verify_reply_task(self, reply: httpx.Response) -> None:
+        """Reject a body of another task. ValueError, for a stale reply, repeats the request."""
+        task_id = self.get_task().task_id
+        match = re.match(_ETAG_TASK_PATTERN, reply.headers.get("ETag", ""))
+        if match and not task_id.startswith(match[1]):
+            self._download_task()
+            raise ValueError(f"the reply's ETag is of task {match[1]}, expected {task_id}")
 
     def _request_json(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
         return self.connection.send_request(

@@ -15,7 +15,10 @@ Result = TypeVar("Result")
 class Download:
     """The part of one immutable body that has arrived."""
 
-    def __init__(self, max_bytes: int) -> None:
+    def __init__(
+        self, max_bytes: int, verify_reply: Callable[[httpx.Response], None] | None = None
+    ) -> None:
+        self._verify_reply = verify_reply
         self._max_bytes = max_bytes
         self._buffer = io.BytesIO()
         self._etag = ""
@@ -24,6 +27,8 @@ class Download:
 
     def read_reply(self, reply: httpx.Response) -> bytes:
         """Return the complete body and forget it. After an httpx error, keep what has arrived."""
+        if self._verify_reply is not None:
+            self._verify_reply(reply)
         self._range_headers.clear()
         if reply.status_code != httpx.codes.PARTIAL_CONTENT:
             self._buffer, self._etag = io.BytesIO(), reply.headers.get("ETag", "")

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+import httpx
+
 from acfl._cache import Cache
 from acfl._compression import expand_reference
 from acfl._connection import Connection
@@ -31,7 +33,8 @@ class SharedBodies:
     The results must not be modified.
     """
 
-    def __init__(self, connection: Connection, get_task: Callable[[], Task]) -> None:
+    def __init__(self, connection: Connection, get_task: Callable[[], Task], verify_reply: Callable[[httpx.Response], None]) -> None:
+        self._verify_reply = verify_reply
         self._connection = connection
         self._get_task = get_task
         self._entries: dict[str, tuple[bytes, Any]] = {}
@@ -65,7 +68,7 @@ class SharedBodies:
         if name not in self._entries:
             stored = None if cache is None else cache.load_body(name)
             self._entries[name] = (
-                Download(_MAX_BODY_BYTES).fetch_remainder(
+                Download(_MAX_BODY_BYTES, self._verify_reply).fetch_remainder(
                     self._connection, _PATHS[name], create_entry
                 )
                 if stored is None

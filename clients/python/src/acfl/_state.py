@@ -10,7 +10,7 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
                           the update in flight; all four rows exist, or none does
     local_tensors         safetensors of the tensors that never leave the device
     NAME.key, NAME.0, NAME.1, ...
-                          optional: "TASK_ID/FINGERPRINT", and the parts of a cached body
+                          optional: "verified/TASK_ID/FINGERPRINT", and the parts of a cached body
 
 The cached bodies are:
 

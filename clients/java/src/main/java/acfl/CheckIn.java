@@ -128,6 +128,7 @@ final class CheckIn {
   }
 
   private Reply readReply(Exchange reply, float[] signature) throws IOException {
+    taskCache.verifyReplyTask(task, reply);
     var headers = Assignment.Headers.parseReply(reply);
     if (headers.version() < versionFloor) {
       throw new InvalidDataException(

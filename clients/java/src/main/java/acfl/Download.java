@@ -13,6 +13,11 @@ final class Download implements AutoCloseable {
     T decodeBody(ByteBuffer body) throws IOException;
   }
 
+  /** Validates the headers of a reply before its body is read. */
+  interface Verifier {
+    void verifyReply(Exchange reply) throws IOException;
+  }
+
   private final StoredFile.Writer writer;
   private final long maxBodyBytes;
   // The headers that request the missing bytes. Empty if the next attempt starts from the first.
@@ -52,12 +57,18 @@ final class Download implements AutoCloseable {
 
   /** Gets the missing bytes from path. The retry timeout restarts while the body grows. */
   <T> T completeBody(Sender sender, String path, Decoder<T> decoder) throws IOException {
+    return completeBody(sender, path, reply -> {}, decoder);
+  }
+
+  <T> T completeBody(Sender sender, String path, Verifier verifier, Decoder<T> decoder)
+      throws IOException {
     while (true) {
       long startLength = writer.getBodyLength();
       try {
         return sender.sendRequest(
             new Request("GET", path, rangeHeaders, null),
             reply -> {
+              verifier.verifyReply(reply);
               appendReply(reply);
               return decodeBody(decoder);
             });

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The task and its reference, which are downloaded once for each task. The check-in validates them:
@@ -12,9 +14,14 @@ import java.util.Map;
 final class TaskCache {
   private static final String TASK_FILE = "task";
   private static final String TASK_PATH = "/v1/task";
+  private static final String FROZEN_FILE = "frozen";
   private static final String REFERENCE_FILE = "reference";
   private static final String REFERENCE_PATH =
       TASK_PATH + "/reference?form=compact&compression=planes";
+  // A node's ETag starts with at least 16 digits of the task ID. A proxy's own ETag names no task.
+  private static final Pattern ETAG_TASK =
+      Pattern.compile(
+          "(?:W/)?\"([0-9a-f]{16})(?:-[0-9a-f]{32}-|[0-9a-f]*(?:-comp|[+]frozen))");
 
   private final StateDirectory directory;
   private final Sender sender;
@@ -38,7 +45,7 @@ final class TaskCache {
   Reference getReference() throws IOException {
     if (reference == null) {
       try {
-        loadReference(loadBody(TASK_FILE, taskPath, null, Task::parseBody), false);
+        loadReference(loadBody(TASK_FILE, taskPath, Task::parseBody), false);
       } catch (InvalidDataException cacheMiss) {
         // The stored task may be outdated, and would then not match a reference downloaded now.
         loadReference(downloadTask(), true);
@@ -50,14 +57,19 @@ final class TaskCache {
   /** Returns the task with the settings of settingsVersion, or later ones. */
   Task refreshSettings(long settingsVersion) throws IOException {
     if (task.settingsVersion() != settingsVersion) {
-      Task current = downloadTask();
-      if (!current.id().equals(task.id())) {
-        throw new RefusedException(
-            new Problem(409, Problem.TASK_MISMATCH, "the cluster's task is now " + current.id()));
-      }
-      task = current;
+      task = downloadSameTask(task);
     }
     return task;
+  }
+
+  /** Rejects a body of another task. InvalidDataException, for a stale reply, causes a retry. */
+  void verifyReplyTask(Task expected, Exchange reply) throws IOException {
+    Matcher matcher = ETAG_TASK.matcher(reply.getHeader("ETag"));
+    if (matcher.lookingAt() && !expected.id().startsWith(matcher.group(1))) {
+      downloadSameTask(expected);
+      throw new InvalidDataException(
+          "the reply's ETag is of task %s, expected %s", matcher.group(1), expected.id());
+    }
   }
 
   void invalidateTask() {
@@ -67,21 +79,48 @@ final class TaskCache {
   }
 
   private Task downloadTask() throws IOException {
-    return downloadBody(TASK_FILE, taskPath, TASK_PATH, Task::parseBody);
+    return downloadBody(TASK_FILE, taskPath, TASK_PATH, reply -> {}, Task::parseBody);
+  }
+
+  private Task downloadSameTask(Task expected) throws IOException {
+    Task current = downloadTask();
+    if (!current.id().equals(expected.id())) {
+      throw new RefusedException(
+          new Problem(409, Problem.TASK_MISMATCH, "the cluster's task is now " + current.id()));
+    }
+    return current;
+  }
+
+  /** A key without this prefix is of release 0.3.0 or older, and can label another task's body. */
+  private static String formatCacheKey(Task source) {
+    return "verified/" + source.id();
+  }
+
+  private Map<String, Tensor> loadFrozenTensors(Task source, boolean mayDownload)
+      throws IOException {
+    if (source.listTrainableTensors().size() == source.tensors().size()) {
+      return Collections.emptyMap();
+    }
+    String key = formatCacheKey(source);
+    Download.Decoder<Map<String, Tensor>> decoder =
+        body -> Reference.parseFrozenTensors(source, body);
+    try {
+      return loadBody(FROZEN_FILE, key, decoder);
+    } catch (InvalidDataException cacheMiss) {
+      if (!mayDownload) {
+        throw cacheMiss;
+      }
+      return downloadBody(
+          FROZEN_FILE, key, TASK_PATH + "/frozen", reply -> verifyReplyTask(source, reply), decoder);
+    }
   }
 
   private void loadReference(Task source, boolean mayDownload) throws IOException {
-    Map<String, Tensor> frozen =
-        source.listTrainableTensors().size() == source.tensors().size()
-            ? Collections.emptyMap()
-            : loadBody(
-                "frozen",
-                source.id(),
-                mayDownload ? TASK_PATH + "/frozen" : null,
-                body -> Reference.parseFrozenTensors(source, body));
+    Map<String, Tensor> frozen = loadFrozenTensors(source, mayDownload);
     try {
       reference =
-          loadBody(REFERENCE_FILE, source.id(), null, body -> new Reference(source, body, frozen));
+          loadBody(
+              REFERENCE_FILE, formatCacheKey(source), body -> new Reference(source, body, frozen));
     } catch (InvalidDataException cacheMiss) {
       if (!mayDownload) {
         throw cacheMiss;
@@ -102,29 +141,33 @@ final class TaskCache {
     StoredFile file = directory.getFile(REFERENCE_FILE);
     byte[] expanded;
     try (var download = new Download(file, source.id(), StoredFile.MAX_BODY_BYTES)) {
-      expanded = download.completeBody(sender, REFERENCE_PATH, decoder);
+      expanded =
+          download.completeBody(
+              sender, REFERENCE_PATH, reply -> verifyReplyTask(source, reply), decoder);
     }
-    file.writeContent(source.id(), expanded);
+    file.writeContent(formatCacheKey(source), expanded);
     return file.readContent().body();
   }
 
-  /** Decodes the stored body with this key, or else downloads path unless that is null. */
-  private <T> T loadBody(String fileName, String key, String path, Download.Decoder<T> decoder)
+  /** Decodes the stored body with this key. A cache miss throws InvalidDataException. */
+  private <T> T loadBody(String fileName, String key, Download.Decoder<T> decoder)
       throws IOException {
     StoredFile.Content content = directory.getFile(fileName).readCachedContent();
-    if (content != null && content.key().equals(key)) {
-      return decoder.decodeBody(content.body());
-    }
-    if (path == null) {
+    if (content == null || !content.key().equals(key)) {
       throw new InvalidDataException("file %s is not cached", fileName);
     }
-    return downloadBody(fileName, key, path, decoder);
+    return decoder.decodeBody(content.body());
   }
 
-  private <T> T downloadBody(String fileName, String key, String path, Download.Decoder<T> decoder)
+  private <T> T downloadBody(
+      String fileName,
+      String key,
+      String path,
+      Download.Verifier verifier,
+      Download.Decoder<T> decoder)
       throws IOException {
     try (var download = new Download(directory.getFile(fileName), key, StoredFile.MAX_BODY_BYTES)) {
-      T result = download.completeBody(sender, path, decoder);
+      T result = download.completeBody(sender, path, verifier, decoder);
       download.commitFile();
       return result;
     }

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestUnverifiedCachedReferenceIsReplaced(t *testing.T) {
+	runWithHarness(t, Options{CacheDirectory: t.TempDir()}, func(h *harness) {
+		_, body := h.cluster.loadCacheFile(referenceFileName)
+		for name := range h.cluster.reference.Parameters {
+			values, _ := require.Value(tensor.Parse(body)).FindTensor(name)
+			clear(values.Data)
+		}
+		// Release 0.3.0 used the path as the key.
+		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, referenceBody.path, body))
+		restarted := require.Value(Connect(h.Context(), h.options))
+		defer restarted.Close()
+		if !reflect.DeepEqual(restarted.GetReference().Parameters, h.cluster.GetReference().Parameters) {
+			h.Error("Connect used the unverified reference in CacheDirectory")
+		}
+	})
+}
+
+func TestGroupModelOfReplacedTaskIsRefused(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		h.setFault("/v1/", -1, func(w http.ResponseWriter, r *http.Request) error {
+			taskID := strings.Repeat("a", 32)
+			if r.URL.Path == taskPath {
+				_, err := w.Write([]byte(`{"task_id":"` + taskID + `","tensors":[{}]}`))
+				return err
+			}
+			w.Header().Set("ETag", `"`+taskID[:16]+"-"+taskID+`-i8"`)
+			return nil
+		})
+		if _, err := h.newClient(nil).GetGroupModel(h.Context(), 1); !HasCode(err, api.CodeTaskMismatch) {
+			h.Errorf("GetGroupModel returned %v, expected %s", err, api.CodeTaskMismatch)
+		}
+	})
+}
