@@ -59,7 +59,18 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	if err != nil {
 		return nil, err
 	}
-	assignment, err := c.CheckInAndEvaluate(ctx, signature, trainer.Evaluate)
+	// The cluster delays its releases for the reports of the clients that offer to evaluate.
+	evaluate := trainer.Evaluate
+	if evaluate != nil {
+		loss, err := evaluate(c.cluster.GetReference().Parameters)
+		if err != nil {
+			return nil, fmt.Errorf("evaluate the reference model: %w", err)
+		}
+		if math.IsNaN(float64(loss)) {
+			evaluate = nil
+		}
+	}
+	assignment, err := c.CheckInAndEvaluate(ctx, signature, evaluate)
 	if err != nil {
 		return nil, err
 	}

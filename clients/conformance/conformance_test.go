@@ -48,6 +48,7 @@ var suites = map[string]struct {
 		"damaged_state":         checkDamagedState,
 		"malformed_task":        checkMalformedTask,
 		"older_model":           checkOlderModel,
+		"no_held_out_data":      checkRoundWithoutHeldOutData,
 		"token_protection":      checkTokenProtection,
 		"untrusted_certificate": checkUntrustedCertificate,
 	}},

@@ -93,6 +93,7 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 		round, err := d.device.RunRound(ctx, client.Trainer{
 			ComputeGradient: func(reference client.Parameters) (client.Parameters, error) { return reference, nil },
 			Train:           func(client.Parameters, json.RawMessage) (int, error) { return 1, nil },
+			Evaluate:        func(client.Parameters) (float32, error) { return float32(math.NaN()), nil },
 		})
 		if err != nil {
 			return "", err

@@ -47,13 +47,14 @@ def fine_tune(
     if max_pass_count < 0:
         raise ValueError(f"max_pass_count is {max_pass_count}, expected at least 0")
     config = {} if config is None else config
-    model = PersonalModel(evaluate_copy(learner, parameters, config), 0, parameters)
-    while model.loss is not None and model.pass_count < max_pass_count:
-        next_model = _run_pass(learner, model, config)
-        if next_model is model:
-            break
-        model = next_model
-    learner.load_model(copy_parameters(model.parameters))
+    with learner.preserve_model():
+        model = PersonalModel(evaluate_copy(learner, parameters, config), 0, parameters)
+        while model.loss is not None and model.pass_count < max_pass_count:
+            next_model = _run_pass(learner, model, config)
+            if next_model is model:
+                break
+            model = next_model
+        learner.load_model(copy_parameters(model.parameters))
     return model
 
 

@@ -1,6 +1,7 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
 from abc import ABC, abstractmethod
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 from acfl._encoding import Parameters
@@ -36,6 +37,13 @@ class Learner(ABC):
         The cluster compares models by these losses, so every call must use the same examples.
         """
         return None
+
+    def preserve_model(self) -> AbstractContextManager[None]:
+        """Return a context manager that restores the deployed model if its block raises.
+
+        It encloses run_round and fine_tune. Override it if other methods overwrite that model.
+        """
+        return nullcontext()
 
     def load_model(self, parameters: Parameters) -> None:  # noqa: B027
         """Receive the model that the device should use until the next round."""

@@ -58,6 +58,11 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         local_tensors: Glob patterns of tensors that are frozen in the task but trained on the
             device. Their values stay in the client's state file and replace the served ones.
     """
+    with learner.preserve_model():
+        return _run_steps(client, learner, local_tensors)
+
+
+def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str]) -> RoundResult:
     task = client.cluster.get_task()
     local_names = _get_local_names(task, local_tensors)
     receipt = _resume_interrupted_upload(client)
@@ -68,7 +73,10 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         model = {**parameters, **copy_parameters(local_values)}
         return learner.evaluate(model, client.cluster.get_task().client_config)
 
-    assignment = client.check_in(signature, evaluate_model)
+    # The cluster delays its releases for the reports of the devices that offer to evaluate.
+    loss = None if signature is None else evaluate_model(client.get_reference().parameters)
+    has_held_out_data = loss is not None and not math.isnan(loss)
+    assignment = client.check_in(signature, evaluate_model if has_held_out_data else None)
     config = assignment.task.client_config
     models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local_values}}
     losses: dict[ModelSource, float] = {}

@@ -33,7 +33,12 @@ class SharedBodies:
     The results must not be modified.
     """
 
-    def __init__(self, connection: Connection, get_task: Callable[[], Task], verify_reply: Callable[[httpx.Response], None]) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        get_task: Callable[[], Task],
+        verify_reply: Callable[[httpx.Response], None],
+    ) -> None:
         self._verify_reply = verify_reply
         self._connection = connection
         self._get_task = get_task

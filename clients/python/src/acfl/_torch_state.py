@@ -1,7 +1,8 @@
 """Conversion between a torch.nn.Module's state and a task's named arrays."""
 
 import warnings
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
 
 import numpy as np
 import torch
@@ -45,6 +46,25 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
             keys.get(name, name): torch.as_tensor(values) for name, values in parameters.items()
         }
     module.load_state_dict(state)
+
+
+@contextmanager
+def preserve_module(module: torch.nn.Module) -> Iterator[None]:
+    """Restore the tensors and the modes of module if the block raises."""
+    modes = {layer: layer.training for layer in module.modules()}
+    state = {
+        name: tensor.to("cpu", copy=True)
+        for name, tensor in module.state_dict().items()
+        if isinstance(tensor, torch.Tensor) and not torch.nn.parameter.is_lazy(tensor)
+    }
+    try:
+        yield
+    except BaseException:
+        # The modes come first, because a layer's train method can change its weights.
+        for layer, is_training in modes.items():
+            layer.train(is_training)
+        module.load_state_dict(state, strict=False)
+        raise
 
 
 def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> Parameters:

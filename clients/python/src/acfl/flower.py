@@ -3,8 +3,8 @@
 import importlib
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from typing import Any, Protocol
 
 import numpy as np
@@ -70,7 +70,37 @@ def encode_task(
     )
 
 
-class FlowerLearner(BlackBoxLearner):
+class _FlowerAdapter(BlackBoxLearner):
+    """Loads a model by evaluating it, because Flower has no call that only sets parameters."""
+
+    _last_config: Any = None
+    _loaded_model: acfl.Parameters | None = None
+
+    def load_model(self, parameters: acfl.Parameters) -> None:
+        self.evaluate(parameters, {} if self._last_config is None else self._last_config)
+        self._loaded_model = parameters
+
+    @contextmanager
+    def preserve_model(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            for module in self._list_torch_modules():
+                from acfl._torch_state import preserve_module
+
+                stack.enter_context(preserve_module(module))
+            try:
+                yield
+            except BaseException:
+                if self._loaded_model is not None:
+                    # A second failure of evaluate must not hide the first exception.
+                    with suppress(Exception):
+                        self.load_model(self._loaded_model)
+                raise
+
+    def _list_torch_modules(self) -> list[Any]:
+        return []
+
+
+class FlowerLearner(_FlowerAdapter):
     """Adapts a NumPyClient, or a Client such as a client_fn returns.
 
     If it implements evaluate, that must be deterministic.
@@ -88,6 +118,13 @@ class FlowerLearner(BlackBoxLearner):
             for base in type(numpy_client).__mro__
         )
         self._numpy_client = _ClientAdapter(numpy_client) if is_client else numpy_client
+        # The result of NumPyClient.to_client holds the application's object in this attribute.
+        self._module_owner = getattr(numpy_client, "numpy_client", numpy_client)
+
+    def _list_torch_modules(self) -> list[Any]:
+        torch = sys.modules.get("torch")
+        attributes = getattr(self._module_owner, "__dict__", {}).values()
+        return [value for value in attributes if torch and isinstance(value, torch.nn.Module)]
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         with _prepare_torch_optimizers():
@@ -99,6 +136,7 @@ class FlowerLearner(BlackBoxLearner):
         return _convert_to_parameters(arrays), example_count
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
+        self._last_config = config
         loss, example_count, _ = self._numpy_client.evaluate(_convert_to_arrays(parameters), config)
         return float(loss) if example_count > 0 else None
 
@@ -123,7 +161,7 @@ class _ClientAdapter:
         return reply.loss, reply.num_examples, reply.metrics
 
 
-class ClientAppLearner(BlackBoxLearner):
+class ClientAppLearner(_FlowerAdapter):
     """Adapts a ClientApp, by sending it the messages that Flower's FedAvg strategy sends.
 
     Args:
@@ -161,6 +199,7 @@ class ClientAppLearner(BlackBoxLearner):
         return _convert_record(records[0]), int(_get_metric(content, self._count_metric))
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
+        self._last_config = config
         try:
             content = self._send_message("evaluate", parameters, config)
         except ValueError as error:

@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager
 from numbers import Real
 from typing import Any
 
@@ -27,6 +28,7 @@ from acfl._torch_state import (
     find_aliases,
     get_tensors,
     import_parameters,
+    preserve_module,
 )
 
 __all__ = ["LossFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
@@ -183,6 +185,9 @@ class TorchLearner(acfl.Learner):
         import_parameters(self._module, parameters)
         self._module.eval()
         self._estimate_batch_statistics()
+
+    def preserve_model(self) -> AbstractContextManager[None]:
+        return preserve_module(self._module)
 
     def _parse_config(self, config: Any) -> tuple[float, int]:
         """Return learning_rate and epoch_count."""

@@ -58,8 +58,13 @@ final class Round {
     Reference reference = client.getReference();
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
+    float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
+    // The cluster delays its releases for the reports of the devices that offer to evaluate.
+    if (signature == null || Double.isNaN(evaluateModel())) {
+      return client.checkIn(signature);
+    }
     return client.checkIn(
-        gradient.isEmpty() ? null : reference.computeSignature(gradient),
+        signature,
         parameters -> {
           learner.loadParameters(parameters, reference.getFrozenTensors());
           return learner.evaluateModel();
