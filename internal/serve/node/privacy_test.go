@@ -77,10 +77,15 @@ func newSumObserver(parameterCount int) *sumObserver {
 }
 
 // recoverSum takes each release in turn, and returns a positive multiple of its noisy sum: about the mean delta, in a large group.
-func (o *sumObserver) recoverSum(model []float32) []float32 {
+// A window that must be empty neither applies nor changes the velocity, so any movement counts as its sum.
+func (o *sumObserver) recoverSum(model []float32, mustBeEmpty bool) []float32 {
 	const deltaGain, velocityGain, momentum = 4, 3.5, 0.87
 	sum := make([]float32, len(model))
 	for index := range sum {
+		if mustBeEmpty {
+			sum[index] = (model[index] - o.model[index]) / (deltaGain + velocityGain)
+			continue
+		}
 		sum[index] = (model[index] - o.model[index] - velocityGain*momentum*o.velocity[index]) / (deltaGain + velocityGain)
 		o.velocity[index] = momentum*o.velocity[index] + sum[index]
 	}
@@ -250,7 +255,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 		}
 		expectRelease := func(observer *sumObserver, marker int) {
 			c.Helper()
-			for index, value := range observer.recoverSum(c.readServedModel(group.Load())) {
+			for index, value := range observer.recoverSum(c.readServedModel(group.Load()), marker < 0) {
 				if index == marker && (value < 0.9 || value > 1) || index != marker && math.Abs(float64(value)) > 0.025 {
 					c.Fatalf("the released mean has %v at index %d, expected only marker %d", value, index, marker)
 				}
