@@ -11,3 +11,5 @@
 **Cost.** Each request can try a dead node first. A refused connection costs a round trip, and a silent node the connect timeout, which is therefore 2 s.
 
 **Test.** `TestNginxDisablesNoNodeAfterAFailure`, which failed before the fix.
+
+**Reruns.** Each of the finders' scripts passed three times after the fix, and so did one run of each control.

@@ -12,3 +12,6 @@ it is still reported, and still stops a start. An empty directory is valid, and 
 **Cost.** A failed download that writes `{"keys": []}` now refuses that file's clients until it is repaired.
 
 **Tests.** `TestRemovingTheOnlyClientKeyRevokesItsTokens` and `TestInvalidFileKeepsOnlyItsOwnCredentials`, which failed before the fix.
+`TestCredentialsRotateOnSIGHUP` asserted the bug: it provoked a failed reload by removing the only key. It now damages that file instead.
+
+**Reruns.** Each of the finders' scripts passed three times after the fix, and so did one run of each control.

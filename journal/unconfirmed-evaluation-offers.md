@@ -13,3 +13,5 @@ Counting only updates with a loss would be simpler, but a client of the low-leve
 **Tests.** `TestOneReporterDoesNotStopReleases` failed before the fix, for a new and for a stalled task. `TestUpdatesWithLossesKeepAGroupCheckedWhileReportsAreLost` guards the other side.
 
 **Cost.** With seed 1, the groups, gaps, rises and excesses equal those of `f8c3822` to 4 digits on all 7 recorded workloads with reports, and on `dialects` and `languages` without.
+
+The conformance scenario `open_trial` kept its trial open through this bug. Its peers now upload a held-out loss; its assertions are unchanged.

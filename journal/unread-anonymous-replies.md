@@ -15,3 +15,5 @@ An unread HTTP/2 body is freed at once, and a connection that takes no byte for 
 **Cost.** A mutex for each anonymous reply. A load balancer that does not read such replies can lose a shared connection.
 
 **Test.** `TestUnreadAnonymousRepliesAreBounded`, which failed before the fix.
+
+**Reruns.** Each of the finders' scripts passed three times after the fix, and so did one run of each control.

@@ -39,12 +39,12 @@ func (d *device) listPosts(name string) []attempt {
 	return slices.DeleteFunc(d.listAttempts(http.MethodPost), func(a attempt) bool { return path.Base(a.URL.Path) != name })
 }
 
-// advanceCandidate applies updates of clients that offer to evaluate and never report, so a trial stays open.
+// advanceCandidate applies updates of clients that have held-out losses and never report, so a trial stays open.
 func (d *device) advanceCandidate(t *testing.T) {
 	delta := client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(2, 2)), d.cluster.task.ParameterCount, 0.05)}
 	for range 8 {
 		peer, signature, assignment := d.checkInPeer(t, func(client.Parameters) (float32, error) { return float32(math.NaN()), nil })
-		require.Value(peer.Upload(t.Context(), assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1}))
+		require.Value(peer.Upload(t.Context(), assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1, ServedLoss: new(float32(1)), LocalLoss: new(float32(1))}))
 		d.cluster.receiptCount.Add(1)
 	}
 	require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{}))

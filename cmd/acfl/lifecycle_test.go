@@ -196,10 +196,12 @@ func TestCredentialsRotateOnSIGHUP(t *testing.T) {
 	key := executeJSON[provision.SigningKeyFiles](t, "token", "signing-key", t.TempDir())
 	newToken := executeJSON[tokenResult](t, "token", "client", "alice", "--signing-key-file", key.PrivateKeyFile).Token
 	admin := executeJSON[tokenResult](t, "token", "operator", "admin")
-	require.NoError(t, os.Remove(filepath.Join(settings.Auth.ClientKeysDirectory, c.Credentials.Signer.KeyID+".pem")))
+	oldKeyFile := filepath.Join(settings.Auth.ClientKeysDirectory, c.Credentials.Signer.KeyID+".pem")
+	writeTestFile(t, oldKeyFile, []byte("invalid"))
 	c.reloadNode("reload failed")
 	c.requireCode(c.sendRequest(0, oldToken, "GET /v1/task", nil), "")
 
+	require.NoError(t, os.Remove(oldKeyFile))
 	require.NoError(t, os.Rename(key.PublicKeyFile, filepath.Join(settings.Auth.ClientKeysDirectory, filepath.Base(key.PublicKeyFile))))
 	writeTestFile(t, settings.Auth.OperatorTokensFile, []byte(admin.Entry))
 	executeJSON[initResult](t, "init", "renew", "--output-dir", c.Directory)

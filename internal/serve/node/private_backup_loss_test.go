@@ -14,7 +14,7 @@ func TestPrivateRestoreKeepsAcknowledgedUpdates(t *testing.T) {
 		group := c.contributeUpdate(1, 0, 0).Group
 		var backup bytes.Buffer
 		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-		restored := c.replaceFromBackup(backup.Bytes()).findLiveGroup(group)
+		restored := c.replaceFromBackup(backup.Bytes()).getCoordinator(1).Ledger.GetView().FindSeed(group)
 		require.True(c, restored.AppliedUpdateCount == 1, "the group has %d applied updates, expected 1", restored.AppliedUpdateCount)
 		require.True(xfail.Mark(c), restored.RemovedUpdateCount == 0, "the restore removed an update that was acknowledged before the backup")
 	})

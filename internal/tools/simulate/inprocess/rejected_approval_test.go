@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestApprovalDoesNotServeRejectedModel(t *testing.T) {
@@ -35,5 +34,5 @@ func TestApprovalDoesNotServeRejectedModel(t *testing.T) {
 	require.True(t, release.ResetCount > 0, "the release is %+v, expected a diverged candidate", release)
 	_, err := f.backend.Operate(t.Context(), api.Operation{Type: api.EventApprove, Group: f.findGroup(silent)})
 	require.True(t, err == nil || errors.As(err, &engine.RejectionError{}), "the approval returned %v", err)
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(silent))
+	requireBetterThanLocalOnly(t, f.measureError(silent))
 }
