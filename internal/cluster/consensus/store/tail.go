@@ -107,21 +107,25 @@ func findNewestLogFiles(names []string) []logFile {
 	return slices.DeleteFunc([]logFile{newestWAL, newestManifest}, func(file logFile) bool { return file.name == "" })
 }
 
-func (f logFile) getHeaderBytes() int {
-	if f.isWAL {
+// getHeaderBytes returns the size of the header at the start of data.
+func (f logFile) getHeaderBytes(data []byte) int {
+	if !f.isWAL {
+		return manifestHeaderBytes
+	}
+	if len(data) >= shortHeaderBytes && data[6] >= minChunkType && data[6] <= maxChunkType {
 		return chunkHeaderBytes
 	}
-	return manifestHeaderBytes
+	return shortHeaderBytes
 }
 
 // getChunkBytes returns the size that the header at the start of data declares.
 func (f logFile) getChunkBytes(data []byte) int {
-	return f.getHeaderBytes() + int(binary.LittleEndian.Uint16(data[4:]))
+	return f.getHeaderBytes(data) + int(binary.LittleEndian.Uint16(data[4:]))
 }
 
 // hasOwnHeader is false for the trailer of a closed WAL, and for the earlier content of a recycled one.
 func (f logFile) hasOwnHeader(data []byte) bool {
-	return len(data) >= f.getHeaderBytes() && (!f.isWAL || binary.LittleEndian.Uint32(data[7:]) == uint32(f.number))
+	return len(data) >= f.getHeaderBytes(data) && (!f.isWAL || binary.LittleEndian.Uint32(data[7:]) == uint32(f.number))
 }
 
 func (f logFile) hasValidChunk(data []byte) bool {
@@ -134,14 +138,14 @@ func (f logFile) hasBadChecksum(data []byte) bool {
 	for offset := 0; offset < len(data); {
 		blockEnd := (offset/walBlockBytes + 1) * walBlockBytes
 		switch rest := data[offset:min(blockEnd, len(data))]; {
-		case len(rest) < f.getHeaderBytes():
+		case len(rest) < f.getHeaderBytes(rest), f.isWAL && len(rest) < chunkHeaderBytes && !f.hasOwnHeader(rest):
 			offset = blockEnd
 		case f.hasValidChunk(rest):
 			offset += f.getChunkBytes(rest)
 		case f.hasIntactPayload(rest):
 			return true
 		case !f.hasOwnHeader(rest):
-			return !hasUnwrittenSector(data, offset, offset+f.getHeaderBytes()) && f.containsValidChunk(data[offset:])
+			return !hasUnwrittenSector(data, offset, offset+f.getHeaderBytes(rest)) && f.containsValidChunk(data[offset:])
 		default:
 			end := min(offset+f.getChunkBytes(rest), blockEnd)
 			return !hasUnwrittenSector(data, offset, end) && (end <= len(data) || f.containsValidChunk(rest))
@@ -152,7 +156,7 @@ func (f logFile) hasBadChecksum(data []byte) bool {
 
 // hasIntactPayload reports whether the chunk at the start of data is valid apart from its length and WAL number.
 func (f logFile) hasIntactPayload(data []byte) bool {
-	header := bytes.Clone(data[:f.getHeaderBytes()])
+	header := bytes.Clone(data[:f.getHeaderBytes(data)])
 	if f.isWAL {
 		binary.LittleEndian.PutUint32(header[7:], uint32(f.number))
 	}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -73,5 +75,55 @@ func TestContentOfRecycledWALIsNoBadChecksum(t *testing.T) {
 				t.Errorf("%s followed by an earlier WAL from offset %d has a bad checksum", file.name, offset)
 			}
 		}
+	}
+}
+
+// The first WAL of a store has shorter chunk headers than the later ones, and a closed WAL ends in a trailer.
+func TestIntactLogIsNoBadChecksum(t *testing.T) {
+	for _, dataBytes := range slices.Concat([]int{0, 300, 3 * walBlockBytes}, listSizesNearBlockEnd()) {
+		disk := vfs.NewCrashableMem()
+		s, _ := openStore(t, disk)
+		require.NoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
+		for index := range 3 {
+			require.NoError(t, s.db.LogData(make([]byte, dataBytes), pebble.Sync))
+			crashed, crashedContents := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+			crashed.Close()
+			s.Close()
+			var contents *Contents
+			s, contents = openStore(t, disk)
+			if contents.HasBadChecksum || crashedContents.HasBadChecksum {
+				t.Errorf("record %d of %d bytes: HasBadChecksum is %t after Close and %t after a crash, expected false",
+					index, dataBytes, contents.HasBadChecksum, crashedContents.HasBadChecksum)
+			}
+		}
+		s.Close()
+	}
+}
+
+func listSizesNearBlockEnd() (sizes []int) {
+	for size := walBlockBytes - 300; size < walBlockBytes; size += 7 {
+		sizes = append(sizes, size)
+	}
+	return sizes
+}
+
+func TestFlippedBitAfterBlockPaddingIsBadChecksum(t *testing.T) {
+	for _, dataBytes := range listSizesNearBlockEnd() {
+		disk := vfs.NewCrashableMem()
+		s, _ := openStore(t, disk)
+		require.NoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
+		for range 2 {
+			require.NoError(t, s.db.LogData(make([]byte, dataBytes), pebble.Sync))
+			require.NoError(t, s.db.LogData(make([]byte, 300), pebble.Sync))
+			file := findNewestLogFiles(require.Value(disk.List(testDirectory)))[0]
+			data := require.Value(readFile(disk, disk.PathJoin(testDirectory, file.name)))
+			data[len(data)-1] ^= 0x40
+			if !file.hasBadChecksum(data) {
+				t.Errorf("a flipped bit in %s after a record of %d bytes is undetected", file.name, dataBytes)
+			}
+			s.Close()
+			s, _ = openStore(t, disk)
+		}
+		s.Close()
 	}
 }

@@ -17,8 +17,10 @@ import (
 const (
 	walBlockBytes    = 32 << 10
 	chunkHeaderBytes = 19
-	// minChunkType is the first type whose header has a synced offset.
-	minChunkType = 9
+	// shortHeaderBytes omits the synced offset, as in a store's first WAL, which Pebble creates before it applies pebbleFormat.
+	shortHeaderBytes = 11
+	// The header has a synced offset in the types from minChunkType to maxChunkType.
+	minChunkType, maxChunkType = 9, 12
 	// checksumMask is added to the rotated CRC-32C.
 	checksumMask = 0xa282ead8
 )
