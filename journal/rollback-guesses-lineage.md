@@ -12,4 +12,4 @@ Found by the independent testers `learning`, `operator`, `deploy` and `history` 
 
 The script for `max_groups` treats the refusal as an error, so a copy that accepts it replaces it.
 
-**Cost.** Splits and checkpoints of 0.3.0 have no lineage or mass. A rollback leaves such a child alone and adds the folded group beside it, and discards by version only.
+**Cost.** A checkpoint of 0.3.0 has no mass, so a rollback to it discards by version only. The lineage is no longer stored: see [rollback-across-upgrade.md](rollback-across-upgrade.md).

@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 // lineage is an index of the events. It is not stored: a replica rebuilds it at a start and after a restore.
@@ -19,6 +20,8 @@ type lineage struct {
 	endedGroups []uint64
 	// restorations has, for each ended group, the last split or rollback that gave its clients a group again.
 	restorations map[uint64]*ledgerpb.Event
+	// splits describes the splits of every release, since each has stored its events.
+	splits grouping.Lineage
 	// renames has each group's rename events, oldest first.
 	renames map[uint64][]*ledgerpb.Event
 	// shortIDs has an entry for each group that was created after a restore.
@@ -33,14 +36,20 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 		return l
 	}
 	l.successors, l.renames, l.shortIDs = copyMap(l.successors), copyMap(l.renames), copyMap(l.shortIDs)
-	l.restorations, l.endedGroups = copyMap(l.restorations), slices.Clip(l.endedGroups)
+	l.restorations, l.splits, l.endedGroups = copyMap(l.restorations), copyMap(l.splits), slices.Clip(l.endedGroups)
 	for _, event := range events {
 		if event.Successor != 0 {
 			l.successors[event.Group] = event.Successor
 			l.endedGroups = append(l.endedGroups, event.Group)
 		}
-		if restored := FindRestoredGroup(event); l.successors[restored] != 0 {
-			l.restorations[restored] = event
+		restored, separated := decodeRestoredGroups(event)
+		if ended := cmp.Or(restored, separated); l.successors[ended] != 0 {
+			l.restorations[ended] = event
+		}
+		if l.successors[restored] != 0 {
+			delete(l.splits, cmp.Or(event.Child, event.Group))
+		} else if event.Child != 0 {
+			l.splits[event.Child] = grouping.Split{Parent: event.Group, Version: event.Version}
 		}
 		if event.Child != 0 && l.restoreCount > 0 {
 			l.childCount++
@@ -57,16 +66,22 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 }
 
 // FindRestoredGroup returns the side of an earlier merge whose clients event gives a group again, or 0.
-func FindRestoredGroup(event *ledgerpb.Event) uint64 {
+func FindRestoredGroup(event *ledgerpb.Event) uint64 { return cmp.Or(decodeRestoredGroups(event)) }
+
+// decodeRestoredGroups returns the result of FindRestoredGroup as restored for a rollback's event, and as separated for any other split.
+func decodeRestoredGroups(event *ledgerpb.Event) (restored, separated uint64) {
 	var evidence struct {
 		RestoredGroup  uint64 `json:"restored_group"`
 		SeparatedGroup uint64 `json:"separated_group"`
 	}
 	if event.Child == 0 && event.Type != string(api.EventRollback) || json.Unmarshal(event.Evidence, &evidence) != nil {
-		return 0
+		return 0, 0
 	}
-	return cmp.Or(evidence.RestoredGroup, evidence.SeparatedGroup)
+	return evidence.RestoredGroup, evidence.SeparatedGroup
 }
+
+// GetSplits returns the split that created each group.
+func (v *View) GetSplits() grouping.Lineage { return v.splits }
 
 // FindRestoration returns the group that received the clients of an ended group when its merge was undone, or 0.
 func (v *View) FindRestoration(group uint64) uint64 {

@@ -143,7 +143,7 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	case change.Type == "":
 		return nil, nil
 	case change.Child != 0:
-		e.replacePool(pool.RecordSplit(change.Group, change.Child, e.state.Version))
+		e.state.Lineage = e.state.Lineage.AddSplit(change.Child, grouping.Split{Parent: change.Group, Version: e.state.Version})
 		parent := e.state.Groups[change.Group]
 		vectors, err := inheritVectors(ctx, parent)
 		if err != nil {

@@ -98,3 +98,25 @@ func TestRollbackOfMergeRestoresTheTransition(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackKeepsTheRetainedModelsOfOtherMerges(t *testing.T) {
+	c := newTestTask(t, Values{0}, testCentroids...)
+	for id, group := range c.Groups {
+		group.Vectors, group.ReleasedVersion = newVectors(Values{float32(id)}), 1
+		group.Vectors[servedCoverage] = Values(newCoverage(c.Pool.GetSeed(id), 100, nil))
+	}
+	editor := NewEditor(c.State)
+	for _, operation := range []api.Operation{
+		{Type: api.EventMerge, Group: 2, Successor: 1}, {Type: api.EventMerge, Group: 3, Successor: 1}, {Type: api.EventRollback, Group: 1, Version: 2},
+	} {
+		editor.state.Version++
+		require.Value(editor.ApplyOperation(t.Context(), operation, nil))
+	}
+	c.State = editor.GetState()
+	if retained := c.Groups[1].Check.RetainedModels; len(retained) != 1 || retained[0].Group != 2 {
+		t.Errorf("group 1 retains %v, expected only the model of group 2", retained)
+	}
+	c.expectVector(1, retainedModelPrefix+"2", 2)
+	c.expectVector(1, retainedCoveragePrefix+"2", 10, 0, 0.1, 0)
+	c.expectVector(1, retainedModelPrefix+"3")
+}

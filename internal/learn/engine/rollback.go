@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
@@ -22,8 +23,8 @@ type rollback struct {
 	*Editor
 	group  uint64
 	target *Checkpoint
-	// previous is the pool before the rollback, which locates the clients of every fold.
-	previous *grouping.Pool
+	// previous is the state before the rollback, which locates the clients of every fold.
+	previous *State
 	// restoredSupports has the support of the seed whose model each group has received. The largest of several decides.
 	restoredSupports map[uint64]float64
 	// isCentroidFinal is set once an undone fold has decided which clients the group keeps.
@@ -39,7 +40,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if index < 0 {
 		return nil, newRejection("group %d has no checkpoint of version %d", id, version)
 	}
-	r := rollback{Editor: NewEditor(&e.state), group: id, target: checkpoints[index], previous: e.state.Pool, restoredSupports: map[uint64]float64{}}
+	r := rollback{Editor: NewEditor(&e.state), group: id, target: checkpoints[index], previous: &e.state, restoredSupports: map[uint64]float64{}}
 	// The version of a fold's checkpoint already serves the fold's result.
 	keptCount, firstDiscardedVersion := index, version
 	if r.target.Fold == nil {
@@ -67,8 +68,14 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 }
 
 func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, restoredMass *float64, evidence []byte) {
-	group := r.state.Groups[id].clone()
+	former, group := r.state.Groups[id], r.state.Groups[id].clone()
 	group.Vectors, group.ReleasedVersion, group.Check = newVectors(model), r.state.Version, group.Check.Restart(r.state.Version)
+	// The clients of a fold that is not undone stay in the group, and still need their model.
+	for _, retained := range former.Check.RetainedModels {
+		modelName, coverageName := formatRetainedNames(retained.Group)
+		group.Vectors[modelName], group.Vectors[coverageName] = former.Vectors[modelName], former.Vectors[coverageName]
+		group.Check.AddRetainedModel(retained)
+	}
 	r.state.Groups[id] = group
 	r.replacePool(r.state.Pool.DiscardModels(id, firstDiscardedVersion, r.state.Version, restoredMass))
 	r.events = append(r.events, Event{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence})
@@ -79,6 +86,7 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 	if err != nil {
 		return err
 	}
+	r.state.Groups[r.group].dropRetainedModels(func(retained *check.RetainedModel) bool { return retained.Group == folded.ID })
 	if successor != nil && !r.isTransitionFinal {
 		r.isTransitionFinal = true
 		r.replacePool(r.state.Pool.RevertTransition(successor, folded))
@@ -87,17 +95,15 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 			r.replacePool(r.state.Pool.RevertSuccessor(successor, folded))
 		}
 	}
-	foldedGroup := r.previous.FindCoincidentGroup(folded, successor)
-	if foldedGroup.IsDescendant(r.group, version) {
+	foldedGroup := r.previous.Pool.FindCoincidentGroup(folded, successor)
+	if r.previous.Lineage.IsDescendant(foldedGroup, r.group, version) {
 		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)
-		// It now continues the folded group, so the rollback of an earlier fold must not replace its model.
-		r.replacePool(r.state.Pool.SetLineage(foldedGroup.ID, nil))
 		return nil
 	}
 	if successor != nil && !r.isCentroidFinal {
 		r.isCentroidFinal = true
-		switch successorGroup := r.previous.FindCoincidentGroup(successor, folded); {
-		case !successorGroup.IsDescendant(r.group, version):
+		switch successorGroup := r.previous.Pool.FindCoincidentGroup(successor, folded); {
+		case !r.previous.Lineage.IsDescendant(successorGroup, r.group, version):
 			r.replacePool(r.state.Pool.RevertSuccessor(successor, folded))
 		case foldedGroup != nil && foldedGroup.ID == r.group:
 			r.restoreModel(successorGroup.ID, successor, r.target.ServedModel, version)
@@ -115,6 +121,9 @@ func (r *rollback) restoreModel(id uint64, saved *grouping.Seed, model Vector, v
 		r.restoredSupports[id] = saved.GetState().Support
 		r.resetModel(id, model, version, nil, encodeRestoredGroup(saved.ID))
 		r.events[len(r.events)-1].RestoredGroup = saved.ID
+		if saved.ID != r.group {
+			r.state.Lineage = r.state.Lineage.RemoveSplit(id)
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ type State struct {
 	// ClientCount is the number of clients with an accepted update. Nodes may differ in it, so only StepSeed reads it.
 	ClientCount uint64
 	Pool        *grouping.Pool
+	// Lineage is not stored. A driver derives it from the events.
+	Lineage grouping.Lineage
 	// Groups has an entry for each seed of Pool that is not a spare.
 	Groups map[uint64]*Group
 }

@@ -1,30 +1,44 @@
 package grouping
 
 import (
-	"slices"
+	"maps"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// maxLineageLength bounds the splits that one seed remembers.
-const maxLineageLength = 16
+// Split records that a group was split off from Parent at Version.
+type Split struct{ Parent, Version uint64 }
 
-// RecordSplit returns the pool in which the live group child descends from the live group parent since version.
-func (p *Pool) RecordSplit(parent, child, version uint64) *Pool {
-	lineage := append(slices.Clone(p.GetSeed(parent).state.Lineage), &Split{Parent: parent, Version: version})
-	return p.SetLineage(child, lineage[max(0, len(lineage)-maxLineageLength):])
+// Lineage has the split that created each group, live or ended. It lacks a group that a rollback has restored:
+// that group continues a folded one, so the rollback of an earlier fold must not replace its model.
+// It is immutable, and is derived from the events instead of being stored.
+type Lineage map[uint64]Split
+
+// AddSplit returns the lineage in which child results from split.
+func (l Lineage) AddSplit(child uint64, split Split) Lineage {
+	next := Lineage{child: split}
+	maps.Copy(next, l)
+	return next
 }
 
-// SetLineage returns the pool in which the live group id has lineage, which may be nil.
-func (p *Pool) SetLineage(id uint64, lineage []*Split) *Pool {
-	next := p.GetSeed(id).clone()
-	next.state.Lineage = lineage
-	return p.replaceSeeds(0, next)
+// RemoveSplit returns the lineage in which child has no parent.
+func (l Lineage) RemoveSplit(child uint64) Lineage {
+	next := maps.Clone(l)
+	delete(next, child)
+	return next
 }
 
-// IsDescendant reports whether s, which may be nil, results from splits of the group ancestor at firstVersion or later.
-func (s *Seed) IsDescendant(ancestor, firstVersion uint64) bool {
-	return s != nil && slices.ContainsFunc(s.state.Lineage, func(split *Split) bool { return split.Parent == ancestor && split.Version >= firstVersion })
+// IsDescendant reports whether seed, which may be nil, results from splits of the group ancestor at firstVersion or later.
+func (l Lineage) IsDescendant(seed *Seed, ancestor, firstVersion uint64) bool {
+	if seed == nil {
+		return false
+	}
+	for split, found := l[seed.ID]; found && split.Version >= firstVersion; split, found = l[split.Parent] {
+		if split.Parent == ancestor {
+			return true
+		}
+	}
+	return false
 }
 
 // FindCoincidentGroup returns the live group that has the clients of saved, one side of an earlier fold, or nil.

@@ -58,7 +58,7 @@ func (p *Pool) AddGroup(seed *Seed) *Pool {
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.
 		seed.state.Transition = nil
 	}
-	seed.state.Optimizer, seed.state.Traffic, seed.state.Lineage = seed.state.Optimizer.Restart(), p.getTraffic(), nil
+	seed.state.Optimizer, seed.state.Traffic = seed.state.Optimizer.Restart(), p.getTraffic()
 	return p.replaceSeeds(0, seed)
 }
 

@@ -73,9 +73,7 @@ type SeedState struct {
 	// Set if the group is inherited from a predecessor task. It remains after the transition.
 	Transition *Transition `protobuf:"bytes,80,opt,name=transition,proto3" json:"transition,omitempty"`
 	// Each epoch gives every group the same copy, so that it outlasts any of them.
-	Traffic *Traffic `protobuf:"bytes,81,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	// The latest splits that led to the group, oldest first. Set by the engine. Release 0.3.0 did not record them.
-	Lineage       []*Split `protobuf:"bytes,82,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Traffic       *Traffic `protobuf:"bytes,81,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,66 +318,6 @@ func (x *SeedState) GetTraffic() *Traffic {
 	return nil
 }
 
-func (x *SeedState) GetLineage() []*Split {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
-}
-
-// Split records that a group, or one of its ancestors, was split off from parent at version.
-type Split struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Split) Reset() {
-	*x = Split{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Split) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Split) ProtoMessage() {}
-
-func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Split.ProtoReflect.Descriptor instead.
-func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Split) GetParent() uint64 {
-	if x != nil {
-		return x.Parent
-	}
-	return 0
-}
-
-func (x *Split) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 // Traffic measures the outages of the whole task. An interval ends once several distinct clients have sent an update in it.
 type Traffic struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -394,7 +332,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +344,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +357,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Traffic) GetIntervalStartedAt() float64 {
@@ -456,7 +394,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +406,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +419,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Transition) GetFormerClientCount() uint64 {
@@ -516,7 +454,7 @@ type LocaleCount struct {
 
 func (x *LocaleCount) Reset() {
 	*x = LocaleCount{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +466,7 @@ func (x *LocaleCount) String() string {
 func (*LocaleCount) ProtoMessage() {}
 
 func (x *LocaleCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +479,7 @@ func (x *LocaleCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocaleCount.ProtoReflect.Descriptor instead.
 func (*LocaleCount) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocaleCount) GetLocale() string {
@@ -580,7 +518,7 @@ type NeighborComparison struct {
 
 func (x *NeighborComparison) Reset() {
 	*x = NeighborComparison{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +530,7 @@ func (x *NeighborComparison) String() string {
 func (*NeighborComparison) ProtoMessage() {}
 
 func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +543,7 @@ func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
 func (*NeighborComparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NeighborComparison) GetNeighbor() uint64 {
@@ -657,7 +595,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +607,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +620,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -726,7 +664,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +676,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +689,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -789,7 +727,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +739,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +752,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -849,7 +787,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +799,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +812,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -902,7 +840,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +852,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +865,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -948,7 +886,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xb4\f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x84\f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -989,13 +927,9 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
 	"transition\x18P \x01(\v2\x19.acfl.grouping.TransitionR\n" +
 	"transition\x120\n" +
-	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atraffic\x12.\n" +
-	"\alineage\x18R \x03(\v2\x14.acfl.grouping.SplitR\alineageJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"9\n" +
-	"\x05Split\x12\x16\n" +
-	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x85\x01\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x85\x01\n" +
 	"\aTraffic\x12.\n" +
 	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\x06R\n" +
@@ -1052,46 +986,44 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
-	(*Split)(nil),              // 1: acfl.grouping.Split
-	(*Traffic)(nil),            // 2: acfl.grouping.Traffic
-	(*Transition)(nil),         // 3: acfl.grouping.Transition
-	(*LocaleCount)(nil),        // 4: acfl.grouping.LocaleCount
-	(*NeighborComparison)(nil), // 5: acfl.grouping.NeighborComparison
-	(*DiscardedRange)(nil),     // 6: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 7: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 8: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 9: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),      // 10: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 11: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 12: acfl.aggregator.State
+	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
+	(*Transition)(nil),         // 2: acfl.grouping.Transition
+	(*LocaleCount)(nil),        // 3: acfl.grouping.LocaleCount
+	(*NeighborComparison)(nil), // 4: acfl.grouping.NeighborComparison
+	(*DiscardedRange)(nil),     // 5: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 6: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 7: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 8: acfl.grouping.RunningMean
+	(*RunningMedian)(nil),      // 9: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 10: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 11: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	10, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	11, // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	12, // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	9,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	9,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	9,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	9,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	9,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	9,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	9,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	8,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	6,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	7,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	5,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	4,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	3,  // 15: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	2,  // 16: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	1,  // 17: acfl.grouping.SeedState.lineage:type_name -> acfl.grouping.Split
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	10, // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	11, // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	8,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	8,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	8,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	7,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	5,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	6,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	4,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	3,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	2,  // 15: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	1,  // 16: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1099,14 +1031,14 @@ func file_internal_learn_grouping_state_proto_init() {
 	if File_internal_learn_grouping_state_proto != nil {
 		return
 	}
-	file_internal_learn_grouping_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
