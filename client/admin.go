@@ -239,7 +239,9 @@ func (a *Admin) changeClient(ctx context.Context, method, clientID, suffix strin
 	if err != nil {
 		return err
 	}
-	return a.sender.send(ctx, a.newRequest(method, path+suffix, ""))
+	r := a.newRequest(method, path+suffix, "")
+	r.minAttemptTimeout = operatorReplyTimeout
+	return a.sender.send(ctx, r)
 }
 
 func formatMemberPath(nodeID uint64) string {

@@ -39,6 +39,8 @@ type request struct {
 	affinity *atomic.Pointer[endpoint]
 	// isURLVerified is set if the endpoints have served the task, so that a wrong URL cannot explain a failure.
 	isURLVerified bool
+	// minAttemptTimeout raises Options.AttemptTimeout for a request whose reply can take longer.
+	minAttemptTimeout time.Duration
 	// readReply is optional. Its error fails the attempt, which is then repeated.
 	readReply replyReader
 }
@@ -135,7 +137,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := startWatchdog(s.options.AttemptTimeout, firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
+	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
 	defer watchdog.stopTimers()
 	outgoing, err := buildRequest(withCoalescing(ctx), node, r, nil)
 	if err != nil {
@@ -158,7 +160,7 @@ func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, fir
 }
 
 // sendOnce sends a request that must not be repeated, or that streams, to a node that is ready.
-// Only ctx bounds it.
+// It may take any time, but fails once the node is silent.
 func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error {
 	node := s.pool.acquireEndpoint(nil)
 	for range s.pool.endpoints {
@@ -170,10 +172,7 @@ func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error 
 		s.pool.releaseEndpoint(node, false, 0)
 		node = s.pool.acquireEndpoint(nil)
 	}
-	outgoing, err := buildRequest(ctx, node, r, body)
-	if err == nil {
-		err = s.sendTo(node, r, outgoing)
-	}
+	err := s.sendUntilSilent(ctx, node, r, body)
 	var downTime time.Duration
 	if HasCode(err, api.CodeUnavailable) {
 		downTime = minDownTime

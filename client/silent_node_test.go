@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // newPipeAdmin returns an Admin of one node in simulated time. writeReply answers each request.
@@ -44,7 +44,7 @@ func TestBackupFromSilentNodeEnds(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		require.True(t, admin.Backup(ctx, io.Discard) != nil, "a backup without a body succeeded")
-		require.NoError(xfail.Mark(t), ctx.Err())
+		require.NoError(t, ctx.Err())
 	})
 }
 
@@ -59,6 +59,25 @@ func TestErasureErrorNamesStalledTask(t *testing.T) {
 			}).EraseClient(t.Context(), "alice")
 		}
 		require.ErrorContains(t, eraseClient(30*time.Second), "emoji")
-		require.ErrorContains(xfail.Mark(t), eraseClient(2*time.Minute), "emoji")
+		require.ErrorContains(t, eraseClient(2*time.Minute), "emoji")
+	})
+}
+
+type pausedWriter struct{}
+
+func (pausedWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Hour)
+	return len(data), nil
+}
+
+func TestCallerThatPausesIsNoSilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admin := newPipeAdmin(t, func(w io.Writer) { fmt.Fprint(w, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok") })
+		r := admin.newRequest(http.MethodGet, "/v1/backup", "")
+		r.readReply = func(reply *http.Response) error {
+			_, err := io.Copy(pausedWriter{}, iotest.OneByteReader(reply.Body))
+			return err
+		}
+		require.NoError(t, admin.sender.sendOnce(t.Context(), r, nil))
 	})
 }

@@ -1,0 +1,9 @@
+# An erasure's error did not name the stalled task (N6.5)
+
+**Found by** the independent tester `deploy` (a model).
+
+**Cause.** The node names the task after 2 minutes, and the library gave up after 1.
+
+**Fix.** Erasures and blocks wait at least 150 s for a reply. With a single endpoint that is silent, they therefore fail 90 s later.
+
+**Test.** `TestErasureErrorNamesStalledTask`, which failed before the fix.
