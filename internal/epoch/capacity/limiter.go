@@ -21,6 +21,8 @@ const (
 	burstsPerLifetime  = 16
 	minBurstDuration   = time.Second / 4
 	quotaBurstDuration = time.Second
+	// maxQuotaPollInterval exceeds the time for which a refused client waits.
+	maxQuotaPollInterval = 10 * time.Second
 )
 
 // Limit is the rate of updates that the cluster can publish.
@@ -65,15 +67,35 @@ type bucket struct {
 	drainTime     time.Time
 }
 
-func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration) float64 {
+func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration, maxExcessCount float64) float64 {
 	burstCount := max(1, updatesPerSecond*burstDuration.Seconds())
 	// The count falls when a replica reloads its state, and jumps when it catches up.
 	b.excessCount += float64(acceptedCount) - float64(b.acceptedCount)
 	if elapsed := now.Sub(b.drainTime); elapsed > 0 {
 		b.excessCount -= updatesPerSecond * elapsed.Seconds()
 	}
-	b.excessCount, b.acceptedCount, b.drainTime = min(max(b.excessCount, 0), 3*burstCount), acceptedCount, now
+	b.excessCount, b.acceptedCount, b.drainTime = min(max(b.excessCount, 0), max(3*burstCount, maxExcessCount)), acceptedCount, now
 	return max(0, b.excessCount/burstCount-1)
+}
+
+// quotaBucket charges every accepted update, even if concurrent uploads have exceeded the burst before the first was counted.
+type quotaBucket struct {
+	bucket
+	updatesPerSecond float64
+}
+
+func (q *quotaBucket) computeQuotaPressure(now time.Time, acceptedCount uint64, updatesPerSecond float64) float64 {
+	maxExcessCount := math.Inf(1)
+	// The updates since the last call may have been accepted under another quota.
+	if updatesPerSecond != q.updatesPerSecond {
+		maxExcessCount = 0
+	} else if now.Sub(q.drainTime) > maxQuotaPollInterval {
+		maxExcessCount = q.excessCount
+	}
+	if q.updatesPerSecond = updatesPerSecond; updatesPerSecond == 0 {
+		return 0
+	}
+	return q.computePressure(now, acceptedCount, updatesPerSecond, quotaBurstDuration, maxExcessCount)
 }
 
 func newLimiter(now time.Time) limiter {
@@ -136,6 +158,6 @@ func (l *limiter) computeLimit(now time.Time, acceptedCount uint64) Limit {
 	if timeRate := l.computeTimeRate(); timeRate < limit.UpdatesPerSecond {
 		limit = Limit{UpdatesPerSecond: timeRate, Cause: "publication is behind"}
 	}
-	limit.Pressure = l.computePressure(now, acceptedCount, limit.UpdatesPerSecond, max(minBurstDuration, lifetime/burstsPerLifetime))
+	limit.Pressure = l.computePressure(now, acceptedCount, limit.UpdatesPerSecond, max(minBurstDuration, lifetime/burstsPerLifetime), 0)
 	return limit
 }

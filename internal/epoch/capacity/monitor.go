@@ -57,7 +57,7 @@ type Monitor struct {
 	// reports lacks the voters that did not answer the last poll, such as those of release 0.2.0.
 	reports map[uint64]*capacitypb.Report
 	limiter limiter
-	quota   bucket
+	quota   quotaBucket
 }
 
 // NewMonitor registers the peer handlers. The caller runs Run.
@@ -185,12 +185,12 @@ func (m *Monitor) GetLimit() Limit {
 // GetQuotaPressure is Limit.Pressure for the task's quota.
 func (m *Monitor) GetQuotaPressure() float64 {
 	state := m.Catalog.GetLoaded()
-	if state == nil || state.Settings.Quota.MaxUpdatesPerSecond == 0 {
+	if state == nil {
 		return 0
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.quota.computePressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.Settings.Quota.MaxUpdatesPerSecond, quotaBurstDuration)
+	return m.quota.computeQuotaPressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.Settings.Quota.MaxUpdatesPerSecond)
 }
 
 // ChargeFailedUpload counts an upload that was not accepted, but may have left fragments. While one disk is full, the retries

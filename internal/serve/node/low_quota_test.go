@@ -8,7 +8,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestLowUpdateQuotaLimitsConcurrentSenders(t *testing.T) {
@@ -40,6 +39,6 @@ func TestLowUpdateQuotaLimitsConcurrentSenders(t *testing.T) {
 		// One upload of each sender can be admitted before the first is counted.
 		count, maxCount := c.getCoordinator(1).GetStatus().AcceptedUpdateCount, uint64(updatesPerSecond*(secondCount+2)+senderCount)
 		require.True(c, count >= secondCount && count < senderCount*secondCount, "%d updates were accepted, expected some receipts and some refusals", count)
-		require.True(xfail.Mark(c), count <= maxCount, "%d updates were accepted, expected at most %d", count, maxCount)
+		require.True(c, count <= maxCount, "%d updates were accepted, expected at most %d", count, maxCount)
 	})
 }

@@ -1,0 +1,12 @@
+# Concurrent senders got three times a low update quota (N6.5)
+
+**Found by** the independent tester `operator` (a model).
+
+**Cause.** The bucket's level was capped at three bursts, so most uploads that were admitted during one commit were never charged.
+
+**Fix.** The quota's bucket charges every accepted update. The cap remains after a change of the quota and after 10 s without a request, because the
+updates of that time may have been accepted under another quota.
+
+**Cost.** Concurrent uploads can still exceed the burst once; the task then refuses until the quota has paid for them.
+
+**Test.** `TestLowUpdateQuotaLimitsConcurrentSenders`, which failed before the fix.
