@@ -37,6 +37,7 @@ func startProxyForAddress(t *testing.T, nodes *localcluster.Cluster, address str
 	socket, nodeDirectory := filepath.Join(directory, "socket"), filepath.Dir(node.ConfigFile)
 	site := strings.NewReplacer(
 		"node-1.example.com:8443", address, "node-2.example.com:8443", address, "node-3.example.com:8443", address,
+		"proxy_cache acfl_models;", "proxy_cache acfl_models; add_header X-Cache-Status $upstream_cache_status;",
 		"acfl.example.com", "node-1.acfl", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",
 		"/etc/acfl-proxy/ca.pem", nodes.CredentialFiles.CAFile,
 		"/etc/acfl-proxy/certificate.pem", filepath.Join(nodeDirectory, "node.pem"), "/etc/acfl-proxy/key.pem", filepath.Join(nodeDirectory, "node-key.pem"),

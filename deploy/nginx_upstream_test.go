@@ -54,3 +54,11 @@ func TestNginxStoresNoBodyUnderAnotherETag(t *testing.T) {
 		}
 	}
 }
+
+// The tests add their own header X-Cache-Status, to tell a hit from a miss.
+func TestNginxSendsNoCacheStatus(t *testing.T) {
+	for line := range strings.Lines(readFile(t, "nginx/acfl.conf")) {
+		directive, _, _ := strings.Cut(line, "#")
+		require.True(t, !strings.Contains(directive, "$upstream_cache_status"), "%q reveals the cache status", line)
+	}
+}
