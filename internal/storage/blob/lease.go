@@ -46,7 +46,7 @@ var (
 //
 // It holds a lease on every voter, which keeps that voter's copy or fragment of each unread blob. So a reader writes nothing,
 // and no node holds more for it than the node stored when it was opened. Leases are in memory: a voter that
-// restarts, or is unreachable for leaseDuration, counts as lost, and the blobs survive the loss of any minority.
+// restarts waits for their renewal. One that is unreachable for leaseDuration counts as lost, and the blobs survive the loss of any minority.
 type Reader struct {
 	store     *Store
 	id, stamp uint64
@@ -116,6 +116,9 @@ func (r *Reader) Close() {
 	r.store.leases.setLease(r.id, r.stamp, nil)
 	r.renewLeases(r.store.ctx)
 }
+
+// GetLeaseRecoveryTime returns the time by which the readers have renewed the leases that this node had before its start.
+func (s *Store) GetLeaseRecoveryTime() time.Time { return s.leaseRecoveryTime }
 
 func (s *Store) handleLease(_ context.Context, _ uint64, request []byte) ([]byte, error) {
 	if len(request)%len(Digest{}) != leaseHeaderBytes {

@@ -85,6 +85,7 @@ type Store struct {
 	writer                                     *quorum.Writer
 	loads                                      singleflight.Group
 	leases                                     leaseTable
+	leaseRecoveryTime                          time.Time
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
 	backgroundBytes  *semaphore.Weighted
 	repairLimiter    *rate.Limiter
@@ -116,6 +117,9 @@ func Open(options Options) (*Store, error) {
 		isServing:        options.IsServing,
 		leases:           leaseTable{leases: map[uint64]lease{}},
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
+	}
+	if len(records.ListKeys()) > 0 {
+		s.leaseRecoveryTime = time.Now().Add(leaseRenewInterval + broadcastTimeout + time.Second)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.writer = quorum.NewWriter(s.ctx.Done(), s.storageNodes, func() time.Duration { return hedgeDelay })

@@ -40,7 +40,7 @@ func (s *Store) collectAfterPublications(ctx context.Context) {
 			s.deletePayloads(previous.SealedUpdates)
 			recent = append(recent[max(0, len(recent)+1-retainedVersionCount):], &ledger.View{Control: view.Control, Catalog: view.Catalog})
 			s.collectRecentGarbage(recent, 2)
-			retentionEnd = time.Now().Add(dispersedRetention)
+			retentionEnd = time.Now().Add(max(dispersedRetention, time.Until(s.blobs.GetLeaseRecoveryTime())))
 		}
 		previous = view
 	}
@@ -66,6 +66,11 @@ func (s *Store) deletePayloads(published []*ledgerpb.Update) {
 
 // collectRecentGarbage keeps the common blobs and the checkpoints of recent, and the other dispersed blobs of its last dispersedVersionCount views.
 func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCount int) {
+	version := recent[len(recent)-1].Catalog.Version
+	if time.Now().Before(s.blobs.GetLeaseRecoveryTime()) {
+		s.CollectPayloads(version)
+		return
+	}
 	var live []blob.Digest
 	for index, view := range recent {
 		common, dispersed := listDigests(view)
@@ -78,7 +83,7 @@ func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCoun
 			}
 		}
 	}
-	s.CollectGarbage(recent[len(recent)-1].Catalog.Version, live)
+	s.CollectGarbage(version, live)
 }
 
 // CollectGarbage deletes the payloads and blobs that are not needed once version is published. live must have every blob of
