@@ -42,7 +42,8 @@ var errNoEntry = errors.New("has no entry")
 // isRemoval reports whether err shows that a file's credentials were removed, and not that they cannot be read.
 func isRemoval(err error) bool { return errors.Is(err, errNoEntry) || errors.Is(err, os.ErrNotExist) }
 
-// loadClientKeys reads the KID.pem files and the JSON key files of directory. An invalid file keeps its keys of previous.
+// loadClientKeys reads the KID.pem files and the JSON key files of directory. An invalid file keeps its keys of previous,
+// except those that it can be seen to list no more.
 func loadClientKeys(directory string, previous clientKeyMap, logger *slog.Logger) (clientKeyMap, error) {
 	files, err := os.ReadDir(directory)
 	if err != nil && !isRemoval(err) {
@@ -64,7 +65,7 @@ func loadClientKeys(directory string, previous clientKeyMap, logger *slog.Logger
 		}
 	}
 	for keyID, key := range previous {
-		if _, found := keys[keyID]; !found && slices.Contains(invalidPaths, key.path) {
+		if _, found := keys[keyID]; !found && slices.Contains(invalidPaths, key.path) && !isKeyRemoved(keyID, key) {
 			keys[keyID] = key
 		}
 	}
@@ -72,6 +73,19 @@ func loadClientKeys(directory string, previous clientKeyMap, logger *slog.Logger
 		logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", directory)
 	}
 	return keys, errors.Join(errs...)
+}
+
+// isKeyRemoved reports whether the file of key can be parsed, and has no entry keyID or another key under that ID.
+func isKeyRemoved(keyID string, key loadedKey) bool {
+	entries, err := readKeyFile(key.path)
+	return err == nil && !slices.ContainsFunc(entries, func(entry keyEntry) bool {
+		return entry.keyID == keyID && (entry.err != nil || key.isEqual(entry.key))
+	})
+}
+
+func (k clientKey) isEqual(other clientKey) bool {
+	// Every key type that selectSigningMethod accepts has Equal.
+	return k.public.(interface{ Equal(crypto.PublicKey) bool }).Equal(other.public)
 }
 
 // loadFile logs and skips the keys that it cannot use, as RFC 7517 recommends: an identity provider
@@ -92,8 +106,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 		case entry.err != nil:
 			logger.Warn("skipping a client key; tokens with its kid are refused", "file", path, "index", index, "kid", entry.keyID, "reason", entry.err)
 			skipReasons = append(skipReasons, fmt.Sprintf("; kid %.64q: %v", entry.keyID, entry.err))
-		// Every key type that selectSigningMethod accepts has Equal.
-		case found && !other.public.(interface{ Equal(crypto.PublicKey) bool }).Equal(entry.key.public):
+		case found && !other.isEqual(entry.key):
 			return fmt.Errorf("kid %q already names a different key", entry.keyID)
 		default:
 			m[entry.keyID] = loadedKey{entry.key, path}

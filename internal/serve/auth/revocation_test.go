@@ -47,3 +47,22 @@ func TestInvalidFileKeepsOnlyItsOwnCredentials(t *testing.T) {
 	requireIdentity(t, verifier, keptToken, Identity{})
 	requireIdentity(t, verifier, viewerToken, Identity{})
 }
+
+func TestInvalidEntryKeepsNoDeletedCredential(t *testing.T) {
+	settings, _, adminToken := createSettings(t)
+	signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
+	key := require.Value(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}.MarshalJSON())
+	writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, key))
+	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
+	requireIdentity(t, verifier, token, aliceIdentity)
+
+	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
+	writeEditedFile(t, settings.OperatorTokensFile, "admin mistyped\n"+viewerLine)
+	writeEditedFile(t, setPath, `{"keys": [{"kid": "other", "kty": "unknown"}]}`)
+	err := verifier.Reload()
+	require.ErrorContains(t, err, "keys.jwks")
+	require.ErrorContains(t, err, "entry 1")
+	requireIdentity(t, verifier, token, Identity{})
+	requireIdentity(t, verifier, adminToken, Identity{})
+	requireIdentity(t, verifier, viewerToken, Identity{Role: RoleViewer})
+}

@@ -121,7 +121,7 @@ func (v *Verifier) Reload() error {
 	}
 	operatorRoles, rolesErr := loadOperatorRoles(v.settings.OperatorTokensFile)
 	if rolesErr != nil {
-		if !isRemoval(rolesErr) {
+		if operatorRoles == nil && !isRemoval(rolesErr) {
 			operatorRoles = previous.operatorRoles
 		}
 		rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr)

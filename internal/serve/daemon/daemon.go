@@ -25,6 +25,9 @@ import (
 // replyTimeout is the time that replies get after the drain. A stalled peer must not delay the exit; it resends.
 const replyTimeout = 2 * time.Second
 
+// maxHandoverDuration is the end of http.drain_timeout that slow requests leave to the transfer of the leadership.
+const maxHandoverDuration = 2 * time.Second
+
 // Options configure Run.
 type Options struct {
 	Config  config.Config
@@ -80,6 +83,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	nodeOptions := convertConfig(d.Config)
 	nodeOptions.TicketKeys, nodeOptions.Logger, nodeOptions.Registerer = d.ticketKeys, d.Logger, d.registry
+	nodeOptions.DescribeAuthRules = d.verifier.DescribeRules
 	serverOptions := server.Options{
 		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
 	}
@@ -130,9 +134,12 @@ func (d *daemon) openListener() (net.Listener, error) {
 // drainNode closes the port first. A client tries another node at once after a refused connection, but waits after a 503.
 func (d *daemon) drainNode(running *node.Node, httpServer *server.Server) {
 	d.Logger.Info("draining")
-	httpServer.StopAccepting()
 	ctx, cancel := context.WithTimeout(context.Background(), d.Config.HTTP.DrainTimeout.Duration)
 	defer cancel()
+	timeout := d.Config.HTTP.DrainTimeout.Duration
+	requestCtx, cancelRequests := context.WithTimeout(ctx, timeout-min(maxHandoverDuration, timeout/4))
+	defer cancelRequests()
+	httpServer.StopAccepting(requestCtx)
 	// An incomplete drain loses nothing: the other nodes take over as they do after a crash.
 	if err := running.Drain(ctx); err != nil {
 		d.Logger.Warn("drain incomplete", "error", err)

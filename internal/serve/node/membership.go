@@ -18,6 +18,9 @@ var (
 
 // prepareToVote returns once the cluster no longer depends on anything that this node's previous disk held.
 func (n *Node) prepareToVote(ctx context.Context) error {
+	if err := n.verifyAuthRules(ctx); err != nil {
+		return err
+	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}

@@ -61,11 +61,13 @@ type Options struct {
 	Grouping grouping.Config
 
 	// The remaining fields may be nil. Tests replace the disk, the network and the wall clock.
-	FS         vfs.FS
-	Network    transport.Network
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// DescribeAuthRules is auth.Verifier.DescribeRules. A node with a new disk serves only if a voter has the same rules.
+	DescribeAuthRules func() map[string]string
+	FS                vfs.FS
+	Network           transport.Network
+	Now               func() time.Time
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 func (o *Options) setDefaults() {
@@ -75,6 +77,9 @@ func (o *Options) setDefaults() {
 	o.Network = cmp.Or[transport.Network](o.Network, transport.TCP{})
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Registerer = cmp.Or[prometheus.Registerer](o.Registerer, prometheus.NewRegistry())
+	if o.DescribeAuthRules == nil {
+		o.DescribeAuthRules = func() map[string]string { return nil }
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -158,6 +163,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.transport.Handle(methodEnsureBlobs, n.newBlobHandler(blob.GoalMargin))
 	n.transport.Handle(methodRecodeBlobs, n.newBlobHandler(blob.GoalSmallerCode))
 	n.transport.Handle(methodCheckServing, n.handleCheckServing)
+	n.transport.Handle(methodGetAuthRules, n.handleGetAuthRules)
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
 	transport.HandleProto(n.transport, methodGetTaskList, n.handleGetTaskList)
 	if err := n.reconcileTasks(context.Background()); err != nil {

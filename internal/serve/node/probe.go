@@ -42,7 +42,7 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 	status := n.ledger.Replica.GetStatus()
 	leaderID, _ := binary.Uvarint(reply)
 	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
-	case isRemote && strings.HasPrefix(remote.Message, "unknown method"):
+	case isUnknownMethod(err):
 		// The node runs release 0.3.0, so only its role is known.
 	case isRemote:
 		return errors.New(remote.Message)
@@ -59,6 +59,11 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 		return errors.New("it does not vote yet")
 	}
 	return nil
+}
+
+func isUnknownMethod(err error) bool {
+	remote, isRemote := errors.AsType[*transport.RemoteError](err)
+	return isRemote && strings.HasPrefix(remote.Message, "unknown method")
 }
 
 func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {

@@ -128,7 +128,8 @@ func (i *Inventory) planNode(directory string, node Node, configure Configure) (
 	}
 	if i.Secure {
 		settings.TLS = config.TLS{CAFile: authorityFile, CertificateFile: certificateFile, KeyFile: certificateKeyFile}
-		settings.Auth = config.Auth{ClientKeysDirectory: clientKeysDirectory, OperatorTokensFile: operatorTokensFile}
+		settings.Auth = i.findAuthSettings(directory)
+		settings.Auth.ClientKeysDirectory, settings.Auth.OperatorTokensFile = clientKeysDirectory, operatorTokensFile
 	}
 	if configure != nil {
 		configure(&settings)
@@ -137,6 +138,16 @@ func (i *Inventory) planNode(directory string, node Node, configure Configure) (
 		return settings, fmt.Errorf("node %d: %w", node.ID, err)
 	}
 	return settings, requireAbsent(GetNodeDirectory(directory, node.ID))
+}
+
+// findAuthSettings returns the settings of the first node whose configuration is still in directory, if there is one.
+func (i *Inventory) findAuthSettings(directory string) config.Auth {
+	for _, member := range i.Nodes {
+		if settings, err := config.Load(filepath.Join(GetNodeDirectory(directory, member.ID), ConfigFile)); err == nil && settings.ClusterID == i.ClusterID {
+			return settings.Auth
+		}
+	}
+	return config.Auth{}
 }
 
 // selectListenAddress uses every interface off loopback, where the dialled address may belong to a NAT or a service.

@@ -5,35 +5,60 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
-// maxAnonymousReplyCount bounds the goroutines and request headers of those replies to about 70 MB.
-const maxAnonymousReplyCount = 2048
+const (
+	// maxAnonymousReplyCount bounds the goroutines and request headers of the replies in progress to callers that are
+	// not authenticated, to about 70 MB. Such a reply is small, so it stays in progress only if its caller does not read it.
+	maxAnonymousReplyCount = 2048
+	// net/http refuses some HTTP/2 requests without calling a handler, and the only sign of their unread replies is that the
+	// connection stays active. One that does so for stallDelay without authenticating is stalled, and can hold about 20 MB.
+	stallDelay                = 200 * time.Millisecond
+	maxStalledConnectionCount = 8
+)
 
-// anonymousReplies bounds the replies in progress to callers that are not authenticated, by closing the connection of the oldest.
-// Such a reply is small, so it stays in progress only if its caller does not read it.
-type anonymousReplies struct {
+// evictionQueue bounds its entries by closing the connection of the oldest.
+type evictionQueue struct {
 	mutex       sync.Mutex
-	connections list.List // of net.Conn, one for each reply, oldest first
+	connections list.List // of net.Conn, oldest first
 }
 
-// sendReply counts a reply until write has returned and its output has left the server's buffer.
-func (a *anonymousReplies) sendReply(writer http.ResponseWriter, request *http.Request, write func()) {
-	a.mutex.Lock()
-	element := a.connections.PushBack(request.Context().Value(connectionKey{}))
+func (q *evictionQueue) addEntry(connection net.Conn, maxCount int) (remove func()) {
+	q.mutex.Lock()
+	element := q.connections.PushBack(connection)
 	var oldest net.Conn
-	if a.connections.Len() > maxAnonymousReplyCount {
-		oldest = a.connections.Remove(a.connections.Front()).(net.Conn)
+	if q.connections.Len() > maxCount {
+		oldest = q.connections.Remove(q.connections.Front()).(net.Conn)
 	}
-	a.mutex.Unlock()
-	defer func() {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.connections.Remove(element)
-	}()
+	q.mutex.Unlock()
 	if oldest != nil {
 		oldest.Close()
 	}
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.connections.Remove(element)
+	}
+}
+
+// addEntryAfterDelay is addEntry after stallDelay, unless remove is called first.
+func (q *evictionQueue) addEntryAfterDelay(connection net.Conn, maxCount int) (remove func()) {
+	added := make(chan func(), 1)
+	timer := time.AfterFunc(stallDelay, func() { added <- q.addEntry(connection, maxCount) })
+	return func() {
+		if !timer.Stop() {
+			(<-added)()
+		}
+	}
+}
+
+// anonymousReplies has one entry for each reply in progress to a caller that is not authenticated.
+type anonymousReplies struct{ evictionQueue }
+
+// sendReply counts a reply until write has returned and its output has left the server's buffer.
+func (a *anonymousReplies) sendReply(writer http.ResponseWriter, request *http.Request, write func()) {
+	defer a.addEntry(request.Context().Value(connectionKey{}).(net.Conn), maxAnonymousReplyCount)()
 	if request.ProtoMajor == 2 {
 		request.Body.Close() // This frees the part that has arrived.
 	}

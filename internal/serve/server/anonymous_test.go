@@ -12,16 +12,28 @@ import (
 )
 
 func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload string) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(payload)), frameType, flags}, streamID), payload...)
+	return append(binary.BigEndian.AppendUint32([]byte{0, byte(len(payload) >> 8), byte(len(payload)), frameType, flags}, streamID), payload...)
 }
 
-// stallHTTP2Replies sends requests without a token under a flow-control window of 0, and reads the headers of their replies.
-func (f *fixture) stallHTTP2Replies(path string, requestCount uint32) *rawConnection {
+func appendHPACKString(block []byte, text string) []byte {
+	const maxPrefixValue = 127
+	if block = append(block, byte(min(len(text), maxPrefixValue))); len(text) >= maxPrefixValue {
+		block = binary.AppendUvarint(block, uint64(len(text)-maxPrefixValue))
+	}
+	return append(block, text...)
+}
+
+// stallHTTP2Replies sends requests under a flow-control window of 0, and reads the headers of their replies.
+func (f *fixture) stallHTTP2Replies(path string, requestCount uint32, headers ...string) *rawConnection {
 	const headersFrame, settingsFrame, endStreamAndHeaders = 1, 4, 5
+	var block []byte
+	for field := range slices.Chunk(append([]string{":method", "GET", ":scheme", "http", ":authority", "h", ":path", path}, headers...), 2) {
+		block = appendHPACKString(appendHPACKString(append(block, 0), field[0]), field[1])
+	}
 	connection := f.openConnection()
 	frames := slices.Concat([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), encodeHTTP2Frame(settingsFrame, 0, 0, "\x00\x04\x00\x00\x00\x00"))
 	for index := range requestCount {
-		frames = append(frames, encodeHTTP2Frame(headersFrame, endStreamAndHeaders, 2*index+1, "\x82\x86\x01\x01h\x04"+string(rune(len(path)))+path)...)
+		frames = append(frames, encodeHTTP2Frame(headersFrame, endStreamAndHeaders, 2*index+1, string(block))...)
 	}
 	require.Value(connection.Write(frames))
 	for header := make([]byte, 9); requestCount > 0; {
@@ -52,4 +64,22 @@ func TestUnreadAnonymousRepliesAreBounded(t *testing.T) {
 			f.requireReceipt(f.sendRequest("PUT /v1/clients/alice/updates/1", newUpdateBody(), "Authorization", "Bearer "+tokens[auth.RoleClient]))
 		})
 	}
+}
+
+// net/http refuses the header "te: x" without calling a handler.
+func TestUnreadRepliesOfHTTPLibraryAreBounded(t *testing.T) {
+	verifier, tokens := createTokens(t)
+	f := startServer(t, &fakeCoordinator{}, func(options *Options) {
+		options.Verifier, options.Limits.TransferTimeout.Duration = verifier, 10*testTimeout
+	})
+	authenticated := f.stallHTTP2Replies("/v1/task", 1, "authorization", "Bearer "+tokens[auth.RoleClient])
+	for range 3 * maxStalledConnectionCount {
+		f.stallHTTP2Replies("/v1/task", 4, "te", "x")
+	}
+	require.WaitUntil(t, testTimeout, "the excess connections are closed", func() bool {
+		return f.server.connections.open.Len() == maxStalledConnectionCount+1
+	})
+	require.Value(authenticated.Write(encodeHTTP2Frame(8, 0, 1, "\x00\x01\x00\x00")))
+	_, err := authenticated.reader.ReadByte()
+	require.NoError(t, err)
 }

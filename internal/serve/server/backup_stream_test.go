@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBackupOutlastsPausedReader(t *testing.T) {
@@ -15,7 +14,7 @@ func TestBackupOutlastsPausedReader(t *testing.T) {
 		backup, _ := listener.startDownload(t, "/v1/backup")
 		time.Sleep(70 * time.Second)
 		_, err := io.Copy(io.Discard, backup)
-		require.NoError(xfail.Mark(t), err)
+		require.NoError(t, err)
 	})
 }
 
@@ -30,6 +29,6 @@ func TestIdleConnectionsDoNotEvictBackup(t *testing.T) {
 			_, err = io.CopyN(io.Discard, backup, backupChunkBytes)
 			synctest.Wait()
 		}
-		require.NoError(xfail.Mark(t), err)
+		require.NoError(t, err)
 	})
 }

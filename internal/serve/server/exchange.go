@@ -40,7 +40,9 @@ type exchange struct {
 	isCohortMember  bool
 	body            bodyState
 	// replyDeadline, if set, bounds all writes of a body of known length together.
-	replyDeadline           time.Time
+	replyDeadline time.Time
+	// isReplyUnbounded lets the caller read at any speed.
+	isReplyUnbounded        bool
 	readBytes, writtenBytes int
 	// status is 0 until the reply's header is written.
 	status int
@@ -80,7 +82,11 @@ func (e *exchange) Write(data []byte) (int, error) {
 	if e.status == 0 {
 		e.WriteHeader(http.StatusOK)
 	}
-	if err := e.controller.SetWriteDeadline(cmp.Or(e.replyDeadline, e.computeDeadline(int64(len(data))))); err != nil {
+	var deadline time.Time
+	if !e.isReplyUnbounded {
+		deadline = cmp.Or(e.replyDeadline, e.computeDeadline(int64(len(data))))
+	}
+	if err := e.controller.SetWriteDeadline(deadline); err != nil {
 		return 0, err
 	}
 	count, err := e.ResponseWriter.Write(data)

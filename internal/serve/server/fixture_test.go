@@ -96,6 +96,8 @@ func (f fakeTaskSet) UseTask(ctx context.Context, _ string, use func(context.Con
 	return use(ctx, f.coordinator)
 }
 
+func (fakeTaskSet) IsJoining() bool { return false }
+
 func (f fakeTaskSet) ShedCheckIn(string) error {
 	return f.coordinator.(interface{ ShedCheckIn() error }).ShedCheckIn()
 }

@@ -171,6 +171,7 @@ func (s *Server) eraseClient(e *exchange) error {
 func (s *Server) writeBackup(e *exchange) error {
 	e.Header().Set("Content-Type", binaryContentType)
 	e.Header().Set("Cache-Control", "no-store")
+	e.isReplyUnbounded = true
 	return e.coordinator.WriteBackup(e.ctx, e)
 }
 

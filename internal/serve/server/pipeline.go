@@ -39,7 +39,7 @@ func (s *Server) newHandler(r route) http.Handler {
 	duration := s.metrics.durations.WithLabelValues(r.name)
 	requestBytes, replyBytes := s.metrics.bodyBytes.WithLabelValues(r.name, "request"), s.metrics.bodyBytes.WithLabelValues(r.name, "reply")
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		s.connections.markActive(request.Context())
+		s.connections.markActive(request)
 		e := newExchange(writer, request, &s.options.Limits)
 		defer func() {
 			if e.status != 0 {
@@ -95,9 +95,17 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	}
 	identity, err := s.authorizeRequest(r, e)
 	if err != nil {
+		// A 401 is final, but a node that has not joined may have other authentication settings than the cluster.
+		if problem, isRefusal := errors.AsType[*api.Problem](err); isRefusal && problem.Code == api.CodeUnauthenticated && r.roles[0] == auth.RoleClient && s.tasks.IsJoining() {
+			return api.NewProblem(api.CodeUnavailable, "the node is recovering")
+		}
 		return err
 	}
 	e.isAuthenticated, e.isOperator, e.isCohortMember = true, identity.Role.IsOperator(), identity.IsCohortMember
+	exemptFromStallLimit(e.ctx)
+	if slices.Equal(r.roles, adminRoles) {
+		defer s.connections.pinConnection(e.ctx)()
+	}
 	if slices.Contains(clusterRouteNames, r.name) {
 		return r.handle(e)
 	}

@@ -43,6 +43,8 @@ type TaskSet interface {
 	// ShedCheckIn runs before authentication.
 	ShedCheckIn(name string) error
 	CheckReady() error
+	// IsJoining is true until a node with a new disk votes.
+	IsJoining() bool
 	// ProbeMembers sets the UnavailableReason of each of members that does not vote and serve.
 	ProbeMembers(ctx context.Context, members []api.Member)
 
@@ -178,10 +180,9 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // StopAccepting closes the listener and the idle connections. The others close after their requests in progress.
-func (s *Server) StopAccepting() {
-	ended, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = s.http.Shutdown(ended) // The error says only that requests are in progress.
+// It waits for them until ctx ends.
+func (s *Server) StopAccepting(ctx context.Context) {
+	_ = s.http.Shutdown(ctx) // The error says only that requests are in progress.
 }
 
 // Shutdown stops accepting, lets requests finish until ctx ends, and then closes their connections.
