@@ -55,9 +55,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	}
 	stepped := sealed.plan.BuildState(seeds, groups)
 	eraser := engine.NewEditor(stepped)
-	for _, client := range sealed.erasedClients {
-		eraser.EraseClient(client)
-	}
+	eraser.EraseClient(sealed.erasedClients...)
 	e.state = eraser.GetState()
 	for _, operation := range operations {
 		if err := e.applyOperation(ctx, operation); err != nil {

@@ -21,7 +21,8 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 		if err != nil {
 			return err
 		}
-		statistics := seed.Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
+		// An erasure does not reach the history.
+		statistics := seed.StripClientLosses().Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
 		publish.Samples = append(publish.Samples, &ledgerpb.GroupSample{
 			Group: record.Id, UnixMilliseconds: now.UnixMilli(), Support: statistics.Support,
 			ServedLoss: statistics.ServedLoss, LocalLoss: statistics.LocalLoss, WorseThanLocalShare: statistics.WorseThanLocalShare,

@@ -73,6 +73,7 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 		}
 		b.reviewer.Observe(queued, state.GetTaskTime())
 		if !state.Settings.ReviewerPaused {
+			b.reviewer.CheckFold = state.CheckFold
 			result <- b.reviewer.Review(state.Pool, state.GetTaskTime())
 		}
 	})

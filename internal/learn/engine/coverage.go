@@ -106,8 +106,9 @@ func (e *Editor) addCoverages(ctx context.Context, formerGroups map[uint64]*Grou
 
 // addCoverage gives a released model that lacks a coverage one around the centroid of seed. formerCoverage may be nil.
 // It skips a centroid without a finite direction, and one that is still random because spares have won all of the group's clients.
+// It also skips one client's signature, since an erasure would not find the copy.
 func (g *Group) addCoverage(ctx context.Context, layout Layout, seed *grouping.Seed, formerCoverage Vector) error {
-	if g.Vectors[servedCoverage] != nil || g.ReleasedVersion == 0 || seed.GetState().CentroidMass == 0 {
+	if g.Vectors[servedCoverage] != nil || g.ReleasedVersion == 0 || seed.GetState().CentroidMass == 0 || seed.HasDominantClient() {
 		return nil
 	}
 	reader, centroid := &vectorReader{ctx: ctx}, seed.GetCentroid()

@@ -135,8 +135,10 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	if err != nil {
 		return nil, RejectionError{err}
 	}
-	if change.Successor != 0 && e.state.Groups[change.Group].Check.Paused && !e.state.Groups[change.Successor].Check.Paused {
-		return nil, newRejection("the releases of group %d are paused and those of group %d are not; pause or resume both", change.Group, change.Successor)
+	if change.Successor != 0 {
+		if err := e.state.CheckFold(change.Group, change.Successor); err != nil {
+			return nil, err
+		}
 	}
 	e.replacePool(pool)
 	switch {
@@ -168,6 +170,14 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		err = e.recordSeparatedGroup(ctx, &event)
 	}
 	return []Event{event}, err
+}
+
+// CheckFold returns a RejectionError if the release controls forbid a merge or a retirement of the live group into the live successor.
+func (s *State) CheckFold(group, successor uint64) error {
+	if s.Groups[group].Check.Paused && !s.Groups[successor].Check.Paused {
+		return newRejection("the releases of group %d are paused and those of group %d are not; pause or resume both", group, successor)
+	}
+	return nil
 }
 
 func (e *Editor) replacePool(pool *grouping.Pool) {
@@ -213,19 +223,4 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	e.state.Groups[change.Successor] = successor
 	delete(e.state.Groups, change.Group)
 	return nil
-}
-
-// EraseClient removes the key of client from every seed and group. No checkpoint holds one.
-func (e *Editor) EraseClient(client grouping.ClientKey) {
-	e.replacePool(e.state.Pool.EraseClient(client))
-	for id, group := range e.state.Groups {
-		e.state.Groups[id] = group.clone()
-		e.state.Groups[id].Check.EraseClient(client.GetContributorID())
-		// A coverage holds a copy of the centroid, which the pool has reset if it was the client's signature.
-		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {
-			delete(e.state.Groups[id].Vectors, servedCoverage)
-			e.state.Groups[id].Check.SquaredCentroidNorm = 0
-		}
-	}
-	e.eraseStatistics(client)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func TestErasureRemovesTheCoverageOfAGroupWithOneClient(t *testing.T) {
@@ -36,5 +37,17 @@ func TestErasureRemovesTheCoverageOfAGroupWithOneClient(t *testing.T) {
 			t.Fatal("the erasure removed the coverage of group 1, which has other clients")
 		}
 		c.runEpoch(nil)
+	}
+}
+
+func TestCoverageDoesNotCopyTheSignatureOfOneClient(t *testing.T) {
+	for share, isExpected := range map[float64]bool{0.5: true, 1: false} {
+		c := newTestTask(t, Values{0}, []float32{10, 0})
+		seed, group := c.Pool.GetSeed(1), c.Groups[1]
+		seed.GetState().CentroidClient, group.ReleasedVersion = &grouping.MainClient{Client: 1, Share: share}, 1
+		require.NoError(t, group.addCoverage(t.Context(), c.Layout, seed, nil))
+		if actual := group.Vectors[servedCoverage]; (actual != nil) != isExpected {
+			t.Errorf("a centroid in which one client has the share %v has the coverage %v", share, actual)
+		}
 	}
 }

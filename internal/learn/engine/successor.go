@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -12,7 +14,9 @@ import (
 func (s *State) NewSuccessor(layout Layout, initialModel Vector, clientCounts map[uint64]uint64) (_ *State, events []Event, _ error) {
 	next := &State{Layout: layout, InitialModel: initialModel, Version: s.Version, TaskTime: s.TaskTime, Groups: map[uint64]*Group{}}
 	isKept := func(seed *grouping.Seed) bool { return clientCounts[seed.ID] > 0 }
+	// A transition_share of 0 has ended the transitions of s. It would leave the inherited groups with random centroids.
 	config := s.Pool.GetConfig()
+	config.TransitionShare = cmp.Or(config.TransitionShare, grouping.DefaultConfig().TransitionShare)
 	var seeds []*grouping.Seed
 	for _, seed := range s.Pool.ListGroups() {
 		if !isKept(seed) {

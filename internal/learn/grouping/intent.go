@@ -171,6 +171,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	to.Revision++
 	to.addTransition(from.Transition)
 	to.addDiscardedRanges(from.DiscardedRanges...)
+	to.OtherLocaleMass += from.OtherLocaleMass
 	for _, count := range from.Locales {
 		to.addLocale(count.Locale, count.Mass, count.ClientMask)
 	}
@@ -184,6 +185,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		next.Centroid = slices.Clone(successor.Centroid)
 		tensor.Scale(float32(1-share), next.GetCentroid())
 		tensor.Axpy(float32(share), group.GetCentroid(), next.GetCentroid())
+		to.CentroidClient = to.CentroidClient.mixWith(from.CentroidClient, share)
 		to.CentroidNoise = share*share*from.CentroidNoise + (1-share)*(1-share)*to.CentroidNoise
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
@@ -234,7 +236,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}}
 	parent.state.Support -= child.state.Support
 	parent.state.Revision++
-	parent.state.Composite, parent.state.Locales = false, nil
+	parent.state.Composite, parent.state.Locales, parent.state.OtherLocaleMass = false, nil, 0
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),
 		p.setEstimate(child, intent.ChildEstimate), setFits(child, intent.Fits))
 	if err != nil {
@@ -272,7 +274,7 @@ func (p *Pool) setEstimate(seed *Seed, estimate *Estimate) error {
 	}
 	mass := clampStatistic(estimate.Mass, 1)
 	seed.setCentroid(estimate.Centroid)
-	seed.state.CentroidMass = min(mass, p.config.CentroidMemory)
+	seed.state.CentroidMass, seed.state.CentroidClient = min(mass, p.config.CentroidMemory), &MainClient{}
 	seed.state.CentroidNoise = clampStatistic(estimate.Noise, 0)
 	seed.state.SquaredRadius = &RunningMedian{
 		Value: clampStatistic(estimate.SquaredRadius, minDivisor), Count: min(mass, runningMemory),

@@ -26,12 +26,15 @@ func (k ClientKey) getLocaleMask() uint64 { return 1 << (k.GetContributorID() % 
 // recordLocales multiplies the seed's counts by decay, and adds the hints of the epoch.
 func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
 	state := seed.next.state
+	state.OtherLocaleMass *= decay
 	for _, count := range state.Locales {
 		count.Mass *= decay
 	}
 	for _, index := range seed.served {
 		if update := &p.updates[index]; update.Locale != "" {
 			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask())
+		} else {
+			state.OtherLocaleMass += update.GetWeight()
 		}
 	}
 }
@@ -43,6 +46,9 @@ func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64) {
 		return
 	}
 	slices.SortStableFunc(s.Locales, compareByFallingMass)
+	if len(s.Locales) == maxLocaleCount {
+		s.OtherLocaleMass += s.Locales[maxLocaleCount-1].Mass
+	}
 	s.Locales = append(s.Locales[:min(len(s.Locales), maxLocaleCount-1)], &LocaleCount{Locale: locale, Mass: mass, ClientMask: clientMask})
 }
 
@@ -65,7 +71,7 @@ func (s *SeedState) eraseLocale(client ClientKey) {
 // ListLocales returns the group's disclosed locales, largest first.
 func (s *Seed) ListLocales() (shares []api.LocaleShare) {
 	for _, count := range slices.SortedStableFunc(slices.Values(s.state.Locales), compareByFallingMass) {
-		share := s.state.computeLocaleShare(func(locale string) bool { return locale == count.Locale })
+		share := s.state.computeLocaleShare(func(locale string) bool { return locale == count.Locale }, 0)
 		if share = math.Round(share*localeShareSteps) / localeShareSteps; share > 0 {
 			shares = append(shares, api.LocaleShare{Locale: count.Locale, Share: share})
 		}
@@ -73,9 +79,9 @@ func (s *Seed) ListLocales() (shares []api.LocaleShare) {
 	return shares
 }
 
-// computeLocaleShare returns the share of the disclosed locales that satisfy isMatch in the mass of all locales.
-func (s *SeedState) computeLocaleShare(isMatch func(locale string) bool) float64 {
-	var matchingMass, totalMass float64
+// computeLocaleShare returns the share of the disclosed locales that satisfy isMatch in the sum of otherMass and the mass of all locales.
+func (s *SeedState) computeLocaleShare(isMatch func(locale string) bool, otherMass float64) float64 {
+	matchingMass, totalMass := 0.0, otherMass
 	for _, count := range s.Locales {
 		if totalMass += count.Mass; count.isDisclosed() && isMatch(count.Locale) {
 			matchingMass += count.Mass
@@ -91,7 +97,7 @@ func (p *Pool) FindLocaleGroup(locale string) uint64 {
 		bestGroup, bestSupport, prefix := uint64(0), 0.0, locale+"-"
 		isMatch := func(candidate string) bool { return candidate == locale || strings.HasPrefix(candidate, prefix) }
 		for _, seed := range p.ListGroups() {
-			if support := seed.state.Support * seed.state.computeLocaleShare(isMatch); support > bestSupport {
+			if support := seed.state.Support * seed.state.computeLocaleShare(isMatch, seed.state.OtherLocaleMass); support > bestSupport {
 				bestGroup, bestSupport = seed.ID, support
 			}
 		}

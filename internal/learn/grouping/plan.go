@@ -81,8 +81,10 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 			rival.rivalled = append(rival.rivalled, index)
 		}
 	}
+	outageSeconds := p.MeasureOutage(now)
 	for _, seed := range plan.seeds {
 		seed.next.state.repairNoise()
+		plan.advanceTransition(seed.next.state.Transition, outageSeconds)
 		plan.planPull(seed)
 		plan.planPush(seed)
 		plan.recordActivity(seed)
@@ -129,6 +131,7 @@ func (p *Plan) planPull(seed *seedPlan) {
 	if len(seed.won) == 0 {
 		return
 	}
+	seed.next.inferMainClient()
 	state := seed.next.state
 	distances := make([]float64, len(seed.won))
 	for position, index := range seed.won {
@@ -143,7 +146,9 @@ func (p *Plan) planPull(seed *seedPlan) {
 	}
 	mass := state.CentroidMass
 	for _, index := range seed.won {
-		mass += computeWeight(&p.updates[index])
+		weight := computeWeight(&p.updates[index])
+		mass += weight
+		state.CentroidClient = state.CentroidClient.addValue(p.updates[index].Client.GetContributorID(), weight/mass)
 	}
 	seed.retention = state.CentroidMass / mass
 	noise := seed.retention * seed.retention * state.CentroidNoise
@@ -207,17 +212,17 @@ func (p *Plan) recordReports(seed *seedPlan) {
 			continue // ServedLoss describes another model.
 		}
 		if update.ServedLoss != nil {
-			state.ServedLoss = state.ServedLoss.addValue(clampStatistic(*update.ServedLoss, -maxStatistic), weight)
+			state.ServedLoss = state.ServedLoss.addClientValue(update.Client, clampStatistic(*update.ServedLoss, -maxStatistic), weight)
 		}
 		if update.LocalLoss != nil {
-			state.LocalLoss = state.LocalLoss.addValue(clampStatistic(*update.LocalLoss, -maxStatistic), weight)
+			state.LocalLoss = state.LocalLoss.addClientValue(update.Client, clampStatistic(*update.LocalLoss, -maxStatistic), weight)
 		}
 		if update.ServedLoss != nil && update.LocalLoss != nil {
 			isWorse := 0.0
 			if *update.ServedLoss > *update.LocalLoss {
 				isWorse = 1
 			}
-			state.WorseThanLocal = state.WorseThanLocal.addValue(isWorse, weight)
+			state.WorseThanLocal = state.WorseThanLocal.addClientValue(update.Client, isWorse, weight)
 		}
 	}
 }

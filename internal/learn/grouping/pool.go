@@ -101,29 +101,3 @@ func (p *Pool) FindNearestGroup(point []float32, isEligible func(*Seed) bool) *S
 	}
 	return nearest
 }
-
-// hasOnlyClient reports whether every update of an initial group came from the client with that contributor ID.
-// Any other group has a revision, a boundary or a pin, and its recent updates can lack clients.
-func (s *Seed) hasOnlyClient(id uint64) bool {
-	state := s.state.Aggregator
-	return state.ReleasedUpdateCount == 0 && len(state.RecentUpdates) == 1 && state.RecentUpdates[0].Client == id &&
-		s.state.Revision == 0 && len(s.state.Boundaries) == 0 && !s.Pinned
-}
-
-// EraseClient returns the pool in which no seed refers to client, and no group's centroid is its signature alone.
-func (p *Pool) EraseClient(client ClientKey) *Pool {
-	seeds, id := make([]*Seed, len(p.seeds)), client.GetContributorID()
-	for index, seed := range p.seeds {
-		seeds[index] = seed.clone()
-		if seed.hasOnlyClient(id) {
-			seeds[index].Centroid = newRandomSeed(seed.ID, len(seed.Centroid), 0, 0).Centroid
-			seeds[index].state.CentroidMass, seeds[index].state.CentroidNoise, seeds[index].state.SquaredRadius = 0, 0, nil
-		}
-		seeds[index].state.Aggregator.EraseClient(id)
-		seeds[index].state.eraseLocale(client)
-		if traffic := seeds[index].state.Traffic; traffic != nil {
-			traffic.ClientMask &^= client.getLocaleMask()
-		}
-	}
-	return NewPool(p.config, seeds)
-}

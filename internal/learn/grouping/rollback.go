@@ -26,7 +26,7 @@ func (s *SeedState) addDiscardedRanges(ranges ...*DiscardedRange) {
 	s.DiscardedRanges = all[max(0, len(all)-maxDiscardedRanges):]
 }
 
-// markDiscardedBases sets IsBaseDiscarded in each update. The ranges of all seeds count, since
+// markDiscardedBases sets IsBaseDiscarded in each update that needs it, and never clears it. The ranges of all seeds count, since
 // splits and merges can send an update to any group, and can move its base group's ranges to a successor.
 func (p *Pool) markDiscardedBases(updates []Update) {
 	ranges := map[uint64][]*DiscardedRange{}
@@ -37,7 +37,7 @@ func (p *Pool) markDiscardedBases(updates []Update) {
 	}
 	for index := range updates {
 		update := &updates[index]
-		update.IsBaseDiscarded = slices.ContainsFunc(ranges[update.BaseGroup], func(discarded *DiscardedRange) bool {
+		update.IsBaseDiscarded = update.IsBaseDiscarded || slices.ContainsFunc(ranges[update.BaseGroup], func(discarded *DiscardedRange) bool {
 			isLaterCandidate := discarded.RestoredMass != nil && update.BaseMass > *discarded.RestoredMass
 			return (isLaterCandidate || discarded.FirstVersion <= update.BaseVersion) && update.BaseVersion < discarded.EndVersion
 		})
@@ -67,7 +67,7 @@ func (p *Pool) AddGroup(seed *Seed) *Pool {
 func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next, saved := p.GetSeed(successor.ID).clone(), successor.state
 	next.setCentroid(successor.GetCentroid())
-	next.state.CentroidMass, next.state.CentroidNoise = saved.CentroidMass, saved.CentroidNoise
+	next.state.CentroidMass, next.state.CentroidNoise, next.state.CentroidClient = saved.CentroidMass, saved.CentroidNoise, saved.CentroidClient
 	next.state.SquaredRadius, next.state.Composite = saved.SquaredRadius, saved.Composite
 	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
 	return p.replaceSeeds(0, next)
@@ -84,7 +84,7 @@ func (p *Pool) RevertTransition(successor, folded *Seed) *Pool {
 	// A migration since the fold counts only if it cannot be that of another group's client.
 	otherCount := transition.FormerClientCount - saved.FormerClientCount + max(added.GetMigratedClientCount(), added.GetFormerClientCount()) - added.GetFormerClientCount()
 	transition.MigratedClientCount = max(transition.MigratedClientCount, saved.MigratedClientCount+otherCount) - otherCount
-	transition.FormerClientCount, transition.Anchored = saved.FormerClientCount, saved.Anchored
+	transition.FormerClientCount, transition.Anchored, transition.Expired = saved.FormerClientCount, saved.Anchored, saved.Expired
 	if p.IsAnchored(successor) { // Any boundaries were fitted to the clients of folded.
 		next.Centroid, next.state.Boundaries, next.state.ConfirmedClients = next.GetCentroid(), nil, successor.state.ConfirmedClients
 	}

@@ -88,8 +88,11 @@ func (s *Seed) clone() *Seed {
 }
 
 // StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
+// Only the main clients remain, for EraseMainClients.
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
+	stripped.inferMainClient()
+	stripped.state.OtherLocaleMass = 0
 	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Locales, stripped.state.Traffic = nil, nil, nil, nil
 	return stripped
 }

@@ -35,9 +35,11 @@ type SeedState struct {
 	// The expected squared error of the centroid.
 	CentroidNoise float64 `protobuf:"fixed64,6,opt,name=centroid_noise,json=centroidNoise,proto3" json:"centroid_noise,omitempty"`
 	// The running median of the squared distance from the centroid to the signatures that it wins.
-	SquaredRadius *RunningMedian    `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
-	Optimizer     *optimizer.State  `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
-	Aggregator    *aggregator.State `protobuf:"bytes,36,opt,name=aggregator,proto3" json:"aggregator,omitempty"`
+	SquaredRadius *RunningMedian `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
+	// Absent only while the centroid has no mass, or is as release 0.3.0 stored it.
+	CentroidClient *MainClient       `protobuf:"bytes,83,opt,name=centroid_client,json=centroidClient,proto3" json:"centroid_client,omitempty"`
+	Optimizer      *optimizer.State  `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
+	Aggregator     *aggregator.State `protobuf:"bytes,36,opt,name=aggregator,proto3" json:"aggregator,omitempty"`
 	// The shares of recent updates whose deltas were strongly and weakly aligned with their signatures.
 	StrongAlignmentShare *RunningMean `protobuf:"bytes,31,opt,name=strong_alignment_share,json=strongAlignmentShare,proto3" json:"strong_alignment_share,omitempty"`
 	WeakAlignmentShare   *RunningMean `protobuf:"bytes,32,opt,name=weak_alignment_share,json=weakAlignmentShare,proto3" json:"weak_alignment_share,omitempty"`
@@ -70,6 +72,8 @@ type SeedState struct {
 	NeighborComparison *NeighborComparison `protobuf:"bytes,70,opt,name=neighbor_comparison,json=neighborComparison,proto3" json:"neighbor_comparison,omitempty"`
 	// The locale hints since the group's last split.
 	Locales []*LocaleCount `protobuf:"bytes,62,rep,name=locales,proto3" json:"locales,omitempty"`
+	// The mass of the updates since then that are in no element of locales.
+	OtherLocaleMass float64 `protobuf:"fixed64,84,opt,name=other_locale_mass,json=otherLocaleMass,proto3" json:"other_locale_mass,omitempty"`
 	// Set if the group is inherited from a predecessor task. It remains after the transition.
 	Transition *Transition `protobuf:"bytes,80,opt,name=transition,proto3" json:"transition,omitempty"`
 	// Each epoch gives every group the same copy, so that it outlasts any of them.
@@ -153,6 +157,13 @@ func (x *SeedState) GetCentroidNoise() float64 {
 func (x *SeedState) GetSquaredRadius() *RunningMedian {
 	if x != nil {
 		return x.SquaredRadius
+	}
+	return nil
+}
+
+func (x *SeedState) GetCentroidClient() *MainClient {
+	if x != nil {
+		return x.CentroidClient
 	}
 	return nil
 }
@@ -304,6 +315,13 @@ func (x *SeedState) GetLocales() []*LocaleCount {
 	return nil
 }
 
+func (x *SeedState) GetOtherLocaleMass() float64 {
+	if x != nil {
+		return x.OtherLocaleMass
+	}
+	return 0
+}
+
 func (x *SeedState) GetTransition() *Transition {
 	if x != nil {
 		return x.Transition
@@ -387,7 +405,13 @@ type Transition struct {
 	FormerClientCount   uint64                 `protobuf:"varint,1,opt,name=former_client_count,json=formerClientCount,proto3" json:"former_client_count,omitempty"`
 	MigratedClientCount uint64                 `protobuf:"varint,2,opt,name=migrated_client_count,json=migratedClientCount,proto3" json:"migrated_client_count,omitempty"`
 	// Cleared by the group's first refit.
-	Anchored      bool `protobuf:"varint,3,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	Anchored bool `protobuf:"varint,3,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	// The time of the last migration, or else of the first epoch.
+	MigratedAt *float64 `protobuf:"fixed64,4,opt,name=migrated_at,json=migratedAt,proto3,oneof" json:"migrated_at,omitempty"`
+	// Set while no former client has migrated for retire_after_s.
+	Stalled bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Set once the former clients that have not migrated count as departed.
+	Expired       bool `protobuf:"varint,6,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +463,27 @@ func (x *Transition) GetMigratedClientCount() uint64 {
 func (x *Transition) GetAnchored() bool {
 	if x != nil {
 		return x.Anchored
+	}
+	return false
+}
+
+func (x *Transition) GetMigratedAt() float64 {
+	if x != nil && x.MigratedAt != nil {
+		return *x.MigratedAt
+	}
+	return 0
+}
+
+func (x *Transition) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Transition) GetExpired() bool {
+	if x != nil {
+		return x.Expired
 	}
 	return false
 }
@@ -778,9 +823,11 @@ func (x *Boundary) GetLogPrior() float64 {
 
 // RunningMean is a weighted mean that forgets all but a bounded mass.
 type RunningMean struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Value         float64                `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
-	Mass          float64                `protobuf:"fixed64,2,opt,name=mass,proto3" json:"mass,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value float64                `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	Mass  float64                `protobuf:"fixed64,2,opt,name=mass,proto3" json:"mass,omitempty"`
+	// Set in a mean of reported losses.
+	MainClient    *MainClient `protobuf:"bytes,3,opt,name=main_client,json=mainClient,proto3" json:"main_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +876,66 @@ func (x *RunningMean) GetMass() float64 {
 	return 0
 }
 
+func (x *RunningMean) GetMainClient() *MainClient {
+	if x != nil {
+		return x.MainClient
+	}
+	return nil
+}
+
+// MainClient is the client that may hold most of a mean's weight, with a lower bound of its share.
+type MainClient struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MainClient) Reset() {
+	*x = MainClient{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MainClient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MainClient) ProtoMessage() {}
+
+func (x *MainClient) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MainClient.ProtoReflect.Descriptor instead.
+func (*MainClient) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MainClient) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *MainClient) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 // RunningMedian tracks the median of a stream of non-negative values.
 type RunningMedian struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -840,7 +947,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +959,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +972,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -886,7 +993,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x84\f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xf4\f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -895,7 +1002,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"created_at\x18\x04 \x01(\x01R\tcreatedAt\x12#\n" +
 	"\rcentroid_mass\x18\x05 \x01(\x01R\fcentroidMass\x12%\n" +
 	"\x0ecentroid_noise\x18\x06 \x01(\x01R\rcentroidNoise\x12C\n" +
-	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x123\n" +
+	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x12B\n" +
+	"\x0fcentroid_client\x18S \x01(\v2\x19.acfl.grouping.MainClientR\x0ecentroidClient\x123\n" +
 	"\toptimizer\x18# \x01(\v2\x15.acfl.optimizer.StateR\toptimizer\x126\n" +
 	"\n" +
 	"aggregator\x18$ \x01(\v2\x16.acfl.aggregator.StateR\n" +
@@ -923,7 +1031,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x10discarded_ranges\x18< \x03(\v2\x1d.acfl.grouping.DiscardedRangeR\x0fdiscardedRanges\x12I\n" +
 	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRound\x12R\n" +
 	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparison\x124\n" +
-	"\alocales\x18> \x03(\v2\x1a.acfl.grouping.LocaleCountR\alocales\x129\n" +
+	"\alocales\x18> \x03(\v2\x1a.acfl.grouping.LocaleCountR\alocales\x12*\n" +
+	"\x11other_locale_mass\x18T \x01(\x01R\x0fotherLocaleMass\x129\n" +
 	"\n" +
 	"transition\x18P \x01(\v2\x19.acfl.grouping.TransitionR\n" +
 	"transition\x120\n" +
@@ -934,12 +1043,17 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\x06R\n" +
 	"clientMask\x12)\n" +
-	"\x10longest_interval\x18\x03 \x01(\x01R\x0flongestInterval\"\x8c\x01\n" +
+	"\x10longest_interval\x18\x03 \x01(\x01R\x0flongestInterval\"\xf6\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13former_client_count\x18\x01 \x01(\x04R\x11formerClientCount\x122\n" +
 	"\x15migrated_client_count\x18\x02 \x01(\x04R\x13migratedClientCount\x12\x1a\n" +
-	"\banchored\x18\x03 \x01(\bR\banchored\"Z\n" +
+	"\banchored\x18\x03 \x01(\bR\banchored\x12$\n" +
+	"\vmigrated_at\x18\x04 \x01(\x01H\x00R\n" +
+	"migratedAt\x88\x01\x01\x12\x18\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
+	"\aexpired\x18\x06 \x01(\bR\aexpiredB\x0e\n" +
+	"\f_migrated_at\"Z\n" +
 	"\vLocaleCount\x12\x16\n" +
 	"\x06locale\x18\x01 \x01(\tR\x06locale\x12\x12\n" +
 	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12\x1f\n" +
@@ -966,10 +1080,16 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\bBoundary\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +
-	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"7\n" +
+	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"s\n" +
 	"\vRunningMean\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x12\n" +
-	"\x04mass\x18\x02 \x01(\x01R\x04mass\";\n" +
+	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12:\n" +
+	"\vmain_client\x18\x03 \x01(\v2\x19.acfl.grouping.MainClientR\n" +
+	"mainClient\":\n" +
+	"\n" +
+	"MainClient\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\";\n" +
 	"\rRunningMedian\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x01R\x05countB.Z,github.com/acfl/acfl/internal/learn/groupingb\x06proto3"
@@ -986,7 +1106,7 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
 	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
@@ -997,33 +1117,36 @@ var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*StatisticsRound)(nil),    // 6: acfl.grouping.StatisticsRound
 	(*Boundary)(nil),           // 7: acfl.grouping.Boundary
 	(*RunningMean)(nil),        // 8: acfl.grouping.RunningMean
-	(*RunningMedian)(nil),      // 9: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 10: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 11: acfl.aggregator.State
+	(*MainClient)(nil),         // 9: acfl.grouping.MainClient
+	(*RunningMedian)(nil),      // 10: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 11: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 12: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	9,  // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	10, // 1: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	11, // 2: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	8,  // 3: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	8,  // 4: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	8,  // 5: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	8,  // 6: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	8,  // 7: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	8,  // 8: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	8,  // 9: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	7,  // 10: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	5,  // 11: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	6,  // 12: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	4,  // 13: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	3,  // 14: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	2,  // 15: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	1,  // 16: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	9,  // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
+	11, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	12, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	8,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	8,  // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	8,  // 7: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	8,  // 8: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 9: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	8,  // 10: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	7,  // 11: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	5,  // 12: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	6,  // 13: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	4,  // 14: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	3,  // 15: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	2,  // 16: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	1,  // 17: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	9,  // 18: acfl.grouping.RunningMean.main_client:type_name -> acfl.grouping.MainClient
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1031,6 +1154,7 @@ func file_internal_learn_grouping_state_proto_init() {
 	if File_internal_learn_grouping_state_proto != nil {
 		return
 	}
+	file_internal_learn_grouping_state_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_learn_grouping_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1038,7 +1162,7 @@ func file_internal_learn_grouping_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,11 +12,16 @@ import (
 //  1. The group starts anchored: it does not compete, and it wins all its former clients whatever their signature.
 //  2. Once maxAnchorClients have migrated, or transition_share of them, the reviewer fits its boundaries. Only then does it
 //     compete, since by distance alone a dialect wins more clients of a large neighbor than it has itself.
-//     It does so earlier if it finds new clients of the community in another group, since the remaining former clients may have left.
-//  3. Once it competes and transition_share of them have migrated, the reviewer may merge or retire it.
+//     It does so earlier if it finds new clients of the community in another group, or if the migration stalls, since the
+//     remaining former clients may have left. It waits while the migrated ones are a minority, and belong to another community.
+//  3. Once it competes and transition_share of them have migrated, the reviewer may merge or retire it. A majority
+//     suffices once no other has followed for expiryMultiple times retire_after_s.
 //
-// No stage ends by time, since the app's release can reach a community months after the others.
-const maxAnchorClients = 96
+// No stage ends by time alone, since the app's release can reach a community months after the others.
+const (
+	maxAnchorClients = 96
+	expiryMultiple   = 4
+)
 
 // NewInheritedSeed returns the seed that continues group in a task with another signature space.
 // formerClientCount is the number of the group's active clients.
@@ -24,7 +29,7 @@ func NewInheritedSeed(group *Seed, formerClientCount uint64, c Config, signature
 	seed, former := newRandomSeed(group.ID, signatureSize, 0, now), group.clone().state
 	seed.Pinned = group.Pinned
 	state := seed.state
-	state.Support, state.Locales, state.Composite = former.Support, former.Locales, former.Composite
+	state.Support, state.Locales, state.OtherLocaleMass, state.Composite = former.Support, former.Locales, former.OtherLocaleMass, former.Composite
 	state.UsualGap, state.LongestGap = former.UsualGap, former.LongestGap
 	state.Transition = &Transition{FormerClientCount: formerClientCount, Anchored: true}
 	state.ConfirmedClients = uint32(c.countAnchorClients(state.Transition))
@@ -48,15 +53,30 @@ func (p *Pool) IsAnchored(seed *Seed) bool {
 // IsInTransition reports whether the reviewer must not merge or retire seed yet.
 func (p *Pool) IsInTransition(seed *Seed) bool {
 	transition := seed.state.Transition
-	return p.IsAnchored(seed) || transition.GetMigratedClientCount() < p.config.countRequiredClients(transition)
+	return p.IsAnchored(seed) || !transition.GetExpired() && transition.GetMigratedClientCount() < p.config.countRequiredClients(transition)
 }
 
 // IsExempt reports whether the reviewer must not test seed. A pinned group needs one test to stop being anchored.
 func (p *Pool) IsExempt(seed *Seed) bool {
 	if transition := seed.state.Transition; p.IsAnchored(seed) {
-		return transition.MigratedClientCount < p.config.countAnchorClients(transition)
+		isTestable := transition.hasMigratedMajority() || transition.MigratedClientCount >= uint64(2*p.config.MinGroupClients)
+		return transition.MigratedClientCount < p.config.countAnchorClients(transition) && (!transition.Stalled || !isTestable)
 	}
 	return seed.Pinned
+}
+
+func (t *Transition) hasMigratedMajority() bool {
+	return 2*t.MigratedClientCount > t.FormerClientCount
+}
+
+// CanHaveOnlyClientsOf reports whether group is anchored, and most of its migrated clients can belong to the community of source.
+// A minority of a group's former clients were misassigned, or had another community's data. They come first if the app reaches that community first.
+func (p *Pool) CanHaveOnlyClientsOf(group, source *Seed) bool {
+	own, other := group.state.Transition, source.state.Transition
+	if !p.IsAnchored(group) || source == group || own.hasMigratedMajority() || own.MigratedClientCount >= p.config.countRequiredClients(own) {
+		return false
+	}
+	return other == nil || other.MigratedClientCount*own.FormerClientCount >= 2*own.MigratedClientCount*other.FormerClientCount
 }
 
 // FindAnchoredGroup returns the anchored group that will win the clients around point once it competes, or nil.
@@ -94,6 +114,22 @@ func (p *Pool) assignToGroup(signature []float32, id uint64) Outcome {
 func (p *Plan) recordMigration(update *Update) {
 	if former := p.seeds[update.FormerGroup]; former != nil && former.next.state.Transition != nil {
 		former.next.state.Transition.MigratedClientCount++
+		former.next.state.Transition.MigratedAt = new(p.now)
+	}
+}
+
+// advanceTransition measures the time since the last migration, without a recent outage. transition may be nil.
+func (p *Plan) advanceTransition(transition *Transition, outageSeconds float64) {
+	if transition == nil {
+		return
+	}
+	if transition.MigratedAt == nil {
+		transition.MigratedAt = new(p.now)
+	}
+	idleSeconds := p.now - *transition.MigratedAt - outageSeconds
+	transition.Stalled = idleSeconds > p.config.RetireAfterSeconds
+	if !transition.Anchored && transition.hasMigratedMajority() && idleSeconds > expiryMultiple*p.config.RetireAfterSeconds {
+		transition.Expired = true
 	}
 }
 

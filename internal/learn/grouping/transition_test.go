@@ -47,3 +47,25 @@ func TestTransitionEndsAtTransitionShare(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATransitionWithAMigratedMajorityExpires(t *testing.T) {
+	config := DefaultConfig()
+	for migratedCount, expectedDays := range map[uint64]int{40: 0, 60: 31} {
+		seed := NewInheritedSeed(NewInitialSeeds(config, 2, 1)[0], 100, config, 2, 0)
+		seed.state.Transition.Anchored, seed.state.Transition.MigratedClientCount = false, migratedCount
+		pool, updates, endedAfterDays := NewPool(config, []*Seed{seed}), make([]Update, 32), 0
+		for index := range updates {
+			updates[index].Client, updates[index].Group = ClientKey{byte(index)}, seed.ID
+		}
+		// The time counts from day 1, and one day between epochs counts as an outage.
+		for day := 1; day < 100 && endedAfterDays == 0; day++ {
+			pool = NewPool(config, []*Seed{pool.PlanEpoch(updates, float64(day*24*3600)).AdvanceSeed(seed.ID, nil)})
+			if !pool.IsInTransition(pool.GetSeed(seed.ID)) {
+				endedAfterDays = day
+			}
+		}
+		if endedAfterDays != expectedDays {
+			t.Errorf("with %d of 100 migrated clients the transition ends on day %d, expected %d", migratedCount, endedAfterDays, expectedDays)
+		}
+	}
+}

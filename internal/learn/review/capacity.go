@@ -40,7 +40,8 @@ func (r *round) reserveGroup(parent *grouping.Seed, lossGain float64) bool {
 	for _, group := range r.pool.ListGroups() {
 		option := r.getSample(group.ID).mergeOption
 		if option != nil && option.PredictedLossGain < weakest.PredictedLossGain &&
-			group != parent && isAvailable(group.ID) && isAvailable(option.successor) && r.canMerge(group, r.pool.GetSeed(option.successor), cost) {
+			group != parent && isAvailable(group.ID) && isAvailable(option.successor) &&
+			r.canFold(group.ID, option.successor) && r.canMerge(group, r.pool.GetSeed(option.successor), cost) {
 			weakest = *option
 		}
 	}

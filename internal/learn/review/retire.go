@@ -63,7 +63,7 @@ func (r *round) retireAbsentGroups() {
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
 			return !other.Pinned && !r.pool.IsAnchored(other) && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
 		})
-		if successor != nil {
+		if successor != nil && r.canFold(group.ID, successor.ID) {
 			// Left in the sample, its members would be split off from the successor again.
 			for _, m := range slices.Clone(sample.members) {
 				r.removeMember(m)

@@ -19,6 +19,10 @@ type Sample struct {
 
 // Reviewer holds the sample and the schedule of the tests. It is not safe for concurrent use.
 type Reviewer struct {
+	// CheckFold is engine.State.CheckFold for the pool of the next review, or nil. An intent that the engine drops
+	// would be repeated, and would keep its successor from being tested.
+	CheckFold func(group, successor uint64) error
+
 	reservoir
 	random *rand.Rand
 	// observedCount updates have been observed from firstSeenAt to lastSeenAt.
@@ -99,6 +103,10 @@ type round struct {
 	isRemoved, isChanged map[uint64]bool
 	work                 float64
 	largestGroup         *grouping.Seed
+}
+
+func (r *round) canFold(group, successor uint64) bool {
+	return r.CheckFold == nil || r.CheckFold(group, successor) == nil
 }
 
 // applyEvents lets the members of the groups that were split, merged or removed, and of replaced spares, compete again.

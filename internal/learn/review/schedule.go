@@ -31,6 +31,8 @@ type testRecord struct {
 	neighbor [2]uint64
 	// measuredAt is the start of the measurement that a pair test saw.
 	measuredAt float64
+	// keepsAnchor is set if a pair test has left its group anchored.
+	keepsAnchor bool
 }
 
 func (r *round) newTestRecord(group *grouping.Seed, neighbors []*grouping.Seed) testRecord {
@@ -100,10 +102,10 @@ func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 }
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
-	if r.pool.IsAnchored(group) {
+	sample := r.getSample(group.ID)
+	if r.pool.IsAnchored(group) && (!sample.pair.keepsAnchor || len(r.listSourceGroups(group)) == 0) {
 		return math.Inf(1) // It stays due, since the intent of its refit can be lost.
 	}
-	sample := r.getSample(group.ID)
 	return r.measureUrgency(sample, sample.pair, r.newTestRecord(group, r.listLargerNeighbors(group)), 3*searchGrowth)
 }
 

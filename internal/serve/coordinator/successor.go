@@ -57,6 +57,7 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 		if err != nil {
 			return err
 		}
+		settings.Grouping = state.Pool.GetConfig()
 		evidence := fmt.Appendf(nil, `{"predecessor":%q,"group_count":%d}`, predecessor.TaskName, len(clientCounts))
 		create, batch, err := c.buildCreateTask(view, definition, body, settings, state)
 		if err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // uploadDistinctSignature uploads an update of the client "alice" with losses, and returns its group and the bytes of its signature.
@@ -39,7 +38,7 @@ func TestErasureRemovesSignatureOfOnlyClient(t *testing.T) {
 				group, signature := c.uploadDistinctSignature()
 				c.applyOperation(api.Operation{Type: operationType, Group: group})
 				require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
-				require.True(xfail.Mark(c), !c.isInBackup(signature), "a backup after the erasure contains the signature")
+				require.True(c, !c.isInBackup(signature), "a backup after the erasure contains the signature")
 			})
 		})
 	}
@@ -50,6 +49,6 @@ func TestErasureRemovesLossesOfOnlyClient(t *testing.T) {
 		group, _ := c.uploadDistinctSignature()
 		require.True(c, c.findLiveGroup(group).ServedLoss != nil, "group %d has no served loss before the erasure", group)
 		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
-		require.True(xfail.Mark(c), c.findLiveGroup(group).ServedLoss == nil, "group %d has the served loss of its erased client", group)
+		require.True(c, c.findLiveGroup(group).ServedLoss == nil, "group %d has the served loss of its erased client", group)
 	})
 }

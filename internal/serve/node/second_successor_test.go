@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestSuccessorKeepsGroupsAfterTransitionsWereEnded(t *testing.T) {
@@ -21,6 +20,6 @@ func TestSuccessorKeepsGroupsAfterTransitionsWereEnded(t *testing.T) {
 				}
 			}
 		}
-		require.True(xfail.Mark(c), movedCount == 0, "%d of 32 clients are not in their inherited group", movedCount)
+		require.True(c, movedCount == 0, "%d of 32 clients are not in their inherited group", movedCount)
 	})
 }

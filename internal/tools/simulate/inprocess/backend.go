@@ -184,6 +184,7 @@ func (b *Backend) runEpoch(ctx context.Context, advanceSeconds float64) ([]group
 		}
 	}
 	b.reviewer.Observe(samples, b.state.TaskTime)
+	b.reviewer.CheckFold = b.state.CheckFold
 	return b.reviewer.Review(b.state.Pool, b.state.TaskTime), nil
 }
 

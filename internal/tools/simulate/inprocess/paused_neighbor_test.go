@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPausedAbsentGroupDoesNotBlockSplits(t *testing.T) {
@@ -16,5 +15,5 @@ func TestPausedAbsentGroupDoesNotBlockSplits(t *testing.T) {
 	f.runRounds(16, 12, language)
 	dialect := f.addCommunity(f.drawPoint(language.optimum, 1), 30, 0)
 	f.runRounds(10, 12, language, dialect)
-	require.True(xfail.Mark(t), f.findGroup(dialect) != f.findGroup(language), "the dialect is in its language's group %d after 5 days", f.findGroup(language))
+	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect is in its language's group %d after 5 days", f.findGroup(language))
 }

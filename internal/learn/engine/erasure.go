@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// EraseClient removes the keys of clients from every seed, group and checkpoint, with each centroid and mean loss that is one's own.
+func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
+	if len(clients) == 0 {
+		return
+	}
+	e.replacePool(e.state.Pool.EraseClient(clients...))
+	for id, group := range e.state.Groups {
+		group = group.clone()
+		e.state.Groups[id] = group
+		for _, client := range clients {
+			group.Check.EraseClient(client.GetContributorID())
+		}
+		// Release 0.3.0 also copied the centroid of one client into a coverage.
+		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {
+			delete(group.Vectors, servedCoverage)
+			group.Check.SquaredCentroidNorm = 0
+		}
+		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize)
+	}
+	for _, client := range clients {
+		e.eraseStatistics(client)
+	}
+}
+
+func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize int) {
+	eraseFromSeed := func(saved SavedSeed) SavedSeed {
+		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
+		if err != nil {
+			return saved // A rollback reports the error.
+		}
+		isChanged, isCentroidErased := seed.EraseMainClients(clients)
+		if isChanged {
+			saved.State = seed.MarshalState()
+		}
+		if isCentroidErased {
+			saved.Centroid = Values(grouping.NewRandomCentroid(saved.ID, signatureSize))
+			g.dropRetainedModels(func(retained *check.RetainedModel) bool { return retained.Group == saved.ID })
+		}
+		return saved
+	}
+	for index, checkpoint := range g.Checkpoints {
+		if checkpoint.Fold == nil {
+			continue
+		}
+		next, fold := *checkpoint, *checkpoint.Fold
+		if fold.Seed = eraseFromSeed(fold.Seed); fold.Successor != nil {
+			fold.Successor = new(eraseFromSeed(*fold.Successor))
+		}
+		next.Fold, g.Checkpoints[index] = &fold, &next
+	}
+}

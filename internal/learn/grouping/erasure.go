@@ -1,0 +1,130 @@
+package grouping
+
+import "math"
+
+const (
+	// minDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
+	minDominantShare = 0.9
+	// unknownClient dominates a centroid of one signature that release 0.3.0 stored. Any erasure removes that centroid.
+	unknownClient = math.MaxUint64
+)
+
+// addValue returns the main client after a value of client has entered the mean with share. The receiver may be nil.
+func (m *MainClient) addValue(client uint64, share float64) *MainClient {
+	return m.mixWith(&MainClient{Client: client, Share: 1}, share)
+}
+
+// mixWith returns the main client of a mean that is mixed with another one, which gets share. Both may be nil.
+func (m *MainClient) mixWith(other *MainClient, share float64) *MainClient {
+	ownShare, otherShare := (1-share)*m.GetShare(), share*other.GetShare()
+	switch {
+	case m.GetClient() == other.GetClient():
+		return &MainClient{Client: m.GetClient(), Share: ownShare + otherShare}
+	case otherShare > ownShare:
+		return &MainClient{Client: other.GetClient(), Share: otherShare}
+	default:
+		return &MainClient{Client: m.GetClient(), Share: ownShare}
+	}
+}
+
+func (m *MainClient) isDominant() bool { return m.GetShare() >= minDominantShare }
+
+// addClientValue is addValue for a mean that an erasure must clear if it holds only the values of client.
+func (m *RunningMean) addClientValue(client ClientKey, value, weight float64) *RunningMean {
+	next := m.addValue(value, weight)
+	next.MainClient = m.GetMainClient().addValue(client.GetContributorID(), weight/next.Mass)
+	return next
+}
+
+func (s *SeedState) listLossMeans() []**RunningMean {
+	return []**RunningMean{&s.ServedLoss, &s.LocalLoss, &s.WorseThanLocal}
+}
+
+// inferMainClient sets the main client of an initial group or a spare that release 0.3.0 stored with the updates of one client.
+// Any other group has a revision, a boundary or a pin, and its recent updates can lack clients.
+func (s *Seed) inferMainClient() {
+	state, client := s.state, uint64(unknownClient)
+	if state.CentroidClient != nil || state.CentroidMass == 0 {
+		return
+	}
+	recent, hasOneSignature := state.Aggregator.GetRecentUpdates(), state.SquaredRadius.GetCount() == 1
+	isInitial := state.Aggregator.GetReleasedUpdateCount() == 0 && state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
+	if len(recent) == 1 && (isInitial || hasOneSignature) {
+		client = recent[0].Client
+	} else if !hasOneSignature {
+		return
+	}
+	state.CentroidClient = &MainClient{Client: client, Share: 1}
+	for _, mean := range state.listLossMeans() {
+		if *mean != nil {
+			(*mean).MainClient = &MainClient{Client: client, Share: 1}
+		}
+	}
+}
+
+// HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.
+func (s *Seed) HasDominantClient() bool { return s.state.CentroidClient.isDominant() }
+
+// StripClientLosses returns a copy without the mean losses that are essentially one client's, for a record that an erasure cannot reach.
+func (s *Seed) StripClientLosses() *Seed {
+	stripped := s.clone()
+	for _, mean := range stripped.state.listLossMeans() {
+		if (*mean).GetMainClient().isDominant() {
+			*mean = nil
+		}
+	}
+	return stripped
+}
+
+// EraseMainClients removes the references to clients from the seed's centroid and mean losses, and the values that one of them dominates.
+// It modifies the seed, which must not be in a pool, and leaves Centroid to the caller if isCentroidErased is set.
+func (s *Seed) EraseMainClients(clients []ClientKey) (isChanged, isCentroidErased bool) {
+	s.inferMainClient()
+	isErased := func(main *MainClient) bool {
+		for _, client := range clients {
+			if main != nil && (main.Client == client.GetContributorID() || main.Client == unknownClient) {
+				isChanged = true
+				return true
+			}
+		}
+		return false
+	}
+	for _, mean := range s.state.listLossMeans() {
+		if main := (*mean).GetMainClient(); isErased(main) {
+			if (*mean).MainClient = nil; main.isDominant() {
+				*mean = nil
+			}
+		}
+	}
+	if main := s.state.CentroidClient; isErased(main) {
+		if s.state.CentroidClient, isCentroidErased = (&MainClient{}), main.isDominant(); isCentroidErased {
+			s.state.CentroidMass, s.state.CentroidNoise, s.state.SquaredRadius, s.state.Boundaries = 0, 0, nil, nil
+		}
+	}
+	return isChanged, isCentroidErased
+}
+
+// NewRandomCentroid returns the centroid of the seed id while it has won no signature.
+func NewRandomCentroid(id uint64, signatureSize int) []float32 {
+	return newRandomSeed(id, signatureSize, 0, 0).Centroid
+}
+
+// EraseClient returns the pool in which no seed refers to one of clients, or holds its signature or losses alone.
+func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
+	seeds := make([]*Seed, len(p.seeds))
+	for index, seed := range p.seeds {
+		next := seed.clone()
+		if _, isCentroidErased := next.EraseMainClients(clients); isCentroidErased {
+			next.Centroid = NewRandomCentroid(seed.ID, len(seed.GetCentroid()))
+		}
+		for _, client := range clients {
+			next.state.Aggregator.EraseClient(client.GetContributorID())
+			next.state.eraseLocale(client)
+			if traffic := next.state.Traffic; traffic != nil {
+				traffic.ClientMask &^= client.getLocaleMask()
+			}
+		}
+		seeds[index] = next
+	}
+	return NewPool(p.config, seeds)
+}
