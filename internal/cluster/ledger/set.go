@@ -42,6 +42,15 @@ func IsTaskDeleted(list *ledgerpb.TaskList, taskNumber uint64) bool {
 		!slices.ContainsFunc(list.Tasks, func(task *ledgerpb.NamedTask) bool { return task.Number == taskNumber })
 }
 
+// CheckTaskExists fails if reader, which has the keys of a named task, is empty because the task was deleted.
+func CheckTaskExists(reader Getter) error {
+	control, err := reader.Get(controlKey)
+	if err == nil && control == nil {
+		return errors.New("the task is not in the ledger")
+	}
+	return err
+}
+
 // FindTask returns the task of list with that name, or nil.
 func FindTask(list *ledgerpb.TaskList, name string) *ledgerpb.NamedTask {
 	for _, task := range list.GetTasks() {

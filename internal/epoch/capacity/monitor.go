@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
@@ -102,7 +102,7 @@ func (m *Monitor) pollVoters(ctx context.Context) {
 	for _, voter := range voters {
 		calls.Go(func() {
 			report := &capacitypb.Report{}
-			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, &emptypb.Empty{}, report)
+			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, wrapperspb.UInt32(ledger.Format4), report)
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			if m.reports[voter] = report; err != nil {
@@ -132,10 +132,12 @@ func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Repo
 	return math.Inf(1)
 }
 
-func (m *Monitor) handleGetReport(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
+// handleGetReport takes the caller's ledger format, which release 0.3.0 omits. This node cannot work in the epochs of that release,
+// whose leader would assign it work again and again once most nodes are upgraded.
+func (m *Monitor) handleGetReport(_ context.Context, _ uint64, callerFormat *wrapperspb.UInt32Value) (*capacitypb.Report, error) {
 	health := m.Ledger.Replica.GetHealth()
 	report := &capacitypb.Report{
-		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
+		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging && callerFormat.Value >= ledger.Format4,
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
 		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
 	}

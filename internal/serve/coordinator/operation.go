@@ -187,6 +187,9 @@ func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if nodeID == c.NodeID && len(c.Ledger.GetView().Control.Voters) > 1 {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot remove itself; send the request to another node", nodeID)
 	}
+	if err := c.checkRemovalDuringUpgrade(ctx, nodeID); err != nil {
+		return err
+	}
 	return c.changeMembers(ctx, func(ctx context.Context) error { return c.Ledger.Replica.RemoveMember(ctx, nodeID) })
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 )
@@ -19,6 +20,14 @@ func (c *Coordinator) requireFormat(version uint32, subject string) error {
 func (c *Coordinator) requireUpgradedVoters(ctx context.Context) error {
 	if outdated := c.Epochs.ListOutdatedVoters(ctx); len(outdated) > 0 {
 		return api.NewProblem(api.CodeOperationRejected, "nodes %v run an earlier release; upgrade them first", outdated)
+	}
+	return nil
+}
+
+// checkRemovalDuringUpgrade refuses to remove the last node of an earlier release, which must lead for as long as it runs.
+func (c *Coordinator) checkRemovalDuringUpgrade(ctx context.Context, nodeID uint64) error {
+	if slices.Equal(c.Epochs.ListOutdatedVoters(ctx), []uint64{nodeID}) {
+		return api.NewProblem(api.CodeOperationRejected, "node %d is the last one of an earlier release; upgrade it first, or stop it if the others are a majority", nodeID)
 	}
 	return nil
 }

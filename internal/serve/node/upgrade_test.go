@@ -9,8 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -56,6 +62,7 @@ func TestMixedClusterRefusesAFirstCatalog(t *testing.T) {
 		require.ErrorContains(t, err, "nodes [3] run an earlier release")
 		_, _, err = c.nodes[1].CreateTask(c.ctx, "emoji", nil)
 		require.ErrorContains(t, err, "nodes [3] run an earlier release")
+		require.ErrorContains(t, c.getCoordinator(1).RemoveMember(c.ctx, 3), "node 3 is the last one of an earlier release")
 		backup := require.Value(os.Open(filepath.Join("testdata", "0.2.0", fixtureBackupFile)))
 		defer backup.Close()
 		_, err = c.getCoordinator(2).Restore(c.ctx, backup)
@@ -106,5 +113,18 @@ func TestLedgerOfFormat2RepairsWholeBlobs(t *testing.T) {
 			_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digest[:])
 			require.NoError(c, err)
 		}
+	})
+}
+
+// The leader of 0.3.0 gives work to every node that reports as current, once most nodes have refused it.
+func TestNodeIsNoWorkerForEarlierRelease(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		isCurrent := func(request proto.Message) bool {
+			report := &capacitypb.Report{}
+			require.NoError(c, transport.CallProto(c.ctx, c.nodes[1].transport, 2, transport.Method{Name: "capacity.v1.GetReport"}, request, report))
+			return report.IsCurrent
+		}
+		require.True(c, isCurrent(wrapperspb.UInt32(ledger.Format4)), "the node is not current for its own release")
+		require.True(c, !isCurrent(&emptypb.Empty{}), "the node is current for release 0.3.0")
 	})
 }

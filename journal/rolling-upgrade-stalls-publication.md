@@ -1,0 +1,18 @@
+# A rolling upgrade from 0.3.0 stopped publication
+
+**Found by** the independent tester `tester-operator` (a model), before the release.
+
+**Symptom.** Once most voters were upgraded, no epoch was published, and after 30 s every node refused uploads. No receipt was lost.
+
+**Cause.** The nodes of 0.3.0 lead until the last one stops. Their leader excludes a node that refuses its work, unless most nodes do.
+The upgrade had been tested only on stored data, and not with processes of 0.3.0.
+
+**Fix.** An upgraded node tells a caller of 0.3.0 that it is not current, which excludes it before that rule applies. The last nodes of 0.3.0 then compute every epoch.
+
+**Test.** `TestNodeIsNoWorkerForEarlierRelease`. The finder's script, with the released binary, passed on 3 and on 5 nodes.
+
+## The last node of 0.3.0 could not be removed
+
+The same tester saw `member remove` run until its timeout: the node must lead while it runs, and a leader cannot be removed. The removal needs epochs, and one
+of this release would stop that node while it may still be needed for the quorum. An upgraded node now refuses at once, and names the remedy
+(`TestMixedClusterRefusesAFirstCatalog`). The script expects a removal, so it still reports the case.
