@@ -65,9 +65,9 @@ func TestPackedUpdateIsSentCompressedAndAppliedWithoutItsIngress(t *testing.T) {
 		request := c.prepareUpload(1, 0, 0)
 		request.Body = drawPackedBody(0)
 		group := c.sendUpload(1, request).Group
-		// One other node gets a whole copy.
-		if sentBytes := c.countMethodBytes("payload.store"); sentBytes == 0 || sentBytes >= len(request.Body) {
-			c.Errorf("the ingress sent %d bytes, expected fewer than the body's %d", sentBytes, len(request.Body))
+		// Each of the two other nodes gets a whole copy.
+		if sentBytes := c.countMethodBytes("payload.store") / 2; sentBytes == 0 || sentBytes >= len(request.Body) {
+			c.Errorf("the ingress sent each node %d bytes, expected fewer than the body's %d", sentBytes, len(request.Body))
 		}
 		c.stopNode(1)
 		time.Sleep(10 * time.Second)

@@ -339,6 +339,19 @@ func TestPayloadsSurviveLossOfMajorityMinusOne(t *testing.T) {
 	}
 }
 
+// The ledger and the blobs survive that too, so one lost disk and one flipped bit of three nodes lose nothing.
+func TestHealthyOddClusterStoresOneMoreFragment(t *testing.T) {
+	for _, nodeCount := range []uint64{3, 5, 7} {
+		runWithCluster(t, nodeCount, func(_ *testing.T, c *testCluster) {
+			for _, ingress := range c.Voters {
+				c.replicatePayloads(ingress, 1)
+			}
+			time.Sleep(time.Second)
+			c.expectSurvivalOfLosses(len(c.Voters)/2 + 1)
+		})
+	}
+}
+
 func TestReplicateNeedsExactlyAMajority(t *testing.T) {
 	runWithCluster(t, 12, func(t *testing.T, c *testCluster) {
 		for down := uint64(12); down > 7; down-- {

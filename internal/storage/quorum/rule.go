@@ -35,6 +35,10 @@ func (r rule) countStorageNodes(dataShardCount int) int {
 	return max(r.majority, dataShardCount+r.toleratedLossCount)
 }
 
+// countMarginNodes returns the number of further voters that are asked, but not waited for. An odd
+// number of voters has no spare one to wait for, and would otherwise have no margin even while all are healthy.
+func countMarginNodes(voterCount int) int { return voterCount % 2 }
+
 // countDataShards returns the most data shards that storageNodeCount nodes make durable, and at least 1.
 func (r rule) countDataShards(storageNodeCount int) int {
 	return max(r.majority, storageNodeCount) - r.toleratedLossCount

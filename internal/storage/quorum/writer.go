@@ -154,6 +154,7 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	case w.request.Fanout == FanoutRedundant && len(w.rounds) == 0:
 		dataShardCount -= dataShardCount * 2 / 5
 	}
+	askedCount = max(askedCount, min(rule.countStorageNodes(dataShardCount)+countMarginNodes(len(w.voters)), ranking.HealthyCount))
 	r := &Round{
 		Code: erasure.Code{DataShardCount: dataShardCount, ShardCount: len(w.voters)}, write: w, candidates: ranking.Nodes,
 		majority: rule.majority, storageNodeCount: rule.countStorageNodes(dataShardCount),

@@ -110,7 +110,7 @@ func TestEveryWriteSurvivesEveryMinorityLoss(t *testing.T) {
 func TestEncodingFollowsReachableCount(t *testing.T) {
 	type plan struct{ dataShardCount, askedCount, storageNodeCount int }
 	for counts, expected := range map[[2]int]plan{
-		{3, 2}: {1, 2, 2}, {3, 3}: {1, 2, 2}, {5, 5}: {2, 4, 4}, {6, 4}: {2, 4, 4}, {6, 6}: {2, 5, 5},
+		{3, 2}: {1, 2, 2}, {3, 3}: {1, 3, 2}, {5, 5}: {2, 5, 4}, {6, 4}: {2, 4, 4}, {6, 6}: {2, 5, 5},
 		{12, 7}: {2, 7, 7}, {12, 8}: {2, 7, 7}, {12, 9}: {3, 8, 8}, {12, 10}: {3, 9, 9}, {12, 11}: {4, 10, 10}, {12, 12}: {5, 11, 11},
 		{24, 24}: {10, 23, 22}, {48, 48}: {16, 43, 40},
 	} {

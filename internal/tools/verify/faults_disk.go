@@ -52,28 +52,11 @@ func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
 	if i.Random.IntN(2) == 0 {
 		restarted = i.SelectAll()
 	}
-	return i.damageDisks(restarted, nodeIDs, func(fs vfs.FS, directory string) error {
-		return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+copySuffix, directory))
+	return i.modifyStoppedNodes(restarted, func() error {
+		return i.modifyDisks(nodeIDs, func(fs vfs.FS, directory string) error {
+			return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+copySuffix, directory))
+		})
 	})
-}
-
-// damageDisks restarts restarted, with damage done to the disks of damaged. Such damage can go undetected
-// and cost only copies of payloads, so the disks count as lost until those payloads are published.
-func (i *Injector) damageDisks(restarted, damaged []uint64, damage func(fs vfs.FS, directory string) error) error {
-	// A payload is accepted into the epoch that was open when it was stored, or into the next.
-	const epochCount = 2
-	if err := i.modifyStoppedNodes(restarted, func() error { return i.modifyDisks(damaged, damage) }); err != nil {
-		return err
-	}
-	err := i.WaitForVoters(restarted)
-	ctx, cancel := context.WithTimeout(i.run.runContext, i.run.options.RecoveryTimeout)
-	defer cancel()
-	for _, run := range slices.Repeat(i.allRuns, epochCount) {
-		if err == nil {
-			err = repeatUntilSuccess(ctx, func() error { return run.publishEpoch(ctx) })
-		}
-	}
-	return err
 }
 
 // corruptNodes flips one bit in one random file, or in about half of the files.
@@ -92,7 +75,7 @@ func corruptNodes(_ context.Context, i *Injector, nodeIDs []uint64) error {
 		}
 		return nil
 	}
-	return i.damageDisks(nodeIDs, nodeIDs, flipBits)
+	return i.modifyStoppedNodes(nodeIDs, func() error { return i.modifyDisks(nodeIDs, flipBits) })
 }
 
 func listNonEmptyFiles(fs vfs.FS, path string) ([]string, error) {

@@ -1,0 +1,16 @@
+# A healthy odd cluster stored payloads without a margin (N1.13, N7.3)
+
+**Found by** a fault schedule (seed 353, K13), and shown on processes by the independent tester `known` (a model).
+
+**Symptom.** On three nodes, one lost disk and one flipped bit lost an acknowledged update, and publication stalled. The ledger and the blobs survived the same faults.
+
+**Cause.** A payload went to two of the three nodes. Only an even number of voters had a further fragment.
+
+**Fix.** With an odd number, one more healthy voter gets a fragment in the same flush. The upload does not wait for it, so one slow node delays nothing.
+The fault injector again damages the next disk without waiting for two publications.
+
+**Limit.** A payload that was acknowledged while the third node was down has two copies until its epoch is published.
+
+**Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
+
+**Test.** `TestHealthyOddClusterStoresOneMoreFragment`. `TestEncodingFollowsReachableCount` expects the further request.
