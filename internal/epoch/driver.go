@@ -116,6 +116,9 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	d.links.beginEpoch(d.getInitialTimeout())
 	now := time.Now()
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(now.Sub(d.lastSealTime).Milliseconds())}
+	if view.IsPrivate() && view.IsFormatActive(ledger.Format4) {
+		seal.CountedUnixMilliseconds = now.UnixMilli()
+	}
 	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
 	if errors.Is(err, ledger.ErrRejected) {
 		return nil

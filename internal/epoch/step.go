@@ -83,6 +83,9 @@ func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (
 }
 
 func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
+	if group != nil && s.view.Control.GetSealed().GetBackup() {
+		seed.GetState().Aggregator.CountBackup()
+	}
 	var centroidDigest []byte
 	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) {
 		centroidDigest = s.view.FindSeed(seed.ID).GetCentroid()

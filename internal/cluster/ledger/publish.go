@@ -19,7 +19,11 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	if !l.view.HasTask() || l.view.Control.Sealed != nil || seal.Epoch != l.view.GetOpenEpoch() {
 		return newRejection("epoch %d cannot be sealed at version %d", seal.Epoch, l.view.Catalog.Version)
 	}
-	l.updateControl(store, func(control *ledgerpb.Control) { control.Sealed = seal })
+	l.updateControl(store, func(control *ledgerpb.Control) {
+		if control.Sealed = seal; seal.CountedUnixMilliseconds != 0 {
+			control.Task.Windows.CountedUnixMilliseconds = seal.CountedUnixMilliseconds
+		}
+	})
 	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
 	l.sealedKeys, l.openKeys = l.openKeys, nil
 	return l.loadSealedReports(store)

@@ -53,7 +53,7 @@ func (Private) LacksClients(*State) bool { return false }
 
 // CloseWindow makes the buffered updates releasable. No closed window may exist. The caller renames OpenSum to ClosedSum.
 func (s *State) CloseWindow(parent uint64) {
-	s.ClosedWindow = &ClosedWindow{UpdateCount: s.Buffer.UpdateCount, Parent: parent}
+	s.ClosedWindow, s.OpenBackups = &ClosedWindow{UpdateCount: s.Buffer.UpdateCount, Parent: parent, Backups: s.OpenBackups}, nil
 }
 
 // RemoveWindows counts the updates of the open and the closed window as removed. The caller drops their sums.
@@ -68,8 +68,7 @@ func (p Private) Release(state *State, vectors Sums) *Aggregate {
 	for index := range closed.countIntegers() {
 		sums[index] = closed.getInteger(index)
 	}
-	p.Mechanism.AddNoise(sums)
-	deviation := float64(p.Mechanism.NoiseDeviation)
+	deviation := state.ClosedWindow.Backups.addNoise(p.Mechanism, sums)
 	aggregate := &Aggregate{DeltaSum: make([]float32, p.Geometry.Length), Mass: float64(sums[p.Geometry.Length]) / (massShare * deviation)}
 	aggregate.StaleMass = float64(sums[p.Geometry.Length+1]) / (staleMassShare * deviation)
 	for index := range aggregate.DeltaSum {
@@ -93,8 +92,12 @@ func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *Sta
 	successor.RemovedUpdateCount += folded.RemovedUpdateCount
 	successor.MeanMass += folded.MeanMass
 	successor.NoiseEnergy = math.Pow(math.Sqrt(successor.NoiseEnergy)+math.Sqrt(folded.NoiseEnergy), 2)
+	successor.OpenBackups = mergeBackups(successor.OpenBackups, folded.OpenBackups)
 	if closed := successor.ClosedWindow; folded.ClosedWindow != nil {
-		successor.ClosedWindow = &ClosedWindow{UpdateCount: closed.GetUpdateCount() + folded.ClosedWindow.UpdateCount, Parent: closed.GetParent()}
+		successor.ClosedWindow = &ClosedWindow{
+			UpdateCount: closed.GetUpdateCount() + folded.ClosedWindow.UpdateCount, Parent: closed.GetParent(),
+			Backups: mergeBackups(closed.GetBackups(), folded.ClosedWindow.Backups),
+		}
 	}
 	return nil
 }

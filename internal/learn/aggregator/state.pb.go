@@ -46,8 +46,10 @@ type State struct {
 	// The version of the last release.
 	ReleaseVersion uint64 `protobuf:"varint,33,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
 	// These are the fields of privacy.Step.
-	Backoff       float64 `protobuf:"fixed64,34,opt,name=backoff,proto3" json:"backoff,omitempty"`
-	NoiseEnergy   float64 `protobuf:"fixed64,35,opt,name=noise_energy,json=noiseEnergy,proto3" json:"noise_energy,omitempty"`
+	Backoff     float64 `protobuf:"fixed64,34,opt,name=backoff,proto3" json:"backoff,omitempty"`
+	NoiseEnergy float64 `protobuf:"fixed64,35,opt,name=noise_energy,json=noiseEnergy,proto3" json:"noise_energy,omitempty"`
+	// The backups of the open window's sum.
+	OpenBackups   *Backups `protobuf:"bytes,36,opt,name=open_backups,json=openBackups,proto3" json:"open_backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,19 +182,134 @@ func (x *State) GetNoiseEnergy() float64 {
 	return 0
 }
 
+func (x *State) GetOpenBackups() *Backups {
+	if x != nil {
+		return x.OpenBackups
+	}
+	return nil
+}
+
+// Backups describes the backups that hold an unreleased sum.
+type Backups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Set only in a backup, and in a task that was restored from it. The release of the sum adds each.
+	Noises        []*BackupNoise `protobuf:"bytes,2,rep,name=noises,proto3" json:"noises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backups) Reset() {
+	*x = Backups{}
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backups) ProtoMessage() {}
+
+func (x *Backups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backups.ProtoReflect.Descriptor instead.
+func (*Backups) Descriptor() ([]byte, []int) {
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backups) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Backups) GetNoises() []*BackupNoise {
+	if x != nil {
+		return x.Noises
+	}
+	return nil
+}
+
+// BackupNoise holds the arguments of privacy.Mechanism.DeriveForBackup.
+type BackupNoise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupNoise) Reset() {
+	*x = BackupNoise{}
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupNoise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupNoise) ProtoMessage() {}
+
+func (x *BackupNoise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupNoise.ProtoReflect.Descriptor instead.
+func (*BackupNoise) Descriptor() ([]byte, []int) {
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupNoise) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *BackupNoise) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // ClosedWindow describes a window that has ended, and whose sum is not released yet.
 type ClosedWindow struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	UpdateCount uint64                 `protobuf:"varint,1,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
 	// The group whose change the release copies, or 0.
-	Parent        uint64 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent        uint64   `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Backups       *Backups `protobuf:"bytes,3,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClosedWindow) Reset() {
 	*x = ClosedWindow{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +321,7 @@ func (x *ClosedWindow) String() string {
 func (*ClosedWindow) ProtoMessage() {}
 
 func (x *ClosedWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[1]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +334,7 @@ func (x *ClosedWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedWindow.ProtoReflect.Descriptor instead.
 func (*ClosedWindow) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClosedWindow) GetUpdateCount() uint64 {
@@ -232,6 +349,13 @@ func (x *ClosedWindow) GetParent() uint64 {
 		return x.Parent
 	}
 	return 0
+}
+
+func (x *ClosedWindow) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 // Buffer describes the sum of the deltas since the last release.
@@ -259,7 +383,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +395,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[2]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +408,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Buffer) GetMass() float64 {
@@ -359,13 +483,15 @@ type Slot struct {
 	OtherSquaredNorms float64 `protobuf:"fixed64,3,opt,name=other_squared_norms,json=otherSquaredNorms,proto3" json:"other_squared_norms,omitempty"`
 	// The part of the slot's squared norm that exists only if the deltas of each client are parallel.
 	ParallelSquaredNorm float64 `protobuf:"fixed64,4,opt,name=parallel_squared_norm,json=parallelSquaredNorm,proto3" json:"parallel_squared_norm,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if client was ever erased, so that another buffer may hold a contribution of it without its key.
+	WasErased     bool `protobuf:"varint,5,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +503,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[3]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +516,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Slot) GetClient() uint64 {
@@ -421,6 +547,13 @@ func (x *Slot) GetParallelSquaredNorm() float64 {
 	return 0
 }
 
+func (x *Slot) GetWasErased() bool {
+	if x != nil {
+		return x.WasErased
+	}
+	return false
+}
+
 // Base is a weight of the group's candidate at a version, or of its served model if that was lagging.
 type Base struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +568,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +580,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[4]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +593,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Base) GetVersion() uint64 {
@@ -507,7 +640,7 @@ type RecentUpdate struct {
 
 func (x *RecentUpdate) Reset() {
 	*x = RecentUpdate{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +652,7 @@ func (x *RecentUpdate) String() string {
 func (*RecentUpdate) ProtoMessage() {}
 
 func (x *RecentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[5]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +665,7 @@ func (x *RecentUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentUpdate.ProtoReflect.Descriptor instead.
 func (*RecentUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecentUpdate) GetClient() uint64 {
@@ -592,7 +725,7 @@ type LegacySeedState struct {
 
 func (x *LegacySeedState) Reset() {
 	*x = LegacySeedState{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +737,7 @@ func (x *LegacySeedState) String() string {
 func (*LegacySeedState) ProtoMessage() {}
 
 func (x *LegacySeedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[6]
+	mi := &file_internal_learn_aggregator_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +750,7 @@ func (x *LegacySeedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacySeedState.ProtoReflect.Descriptor instead.
 func (*LegacySeedState) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LegacySeedState) GetAbsorbedMass() float64 {
@@ -652,7 +785,7 @@ var File_internal_learn_aggregator_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\xe2\x04\n" +
+	"%internal/learn/aggregator/state.proto\x12\x0facfl.aggregator\"\x9f\x05\n" +
 	"\x05State\x12/\n" +
 	"\x06buffer\x18\x03 \x01(\v2\x17.acfl.aggregator.BufferR\x06buffer\x12D\n" +
 	"\x0erecent_updates\x18\x04 \x03(\v2\x1d.acfl.aggregator.RecentUpdateR\rrecentUpdates\x12#\n" +
@@ -667,10 +800,18 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\rrelease_count\x18  \x01(\x04R\freleaseCount\x12'\n" +
 	"\x0frelease_version\x18! \x01(\x04R\x0ereleaseVersion\x12\x18\n" +
 	"\abackoff\x18\" \x01(\x01R\abackoff\x12!\n" +
-	"\fnoise_energy\x18# \x01(\x01R\vnoiseEnergy\"I\n" +
+	"\fnoise_energy\x18# \x01(\x01R\vnoiseEnergy\x12;\n" +
+	"\fopen_backups\x18$ \x01(\v2\x18.acfl.aggregator.BackupsR\vopenBackups\"U\n" +
+	"\aBackups\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x124\n" +
+	"\x06noises\x18\x02 \x03(\v2\x1c.acfl.aggregator.BackupNoiseR\x06noises\"7\n" +
+	"\vBackupNoise\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"}\n" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\x04R\x06parent\"\xc8\x02\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xc8\x02\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -680,12 +821,14 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x05bases\x18\x06 \x03(\v2\x15.acfl.aggregator.BaseR\x05bases\x12!\n" +
 	"\fupdate_count\x18\a \x01(\x04R\vupdateCount\x12\x14\n" +
 	"\x05scale\x18\b \x01(\x01R\x05scale\x12!\n" +
-	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\"\x96\x01\n" +
+	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\"\xb5\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
 	"\x13other_squared_norms\x18\x03 \x01(\x01R\x11otherSquaredNorms\x122\n" +
-	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\"r\n" +
+	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\x12\x1d\n" +
+	"\n" +
+	"was_erased\x18\x05 \x01(\bR\twasErased\"r\n" +
 	"\x04Base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x18\n" +
@@ -717,28 +860,33 @@ func file_internal_learn_aggregator_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_aggregator_state_proto_rawDescData
 }
 
-var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_learn_aggregator_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: acfl.aggregator.State
-	(*ClosedWindow)(nil),    // 1: acfl.aggregator.ClosedWindow
-	(*Buffer)(nil),          // 2: acfl.aggregator.Buffer
-	(*Slot)(nil),            // 3: acfl.aggregator.Slot
-	(*Base)(nil),            // 4: acfl.aggregator.Base
-	(*RecentUpdate)(nil),    // 5: acfl.aggregator.RecentUpdate
-	(*LegacySeedState)(nil), // 6: acfl.aggregator.LegacySeedState
+	(*Backups)(nil),         // 1: acfl.aggregator.Backups
+	(*BackupNoise)(nil),     // 2: acfl.aggregator.BackupNoise
+	(*ClosedWindow)(nil),    // 3: acfl.aggregator.ClosedWindow
+	(*Buffer)(nil),          // 4: acfl.aggregator.Buffer
+	(*Slot)(nil),            // 5: acfl.aggregator.Slot
+	(*Base)(nil),            // 6: acfl.aggregator.Base
+	(*RecentUpdate)(nil),    // 7: acfl.aggregator.RecentUpdate
+	(*LegacySeedState)(nil), // 8: acfl.aggregator.LegacySeedState
 }
 var file_internal_learn_aggregator_state_proto_depIdxs = []int32{
-	2, // 0: acfl.aggregator.State.buffer:type_name -> acfl.aggregator.Buffer
-	5, // 1: acfl.aggregator.State.recent_updates:type_name -> acfl.aggregator.RecentUpdate
-	1, // 2: acfl.aggregator.State.closed_window:type_name -> acfl.aggregator.ClosedWindow
-	3, // 3: acfl.aggregator.Buffer.slots:type_name -> acfl.aggregator.Slot
-	4, // 4: acfl.aggregator.Buffer.bases:type_name -> acfl.aggregator.Base
-	0, // 5: acfl.aggregator.LegacySeedState.optimizer:type_name -> acfl.aggregator.State
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: acfl.aggregator.State.buffer:type_name -> acfl.aggregator.Buffer
+	7, // 1: acfl.aggregator.State.recent_updates:type_name -> acfl.aggregator.RecentUpdate
+	3, // 2: acfl.aggregator.State.closed_window:type_name -> acfl.aggregator.ClosedWindow
+	1, // 3: acfl.aggregator.State.open_backups:type_name -> acfl.aggregator.Backups
+	2, // 4: acfl.aggregator.Backups.noises:type_name -> acfl.aggregator.BackupNoise
+	1, // 5: acfl.aggregator.ClosedWindow.backups:type_name -> acfl.aggregator.Backups
+	5, // 6: acfl.aggregator.Buffer.slots:type_name -> acfl.aggregator.Slot
+	6, // 7: acfl.aggregator.Buffer.bases:type_name -> acfl.aggregator.Base
+	0, // 8: acfl.aggregator.LegacySeedState.optimizer:type_name -> acfl.aggregator.State
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_aggregator_state_proto_init() }
@@ -752,7 +900,7 @@ func file_internal_learn_aggregator_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_aggregator_state_proto_rawDesc), len(file_internal_learn_aggregator_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

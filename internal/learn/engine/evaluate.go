@@ -5,6 +5,9 @@ import "github.com/acfl/acfl/internal/learn/grouping"
 // initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
 const initialModelMass = -1
 
+// IsInitialMass reports whether a Base with that Mass is the initial model.
+func IsInitialMass(mass float64) bool { return mass == initialModelMass }
+
 // Base identifies the model that a client trains from. It travels in the client's ticket.
 type Base struct {
 	Group, Version uint64

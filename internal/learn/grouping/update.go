@@ -63,7 +63,7 @@ type Update struct {
 	BaseVersion uint64
 	// IsBaseLagging and IsEvaluator are the flags of the engine.Base.
 	IsBaseLagging, IsEvaluator bool
-	// IsBaseDiscarded is set by PlanEpoch if a rollback has discarded the model that the client trained from.
+	// IsBaseDiscarded is set if the model that the client trained from was discarded: by the caller for a restore, and by PlanEpoch for a rollback.
 	IsBaseDiscarded  bool
 	StalenessSeconds float32
 	DeltaNorm        float32

@@ -8,6 +8,7 @@
 //     of one group and one window (aggregator.Private). Other updates affect that vector and that group only through earlier releases.
 //  3. Every such sum, even an empty one, is published at most once, with discrete Gaussian noise (Mechanism.AddNoise).
 //     The update therefore costs gap times the rho of one window, in zero-concentrated differential privacy.
+//     A sum that backups hold divides that cost between its release and theirs (backup.go).
 //  4. All else that clients see is a function of the noisy sums and of the grouping cohort (engine/private.go).
 //
 // Gaps and groups depend on earlier releases. The bound of step 1 holds for every history, so the costs still add:

@@ -13,10 +13,14 @@ import (
 
 // WriteBackup writes a backup that holds every update acknowledged before the call.
 func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
-	if _, err := c.readTaskView(ctx); err != nil {
+	view, err := c.readTaskView(ctx)
+	if err == nil && view.IsPrivate() {
+		err = c.requireFormat(ledger.Format4, "a backup of a private task")
+	}
+	if err != nil {
 		return err
 	}
-	err := backup.Write(ctx, c.Ledger, c.Catalog, output)
+	err = backup.Write(ctx, c.Ledger, c.Catalog, output)
 	if errors.Is(err, blob.ErrTooManyReaders) {
 		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, blob.MaxReaderCount)
 	}

@@ -28,10 +28,12 @@ func checkPrivateBase(state *catalog.State, base ticket.Ticket) error {
 	switch {
 	case state.Privacy == nil:
 		return nil
-	case state.GetWindow(state.TaskTime) > state.Privacy.GetWindow(base.TaskTimeMilliseconds)+1:
+	case state.GetWindow(state.TaskTime) > state.View.GetFormerWindow(base.Version, base.TaskTimeMilliseconds)+1:
 		return api.NewProblem(api.CodeTicketExpired, "a private task accepts only tickets of the current and the previous window; check in again now")
 	case state.Pool.IsModelDiscarded(base.Group, base.Version):
 		return api.NewProblem(api.CodeTicketExpired, "a rollback discarded the ticket's model; check in again now")
+	case state.View.IsVersionDiscarded(base.Version):
+		return api.NewProblem(api.CodeTicketExpired, "a restore discarded the ticket's model; check in again now")
 	default:
 		return nil
 	}

@@ -144,7 +144,7 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 		Catalog:    initial,
 	}
 	if definition.Privacy != nil {
-		create.Task.Windows = &ledgerpb.Windows{DurationMilliseconds: privacy.NewMechanism(*definition.Privacy).DurationMilliseconds}
+		create.Task.Windows = &ledgerpb.Windows{DurationMilliseconds: privacy.NewMechanism(*definition.Privacy).DurationMilliseconds, CountedUnixMilliseconds: c.Now().UnixMilli()}
 	}
 	catalog.BindTask(create.Task, c.TaskName)
 	return create, batch, nil

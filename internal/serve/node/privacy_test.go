@@ -21,7 +21,7 @@ import (
 
 const testWindowSeconds = 6 * 3600
 
-// With epsilon 1e6 and privateClientCount updates in a window, each limit on a released model is at least 7 deviations of the noise away.
+// With epsilon 1e6 and privateClientCount updates in a window, each limit on a released model is at least 6 deviations of the noise away.
 const privateClientCount = 16
 
 var isFullPrivacyTest = flag.Bool("privacy.full", false, "run the fault test with 100 rounds")
@@ -77,15 +77,10 @@ func newSumObserver(parameterCount int) *sumObserver {
 }
 
 // recoverSum takes each release in turn, and returns a positive multiple of its noisy sum: about the mean delta, in a large group.
-// A window that must be empty neither applies nor changes the velocity, so any movement counts as its sum.
-func (o *sumObserver) recoverSum(model []float32, mustBeEmpty bool) []float32 {
+func (o *sumObserver) recoverSum(model []float32) []float32 {
 	const deltaGain, velocityGain, momentum = 4, 3.5, 0.87
 	sum := make([]float32, len(model))
 	for index := range sum {
-		if mustBeEmpty {
-			sum[index] = (model[index] - o.model[index]) / (deltaGain + velocityGain)
-			continue
-		}
 		sum[index] = (model[index] - o.model[index] - velocityGain*momentum*o.velocity[index]) / (deltaGain + velocityGain)
 		o.velocity[index] = momentum*o.velocity[index] + sum[index]
 	}
@@ -255,7 +250,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 		}
 		expectRelease := func(observer *sumObserver, marker int) {
 			c.Helper()
-			for index, value := range observer.recoverSum(c.readServedModel(group.Load()), marker < 0) {
+			for index, value := range observer.recoverSum(c.readServedModel(group.Load())) {
 				if index == marker && (value < 0.9 || value > 1) || index != marker && math.Abs(float64(value)) > 0.025 {
 					c.Fatalf("the released mean has %v at index %d, expected only marker %d", value, index, marker)
 				}
@@ -270,16 +265,21 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			raceUploads(marker)
 			var backup bytes.Buffer
 			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-			observerAtBackup := &sumObserver{observer.model, slices.Clone(observer.velocity)}
+			modelAtBackup := observer.model
 			c.closeWindows(1)
 			c.restartLeaderDuringEpoch()
 			expectRelease(observer, marker)
 			if round%2 == 1 {
-				c, observer = c.replaceFromBackup(backup.Bytes()), observerAtBackup
+				c = c.replaceFromBackup(backup.Bytes())
 				raceUploads(marker)
 				c.closeWindows(1)
 				c.flushEpoch(1)
-				expectRelease(observer, -1)
+				// The backup's noise shortens this step by a factor that the observer does not know.
+				model, record := c.readServedModel(group.Load()), c.getCoordinator(1).Ledger.GetView().FindSeed(group.Load())
+				if model[marker] < modelAtBackup[marker]+0.5 || record.ReleasedUpdateCount != receiptCount.Load() {
+					c.Fatalf("the restored task moved marker %d from %v to %v, and released %d of %d updates", marker, modelAtBackup[marker], model[marker], record.ReleasedUpdateCount, receiptCount.Load())
+				}
+				observer = &sumObserver{model, require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[record.Id].Vectors["velocity"].ReadValues(c.ctx))}
 			}
 			if status, expected := c.getCoordinator(1).GetStatus(), uint64(privateClientCount*(round+1)); receiptCount.Load() != expected || status.AppliedUpdateCount != expected {
 				c.Fatalf("%d updates were acknowledged and %d applied, expected %d", receiptCount.Load(), status.AppliedUpdateCount, expected)

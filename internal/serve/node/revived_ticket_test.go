@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRestoreKeepsPrivateTicketExpired(t *testing.T) {
@@ -26,6 +25,6 @@ func TestRestoreKeepsPrivateTicketExpired(t *testing.T) {
 		c.closeWindows(1)
 		c.contributeUpdate(1, 0, 1)
 		_, err = c.getCoordinator(1).Upload(c.ctx, request)
-		require.True(xfail.Mark(c), client.HasCode(err, api.CodeTicketExpired), "the upload returned the error %v, expected %s", err, api.CodeTicketExpired)
+		require.True(c, client.HasCode(err, api.CodeTicketExpired), "the upload returned the error %v, expected %s", err, api.CodeTicketExpired)
 	})
 }

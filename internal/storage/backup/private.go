@@ -15,19 +15,35 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// addBackupTime returns the form of task that a backup stores. sealTime is no later than the seal of the captured epoch.
-func addBackupTime(task *ledgerpb.Task, sealTime time.Time) *ledgerpb.Task {
-	if task = proto.CloneOf(task); task.Windows != nil {
-		task.Windows.BackupUnixMilliseconds = sealTime.UnixMilli()
+// getCountedTime returns a wall time up to which the task time of view, and of every later one, has been counted.
+// It can be long before now, since only the leader's seals count time, and the next one makes up for the others.
+func getCountedTime(view *ledger.View, now time.Time) time.Time {
+	if counted := view.Control.Task.GetWindows().GetCountedUnixMilliseconds(); counted != 0 {
+		return time.UnixMilli(min(counted, now.UnixMilli()))
 	}
-	return task
+	return now
+}
+
+// encodePrivateState returns the form of a private task's state that a backup stores. countedTime is from getCountedTime.
+func encodePrivateState(state *ledgerpb.CreateTask, countedTime time.Time) (*ledgerpb.CreateTask, error) {
+	state = proto.CloneOf(state)
+	state.Task.Windows.BackupUnixMilliseconds = countedTime.UnixMilli()
+	for _, record := range state.Catalog.Seeds {
+		seed, err := grouping.UnmarshalSeed(record.Id, record.State, nil)
+		if err != nil {
+			return nil, err
+		}
+		seed.GetState().Aggregator.AddBackupNoise()
+		record.State = seed.MarshalState()
+	}
+	return state, nil
 }
 
 // skipLostWindows prepares the state of a private task for a restore at now.
 //
-// The original task may have run until now. It may have released the sums in the backup, and a second release with other
-// noise would spend their budget again, so they are removed as by a rollback. It may also have accepted
-// updates in every window since, so those windows count as used by every client.
+// The original task may have run until now, and accepted updates in every window since, so those windows count as used by every client.
+// It may also have released the sums in the backup. Release 0.3.0 kept no budget for a second release, so the sums of
+// its backups are removed as by a rollback.
 func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time) (removedUpdateCount uint64, _ error) {
 	if originalName := cmp.Or(state.Task.Name, api.DefaultTaskName); taskName != originalName {
 		return 0, api.NewProblem(api.CodeOperationRejected,
@@ -37,10 +53,14 @@ func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time)
 	elapsedMilliseconds := uint64(max(now.UnixMilli()-windows.BackupUnixMilliseconds, 0))
 	schedule := ledger.DecodeSchedule(windows).SkipTime(state.Catalog.TaskTimeMilliseconds, elapsedMilliseconds)
 	windows.OffsetMilliseconds, windows.RestoredWindow, windows.BackupUnixMilliseconds = schedule.OffsetMilliseconds, schedule.RestoredWindow, 0
+	windows.CountedUnixMilliseconds = now.UnixMilli()
 	for _, record := range state.Catalog.Seeds {
 		seed, err := grouping.UnmarshalSeed(record.Id, record.State, nil)
 		if err != nil {
 			return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if seed.GetState().Aggregator.HasBackupNoise() {
+			continue
 		}
 		seed.GetState().Aggregator.RemoveWindows()
 		removedUpdateCount += record.BufferedUpdateCount

@@ -22,6 +22,8 @@ const (
 	// and keeps them below 2^53 until the year 2242.
 	numbersPerSecond    = 1 << 20
 	parallelRecordCount = 8
+	// maxRestoreCount bounds the restores that a task remembers.
+	maxRestoreCount = 64
 	// abortTimeout bounds the deletion of a failed restore's records. It outlasts an election.
 	abortTimeout = 5 * time.Second
 )
@@ -61,7 +63,8 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	if state.Task == nil || state.Catalog == nil {
 		return 0, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
 	}
-	restored := state.Catalog
+	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
+	record := &ledgerpb.Restore{BackupVersion: restored.Version}
 	evidence := fmt.Appendf(nil, `{"backup_version":%d}`, restored.Version)
 	if state.Task.Windows != nil {
 		removedCount, err := skipLostWindows(state, taskName, now)
@@ -74,6 +77,8 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
+	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
+	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
 	state.Generation, state.Task.Namespace = control.Generation, namespace
 	catalog.BindTask(state.Task, taskName)
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}

@@ -39,7 +39,7 @@ func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store
 }
 
 func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
-	startTime := time.Now()
+	startTime := getCountedTime(replica.GetView(), time.Now())
 	atSeal, view, err := capturePublication(ctx, replica)
 	if err != nil {
 		return err
@@ -71,14 +71,19 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err := writeBlobs(ctx, writer, blobs, blobCount); err != nil {
 		return err
 	}
-	state := &ledgerpb.CreateTask{Task: addBackupTime(view.Control.Task, startTime), Catalog: view.Catalog, Counters: counters.Encode()}
+	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
+	if view.IsPrivate() {
+		if state, err = encodePrivateState(state, startTime); err != nil {
+			return err
+		}
+	}
 	return writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_State{State: state}})
 }
 
 // capturePublication returns the stored state at the seal of an epoch, and the view at its publication.
 func capturePublication(ctx context.Context, replica *replicated.Ledger) (consensus.Snapshot, *ledger.View, error) {
 	for {
-		epoch, atSeal, err := replica.SealEpoch(ctx, 0)
+		epoch, atSeal, err := replica.SealBackupEpoch(ctx)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -25,7 +25,7 @@ import (
 // A privacyAudit returns the violation that it finds. None depends on a constant of the step.
 type privacyAudit func(*testing.T, processCluster) error
 
-var privacyAudits = map[string]privacyAudit{"noise": auditNoise, "sensitivity": auditSensitivity, "canaries": auditCanaries, "faults": auditFaults}
+var privacyAudits = map[string]privacyAudit{"noise": auditNoise, "sensitivity": auditSensitivity, "canaries": auditCanaries, "faults": auditFaults, "restores": auditRestores}
 
 // With negligibleNoise, one update is about 600 deviations of the noise.
 var negligibleNoise = api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6, WindowSeconds: api.PrivacyPeriodSeconds}
@@ -46,7 +46,8 @@ func TestPrivacyMutationIsDetected(t *testing.T) {
 	executable := filepath.Join(t.ArtifactDir(), "acfl-planted")
 	runGo(t, "build", "-buildvcs=false", "-overlay", overlayFile, "-o", executable, "github.com/acfl/acfl/cmd/acfl")
 	for name, auditNames := range map[string][]string{
-		"halved noise": {"noise", "canaries"}, "two updates in a window": {"sensitivity", "canaries", "faults"}, "restore keeps the unreleased sums": {"faults"},
+		"halved noise": {"noise", "canaries"}, "two updates in a window": {"sensitivity", "canaries", "faults"},
+		"restore releases the sums with ordinary noise": {"restores"}, "restore draws the backup's noise again": {"restores"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv(mutationVariable, name)
@@ -207,7 +208,7 @@ func (p *privateTask) killLeaderDuring(t *testing.T, call func()) {
 // auditFaults gives each client one parameter in each window. A round has a split, a merge, two leader kills and a restore of a backup with unreleased sums.
 func auditFaults(t *testing.T, cluster processCluster) error {
 	const clientCount = 8
-	// A release bounds the norm of its noise. Many parameters share that norm, so the noise of the empty window after a restore cannot resemble a mark.
+	// A release bounds the norm of its noise. Many parameters share that norm, so noise cannot resemble a mark.
 	parameterCount := max(clientCount**privacyRoundCount, 16_384)
 	p := cluster.createPrivateTask(t, parameterCount, api.PrivacyOptions{ClipNorm: 1, Epsilon: negligibleNoise.Epsilon})
 	clients, receiptCount := p.newClients("client", clientCount, p.credentials.IssueClientToken), 0
@@ -234,11 +235,11 @@ func auditFaults(t *testing.T, cluster processCluster) error {
 		windowReceiptCount += uploadMarks(round)
 		p.closeWindow()
 		marks, restoredMarks := released[round*clientCount:][:clientCount], p.readServedModel()[round*clientCount:][:clientCount]
-		if lowest := slices.Min(marks); !(slices.Max(marks) < 1.3*lowest && slices.Max(restoredMarks) < lowest/4) {
-			return fmt.Errorf("the marks are %v, and %v after the restore; expected equal ones, and then none", marks, restoredMarks)
+		if !(slices.Max(marks) < 1.3*slices.Min(marks) && slices.Max(restoredMarks) < 1.5*slices.Min(restoredMarks)) {
+			return fmt.Errorf("the marks are %v, and %v after the restore; expected equal positive ones in each", marks, restoredMarks)
 		}
 		receiptCount += windowReceiptCount
-		if status := p.flushEpoch(0); windowReceiptCount != cohortCount+clientCount || evidence.RemovedUpdateCount != windowReceiptCount || status.AppliedUpdateCount != uint64(receiptCount) {
+		if status := p.flushEpoch(0); windowReceiptCount != cohortCount+clientCount || evidence.RemovedUpdateCount != 0 || status.AppliedUpdateCount != uint64(receiptCount) {
 			return fmt.Errorf("%d clients got %d receipts in a window, and the restore removed %d updates; %d of all %d are applied",
 				cohortCount+clientCount, windowReceiptCount, evidence.RemovedUpdateCount, status.AppliedUpdateCount, receiptCount)
 		}

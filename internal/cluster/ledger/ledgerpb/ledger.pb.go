@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -575,8 +575,10 @@ type Task struct {
 	// The name of the task whose groups this one inherited, if any, and its version at that time.
 	Predecessor        string `protobuf:"bytes,80,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	PredecessorVersion uint64 `protobuf:"varint,81,opt,name=predecessor_version,json=predecessorVersion,proto3" json:"predecessor_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The latest restores, oldest first. From format 4.
+	Restores      []*Restore `protobuf:"bytes,20,rep,name=restores,proto3" json:"restores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -672,6 +674,75 @@ func (x *Task) GetPredecessorVersion() uint64 {
 	return 0
 }
 
+func (x *Task) GetRestores() []*Restore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// Restore describes a restore of the task. It discarded the models of the versions between backup_version and version.
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackupVersion uint64                 `protobuf:"varint,1,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What it added to Windows.offset_milliseconds.
+	SkippedMilliseconds uint64 `protobuf:"varint,3,opt,name=skipped_milliseconds,json=skippedMilliseconds,proto3" json:"skipped_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Restore) GetBackupVersion() uint64 {
+	if x != nil {
+		return x.BackupVersion
+	}
+	return 0
+}
+
+func (x *Restore) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Restore) GetSkippedMilliseconds() uint64 {
+	if x != nil {
+		return x.SkippedMilliseconds
+	}
+	return 0
+}
+
 // Windows is the stored form of privacy.Schedule.
 type Windows struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -680,13 +751,15 @@ type Windows struct {
 	RestoredWindow       uint64                 `protobuf:"varint,3,opt,name=restored_window,json=restoredWindow,proto3" json:"restored_window,omitempty"`
 	// Set only in a backup: the wall clock of the node that wrote it.
 	BackupUnixMilliseconds int64 `protobuf:"varint,4,opt,name=backup_unix_milliseconds,json=backupUnixMilliseconds,proto3" json:"backup_unix_milliseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The wall time up to which task time has been counted, or 0. From format 4.
+	CountedUnixMilliseconds int64 `protobuf:"varint,5,opt,name=counted_unix_milliseconds,json=countedUnixMilliseconds,proto3" json:"counted_unix_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +771,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +784,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -742,6 +815,13 @@ func (x *Windows) GetBackupUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *Windows) GetCountedUnixMilliseconds() int64 {
+	if x != nil {
+		return x.CountedUnixMilliseconds
+	}
+	return 0
+}
+
 type AcceptBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Accepts       []*Accept              `protobuf:"bytes,1,rep,name=accepts,proto3" json:"accepts,omitempty"`
@@ -751,7 +831,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +843,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +856,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -805,7 +885,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +897,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +910,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -887,7 +967,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +979,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +992,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -964,7 +1044,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1056,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1069,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Update) GetClient() []byte {
@@ -1115,7 +1195,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1207,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1220,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -1179,7 +1259,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1271,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1284,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetClient() []byte {
@@ -1303,13 +1383,17 @@ type Seal struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Epoch               uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ElapsedMilliseconds uint64                 `protobuf:"varint,2,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only a private task has the remaining fields, from format 4. The leader sets the next value of Windows.counted_unix_milliseconds.
+	CountedUnixMilliseconds int64 `protobuf:"varint,3,opt,name=counted_unix_milliseconds,json=countedUnixMilliseconds,proto3" json:"counted_unix_milliseconds,omitempty"`
+	// Set if the epoch's catalog may be written to a backup.
+	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1405,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1418,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -1349,6 +1433,20 @@ func (x *Seal) GetElapsedMilliseconds() uint64 {
 		return x.ElapsedMilliseconds
 	}
 	return 0
+}
+
+func (x *Seal) GetCountedUnixMilliseconds() int64 {
+	if x != nil {
+		return x.CountedUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Seal) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
 }
 
 // Publish replaces the catalog with the result of the sealed epoch.
@@ -1372,7 +1470,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1482,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1495,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -1477,7 +1575,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1587,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1600,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1549,7 +1647,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1659,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1672,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1617,7 +1715,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1727,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1740,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1677,7 +1775,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1787,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1800,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1739,7 +1837,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1849,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1862,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1805,7 +1903,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1915,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1928,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -1850,7 +1948,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1960,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1973,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -1916,7 +2014,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2026,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2039,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -2032,7 +2130,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2142,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2155,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -2096,7 +2194,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2206,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2219,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -2205,7 +2303,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2315,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2328,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -2314,7 +2412,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2424,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2437,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -2423,7 +2521,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2533,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2546,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -2574,7 +2672,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2684,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2697,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamedVector) GetName() string {
@@ -2635,7 +2733,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2745,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2758,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -2736,7 +2834,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2846,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2859,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2863,7 +2961,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2973,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2986,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -3010,7 +3108,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xca\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xfc\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -3022,12 +3120,18 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdefinition_id\x18[ \x01(\tR\fdefinitionId\x12.\n" +
 	"\awindows\x182 \x01(\v2\x14.acfl.ledger.WindowsR\awindows\x12 \n" +
 	"\vpredecessor\x18P \x01(\tR\vpredecessor\x12/\n" +
-	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\"\xd2\x01\n" +
+	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\x120\n" +
+	"\brestores\x18\x14 \x03(\v2\x14.acfl.ledger.RestoreR\brestores\"}\n" +
+	"\aRestore\x12%\n" +
+	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
+	"\x14skipped_milliseconds\x18\x03 \x01(\x04R\x13skippedMilliseconds\"\x8e\x02\n" +
 	"\aWindows\x123\n" +
 	"\x15duration_milliseconds\x18\x01 \x01(\x04R\x14durationMilliseconds\x12/\n" +
 	"\x13offset_milliseconds\x18\x02 \x01(\x04R\x12offsetMilliseconds\x12'\n" +
 	"\x0frestored_window\x18\x03 \x01(\x04R\x0erestoredWindow\x128\n" +
-	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\"<\n" +
+	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\x12:\n" +
+	"\x19counted_unix_milliseconds\x18\x05 \x01(\x03R\x17countedUnixMilliseconds\"<\n" +
 	"\vAcceptBatch\x12-\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xf2\x01\n" +
 	"\x06Accept\x12+\n" +
@@ -3089,10 +3193,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"similarity\x18\v \x01(\x02R\n" +
 	"similarity\x12\x1a\n" +
 	"\bposition\x18\f \x01(\rR\bposition\x12\x18\n" +
-	"\aforeign\x18\r \x01(\bR\aforeign\"O\n" +
+	"\aforeign\x18\r \x01(\bR\aforeign\"\xa3\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
-	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"\xe6\x02\n" +
+	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
+	"\x19counted_unix_milliseconds\x18\x03 \x01(\x03R\x17countedUnixMilliseconds\x12\x16\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backup\"\xe6\x02\n" +
 	"\aPublish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
@@ -3265,7 +3371,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -3274,81 +3380,83 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*DeleteTask)(nil),       // 4: acfl.ledger.DeleteTask
 	(*CreateTask)(nil),       // 5: acfl.ledger.CreateTask
 	(*Task)(nil),             // 6: acfl.ledger.Task
-	(*Windows)(nil),          // 7: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 8: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 9: acfl.ledger.Accept
-	(*Observation)(nil),      // 10: acfl.ledger.Observation
-	(*Update)(nil),           // 11: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 12: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 13: acfl.ledger.Report
-	(*Seal)(nil),             // 14: acfl.ledger.Seal
-	(*Publish)(nil),          // 15: acfl.ledger.Publish
-	(*Tally)(nil),            // 16: acfl.ledger.Tally
-	(*Operation)(nil),        // 17: acfl.ledger.Operation
-	(*Outcome)(nil),          // 18: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 19: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 20: acfl.ledger.Import
-	(*AbortImport)(nil),      // 21: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 22: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 23: acfl.ledger.Client
-	(*Erasure)(nil),          // 24: acfl.ledger.Erasure
-	(*Control)(nil),          // 25: acfl.ledger.Control
-	(*Counters)(nil),         // 26: acfl.ledger.Counters
-	(*Catalog)(nil),          // 27: acfl.ledger.Catalog
-	(*Seed)(nil),             // 28: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 29: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 30: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 31: acfl.ledger.Event
-	(*GroupSample)(nil),      // 32: acfl.ledger.GroupSample
+	(*Restore)(nil),          // 7: acfl.ledger.Restore
+	(*Windows)(nil),          // 8: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 9: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 10: acfl.ledger.Accept
+	(*Observation)(nil),      // 11: acfl.ledger.Observation
+	(*Update)(nil),           // 12: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 13: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 14: acfl.ledger.Report
+	(*Seal)(nil),             // 15: acfl.ledger.Seal
+	(*Publish)(nil),          // 16: acfl.ledger.Publish
+	(*Tally)(nil),            // 17: acfl.ledger.Tally
+	(*Operation)(nil),        // 18: acfl.ledger.Operation
+	(*Outcome)(nil),          // 19: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 20: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 21: acfl.ledger.Import
+	(*AbortImport)(nil),      // 22: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 23: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 24: acfl.ledger.Client
+	(*Erasure)(nil),          // 25: acfl.ledger.Erasure
+	(*Control)(nil),          // 26: acfl.ledger.Control
+	(*Counters)(nil),         // 27: acfl.ledger.Counters
+	(*Catalog)(nil),          // 28: acfl.ledger.Catalog
+	(*Seed)(nil),             // 29: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 30: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 31: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 32: acfl.ledger.Event
+	(*GroupSample)(nil),      // 33: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	5,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	8,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	14, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	15, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	17, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	19, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	20, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	21, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	13, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	9,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	15, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	16, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	18, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	20, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	21, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	22, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	14, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	3,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	4,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	3,  // 11: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
 	6,  // 12: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	27, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	26, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	31, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	7,  // 16: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	9,  // 17: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	11, // 18: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	10, // 19: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	23, // 20: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	11, // 21: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	28, // 22: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	16, // 23: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	31, // 24: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	18, // 25: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	32, // 26: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 27: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	22, // 28: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	31, // 29: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	32, // 30: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	23, // 31: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	6,  // 32: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	14, // 33: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	17, // 34: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	24, // 35: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	17, // 36: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	28, // 37: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	30, // 38: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	29, // 39: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	28, // 40: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	28, // 41: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	27, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	32, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	8,  // 16: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	7,  // 17: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	10, // 18: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	12, // 19: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	11, // 20: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	24, // 21: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	12, // 22: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	29, // 23: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	17, // 24: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	32, // 25: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	19, // 26: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	33, // 27: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 28: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	23, // 29: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	32, // 30: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	33, // 31: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	24, // 32: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	6,  // 33: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	15, // 34: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	18, // 35: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	25, // 36: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	18, // 37: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	29, // 38: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	31, // 39: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	30, // 40: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	29, // 41: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	29, // 42: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3369,16 +3477,16 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,12 +139,22 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 // SealEpoch seals the open epoch once the previous one is published, adding elapsed to the task time.
 // It returns the sealed epoch and the state exactly after the seal. The caller closes the snapshot.
 func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration) (uint64, consensus.Snapshot, error) {
+	return l.proposeSeal(ctx, &ledgerpb.Seal{ElapsedMilliseconds: uint64(elapsed.Milliseconds())})
+}
+
+// SealBackupEpoch is SealEpoch for an epoch whose catalog is written to a backup. A private task must have ledger.Format4.
+func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapshot, error) {
+	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()})
+}
+
+// proposeSeal sets seal.Epoch.
+func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal) (uint64, consensus.Snapshot, error) {
 	for {
 		view, err := l.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil })
 		if err != nil {
 			return 0, nil, err
 		}
-		seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(elapsed.Milliseconds())}
+		seal.Epoch = view.GetOpenEpoch()
 		encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Seal{Seal: seal}})
 		if err != nil {
 			return 0, nil, err

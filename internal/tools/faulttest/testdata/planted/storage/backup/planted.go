@@ -1,18 +1,25 @@
 package backup
 
 import (
+	"crypto/rand"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time) (uint64, error) {
-	catalog := proto.CloneOf(state.Catalog)
 	removedUpdateCount, err := original_skipLostWindows(state, taskName, now)
-	if isPlanted("restore keeps the unreleased sums") {
-		state.Catalog = catalog
+	for _, record := range state.Catalog.Seeds {
+		seed, _ := grouping.UnmarshalSeed(record.Id, record.State, nil)
+		if backups := seed.GetState().Aggregator.GetOpenBackups(); backups != nil {
+			if isPlanted("restore releases the sums with ordinary noise") {
+				backups.Noises = nil
+			} else if isPlanted("restore draws the backup's noise again") {
+				rand.Read(backups.Noises[0].Key)
+			}
+			record.State = seed.MarshalState()
+		}
 	}
 	return removedUpdateCount, err
 }
