@@ -42,8 +42,8 @@ func TestPrivateRestoreKeepsAcknowledgedUpdates(t *testing.T) {
 
 // The backup's own seal adds no task time, so the original task is ahead of its backup from its next seal on.
 func TestPrivateRestoreReopensNoWindowOfTheOriginal(t *testing.T) {
-	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
-		time.Sleep(testWindowSeconds*time.Second + time.Minute)
+	runWithPrivateCluster(t, 1, api.PrivacyOptions{ClipNorm: 1, WindowSeconds: 100}, func(c *testCluster) {
+		time.Sleep(101 * time.Second)
 		backup := c.writeBackupBytes()
 		c.applyOperation(api.Operation{Type: api.EventPin, Group: 1})
 		c.contributeUpdate(1, 0, 0)
