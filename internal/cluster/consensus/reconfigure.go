@@ -114,7 +114,7 @@ func (c *reconfigurer) sendChange(ctx context.Context, request *wire.ChangeReque
 
 // handleChange runs on the leader. Concurrent requests need no lock: a plan is
 // proposed only on the membership that it was made from, and is made again otherwise.
-func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire.ChangeRequest) (*wire.ChangeReply, error) {
+func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, request *wire.ChangeRequest) (*wire.ChangeReply, error) {
 	leadership := c.view.Load().leadership
 	if leadership == nil {
 		return nil, errNotLeader
@@ -133,6 +133,9 @@ func (c *reconfigurer) handleChange(ctx context.Context, _ uint64, request *wire
 		}
 		current := settled.membership
 		next, err := planChange(current, request)
+		if isOwnRemoval := request.Type == wire.ChangeRequest_REMOVE && request.NodeId == fromNodeID; err == nil && !isOwnRemoval && current.FindMember(fromNodeID) == nil {
+			err = fmt.Errorf("node %d is not a member", fromNodeID)
+		}
 		if err == nil && proto.Equal(next, current) {
 			// A node that restarts without knowing that the change is committed
 			// needs the previous quorum. The commit index is stored only along

@@ -97,8 +97,15 @@ func (r *recovery) isBelowFloor(message *raftpb.Message) bool {
 
 // isAcceptable reports whether Raft may see a peer's message.
 func (r *recovery) isAcceptable(message *raftpb.Message, incarnationNumber uint64) bool {
-	return r.isAdmitted && message.GetTo() == r.raftID && !r.isBelowFloor(message) &&
+	return r.isAdmitted && message.GetTo() == r.raftID && !r.isBelowFloor(message) && r.isFromMember(message) &&
 		incarnationNumber >= r.fences[message.GetFrom()].GetNumber() && !r.history.hasConflict(message.GetFrom())
+}
+
+// isFromMember reports whether the sender is in the applied or the newest membership. A node learns of a new leader by a poll.
+func (r *recovery) isFromMember(message *raftpb.Message) bool {
+	nodeID := extractNodeID(message.GetFrom())
+	return r.newest.GetIndex() == 0 || r.newest.FindMember(nodeID) != nil || r.membership.FindMember(nodeID) != nil ||
+		slices.Contains(r.membership.OutgoingVoterIds, message.GetFrom())
 }
 
 // checkHeartbeat detects a rollback that the polls missed. A heartbeat commits

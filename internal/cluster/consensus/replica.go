@@ -50,6 +50,11 @@ var (
 	snapshotMethod = transport.Method{Name: "consensus.v1.snapshot", Bulk: true}
 )
 
+// ListOpenMethods returns the methods by which a node joins, or learns of its removal. Each checks its caller itself.
+func ListOpenMethods() []transport.Method {
+	return []transport.Method{raftMethod, pollMethod, probeMethod, changeMethod}
+}
+
 // Replica is one node's copy of the replicated state machine. Its methods are
 // safe for concurrent use.
 type Replica struct {

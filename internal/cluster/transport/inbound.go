@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -96,7 +97,9 @@ func (in *inbound) dispatchFrame(received frame) error {
 	case kindPing:
 		in.sendPong()
 	case kindMessage:
-		in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
+		if in.checkCaller(received.method) == nil {
+			in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
+		}
 	case kindCancel:
 		in.cancelHandler(received.callID)
 	case kindRequest:
@@ -107,15 +110,27 @@ func (in *inbound) dispatchFrame(received frame) error {
 	return nil
 }
 
+// checkCaller refuses a node that is no member, whose certificate is still valid after its removal.
+func (in *inbound) checkCaller(method string) error {
+	openMethods := in.transport.options.OpenMethods
+	if openMethods == nil || in.transport.getPeer(in.remote.nodeID) != nil || slices.ContainsFunc(openMethods, func(open Method) bool { return open.Name == method }) {
+		return nil
+	}
+	return fmt.Errorf("node %d is not a member", in.remote.nodeID)
+}
+
 func (in *inbound) startHandler(request frame) error {
 	budget := in.transport.controlHandlerBytes
 	if in.remote.bulk {
 		budget = in.transport.bulkHandlerBytes
 	}
 	weight := int64(max(len(request.body), minHandlerBytes))
-	if !budget.TryAcquire(weight) {
+	err := in.checkCaller(request.method)
+	if err == nil && !budget.TryAcquire(weight) {
+		err = fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
+	}
+	if err != nil {
 		bufferpool.Put(request.body)
-		err := fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
 		if !in.tryEnqueueFrame(encodeReply(request.callID, nil, err)) {
 			return err // Closing the connection is the only remaining way to fail the call.
 		}

@@ -53,9 +53,11 @@ type Options struct {
 	Network Network
 	// TLS is used in both directions; nil means plaintext. Every node's
 	// certificate must carry the name FormatServerName(nodeID).
-	TLS        *tls.Config
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	TLS *tls.Config
+	// OpenMethods, unless nil, are the only methods that serve a node outside the set of SetPeers.
+	OpenMethods []Method
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Method identifies a handler. A method whose request or reply can exceed a few

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
+	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		require.NoError(c, c.getCoordinator(1).RemoveMember(c.ctx, 3))
+		c.stopNode(3)
+		options := c.options[3]
+		removed := require.Value(transport.New(transport.Options{ClusterID: options.ClusterID, NodeID: 3, ListenAddress: options.PeerListenAddress, Network: options.Network}))
+		defer removed.Close()
+		removed.SetPeers(options.Peers)
+		require.NoError(c, removed.Start())
+		time.Sleep(5 * time.Second)
+
+		for _, method := range []transport.Method{methodGetTaskList, methodEnsureBlobs, {Name: "consensus.v1.snapshot", Bulk: true}} {
+			_, err := removed.Call(c.ctx, 1, method, nil)
+			require.ErrorContains(c, err, "node 3 is not a member")
+		}
+		request, reply := &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 3, PeerAddress: options.PeerListenAddress}, &wire.ChangeReply{}
+		leaderID := c.nodes[1].ledger.Replica.GetStatus().LeaderID
+		require.NoError(c, transport.CallProto(c.ctx, removed, leaderID, transport.Method{Name: "consensus.v1.change"}, request, reply))
+		require.True(c, reply.Rejection == "node 3 is not a member", "the rejection is %q", reply.Rejection)
+
+		const forgedTerm = 1000
+		probe := &wire.ProbeReply{}
+		require.NoError(c, transport.CallProto(c.ctx, removed, 1, transport.Method{Name: "consensus.v1.probe"}, &wire.ProbeRequest{}, probe))
+		message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3<<40 | 1)), To: &probe.RaftId, Term: new(uint64(forgedTerm))}
+		envelope := &wire.Envelope{IncarnationNumber: math.MaxUint64, Messages: [][]byte{require.Value(proto.Marshal(message))}}
+		removed.Send(1, transport.Method{Name: "consensus.v1.raft"}, require.Value(proto.Marshal(envelope)))
+		time.Sleep(5 * time.Second)
+		term := c.nodes[1].ledger.Replica.GetStatus().Term
+		require.True(c, term < forgedTerm, "the term is %d, expected the removed node's heartbeat to be ignored", term)
+	})
+}
