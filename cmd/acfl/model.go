@@ -22,7 +22,7 @@ func newModelCommand() *cobra.Command {
 		Use:   "export GROUP FILE",
 		Short: "Write the model of a group, or of its successor, as float32 safetensors",
 		Long: `Write the model of a group, or of its successor, as float32 safetensors. The metadata holds the task's
-frozen tensors, aliases, signature size and client_config, so that "acfl task create FILE" keeps them.
+frozen tensors, aliases, signature size, client_config and privacy options, so that "acfl task create FILE" keeps them.
 If FILE is -, the model goes to standard output and the result to standard error.`,
 	}
 	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates, for an audit")
@@ -59,7 +59,7 @@ If FILE is -, the model goes to standard output and the result to standard error
 
 // getTaskOptions returns the options that give a new task the same schema.
 func getTaskOptions(schema api.Task) api.TaskOptions {
-	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig}
+	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig, Privacy: schema.Privacy}
 	options.Statistics = task.ListStatisticOverrides(schema.Tensors)
 	for _, t := range schema.Tensors {
 		if !t.Trainable {

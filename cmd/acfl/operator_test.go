@@ -56,7 +56,7 @@ func TestExportedModelKeepsTaskOptions(t *testing.T) {
 	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
 	model := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
 	expected := queryCluster[api.Task](source, "task", "create", model,
-		"--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`)
+		"--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`, "--privacy-clip-norm", 0.5, "--privacy-epsilon", 2)
 	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
 	if created := queryCluster[api.Task](target, "task", "create", exported.File); !reflect.DeepEqual(created, expected) {
 		t.Errorf("the exported model created %+v, expected %+v", created, expected)

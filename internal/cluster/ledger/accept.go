@@ -113,6 +113,7 @@ func (l *Ledger) decideAccept(client *ledgerpb.Client, accept *ledgerpb.Accept) 
 	if l.checkGeneration(accept.Generation) != nil ||
 		l.view.GetOpenEpoch() > update.Stamp+StampWindow ||
 		l.view.GetOpenWindow() != accept.Window ||
+		client.UnblockCount != accept.UnblockCount ||
 		accept.ValidatedVersion < l.view.GetMinValidatedVersion() ||
 		l.view.ResolveGroup(update.Group) == nil {
 		return Fenced
@@ -146,8 +147,9 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Balance:    update.Balance,
 		Window:     accept.Window,
 
-		ErasedEpoch: previous.ErasedEpoch,
-		FormerGroup: previous.FormerGroup,
+		ErasedEpoch:  previous.ErasedEpoch,
+		FormerGroup:  previous.FormerGroup,
+		UnblockCount: previous.UnblockCount,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)
 	l.clientWrites.recordWrite(update.Client, client.Index)

@@ -15,7 +15,7 @@ const maxPendingErasures = 1024
 // The client's last update can be in the open epoch. So the Publish of that epoch is the one that must omit the client,
 // and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
-	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window}
+	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window, UnblockCount: client.UnblockCount}
 	if l.view.IsFormatActive(Format3) {
 		if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
 			return nil, newRejection("%d erasures are already pending", pendingCount)

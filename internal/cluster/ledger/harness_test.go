@@ -82,7 +82,8 @@ func (h *harness) dumpStore() map[string]string {
 func (h *harness) buildAccept(client string, sequence uint64, body string, group uint64) *ledgerpb.Accept {
 	h.attemptCount++
 	view := h.GetView()
-	return &ledgerpb.Accept{Sequence: sequence, Generation: view.Control.Generation, ValidatedVersion: view.Catalog.Version, Update: &ledgerpb.Update{
+	unblockCount := require.Value(view.ReadClient(h.store, []byte(client))).UnblockCount
+	return &ledgerpb.Accept{Sequence: sequence, UnblockCount: unblockCount, Generation: view.Control.Generation, ValidatedVersion: view.Catalog.Version, Update: &ledgerpb.Update{
 		Client: []byte(client), BodyDigest: []byte(body), Group: group,
 		Attempt: fmt.Append(nil, h.attemptCount), Stamp: view.GetOpenEpoch(),
 	}}

@@ -61,7 +61,11 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) err
 			return err
 		}
 	} else {
-		client.Blocked = change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
+		isBlocked := change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
+		if client.Blocked && !isBlocked && l.view.IsFormatActive(Format4) {
+			client.UnblockCount++
+		}
+		client.Blocked = isBlocked
 	}
 	recordOperation(store, change.OperationId)
 	writeClient(store, l.view.getNamespace(), change.Client, client)

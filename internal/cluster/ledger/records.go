@@ -128,14 +128,21 @@ func (v *View) ScanClients(reader kv.Reader, visit func(*ledgerpb.ClientEntry) b
 }
 
 // ScanEvents visits, in order, the view's events whose sequence number exceeds after, until visit returns false.
+// It fails if reader is older than the view, as that of a replica which has reopened its store can be.
 func (v *View) ScanEvents(reader kv.Reader, after uint64, visit func(*ledgerpb.Event) bool) error {
 	if after >= v.Catalog.EventCount {
 		return nil
 	}
 	prefix := buildKey(eventPrefix, v.getNamespace(), nil)
-	return scanRecords(reader, prefix, encodeUint64(after+1), func(_ []byte, event *ledgerpb.Event) bool {
-		return event.Sequence <= v.Catalog.EventCount && visit(event)
+	isComplete := false
+	err := scanRecords(reader, prefix, encodeUint64(after+1), func(_ []byte, event *ledgerpb.Event) bool {
+		isComplete = event.Sequence > v.Catalog.EventCount || !visit(event) || event.Sequence == v.Catalog.EventCount
+		return !isComplete
 	})
+	if err == nil && !isComplete {
+		return fmt.Errorf("the local store lacks event %d of version %d", v.Catalog.EventCount, v.Catalog.Version)
+	}
+	return err
 }
 
 func writeEvent(store kv.Store, namespace uint32, event *ledgerpb.Event) {

@@ -80,7 +80,7 @@ func (c *Coordinator) repeatErasures(ctx context.Context, predecessor *Coordinat
 	if err != nil {
 		return err
 	}
-	snapshot, err := predecessor.Ledger.Replica.NewSnapshot()
+	snapshot, err := predecessor.Ledger.ReadSnapshot(ctx)
 	if err != nil {
 		return err
 	}

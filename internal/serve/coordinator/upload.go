@@ -41,8 +41,8 @@ func (c *Coordinator) Upload(ctx context.Context, request api.UploadRequest) (ap
 	}
 }
 
-// errValidationOutdated means that no attempt can be accepted, and that this node has loaded a newer catalog.
-var errValidationOutdated = errors.New("the catalog has changed since the upload was validated")
+// errValidationOutdated means that no attempt can be accepted, and that this node has loaded a newer catalog or client record.
+var errValidationOutdated = errors.New("the catalog or the client's block has changed since the upload was validated")
 
 // validatedUpload is an upload that was checked against one version of the catalog.
 type validatedUpload struct {
@@ -176,10 +176,13 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 		}
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{
 			Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Window: view.GetOpenWindow(),
-			Observation: upload.observation, ValidatedVersion: upload.version,
+			Observation: upload.observation, ValidatedVersion: upload.version, UnblockCount: upload.observation.Client.UnblockCount,
 		})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err
+		}
+		if verdict.Client.UnblockCount != upload.observation.Client.UnblockCount {
+			return verdict, errValidationOutdated
 		}
 	}
 }

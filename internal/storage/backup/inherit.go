@@ -18,7 +18,7 @@ import (
 // client's group and block, into target, which has no task. It then calls createTask with the namespace of those records
 // and the number of active clients of each group that has any. If anything fails, it deletes the records.
 func Inherit(ctx context.Context, target, source *replicated.Ledger, state *catalog.State, createTask func(namespace uint32, clientCounts map[uint64]uint64) error) error {
-	snapshot, err := source.Replica.NewSnapshot()
+	snapshot, err := source.ReadSnapshot(ctx)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err := errors.Join(writeClients(writer, view, atSeal), closeSnapshot()); err != nil {
 		return err
 	}
-	if err := writeHistory(writer, view, replica); err != nil {
+	if err := writeHistory(ctx, writer, view, replica); err != nil {
 		return err
 	}
 	if err := writeBlobs(ctx, writer, blobs, blobCount); err != nil {
@@ -130,8 +130,8 @@ func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) erro
 }
 
 // writeHistory writes the events and the samples of the groups.
-func writeHistory(writer *frameWriter, view *ledger.View, replica *replicated.Ledger) error {
-	snapshot, err := replica.Replica.NewSnapshot()
+func writeHistory(ctx context.Context, writer *frameWriter, view *ledger.View, replica *replicated.Ledger) error {
+	snapshot, err := replica.ReadSnapshot(ctx)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,8 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 		return s.encodeModel(ctx, state, served, served.name, whole.Body)
 	})
 	// The second request saves about half of the packed tensors, and repeats the others.
-	if repeatedBytes := len(difference.Body); (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
+	// The body is empty if this call shared the encoding of a GetNamedModel that was over its budget.
+	if repeatedBytes := len(difference.Body); repeatedBytes == 0 || (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
 		return whole, err
 	}
 	return difference, err

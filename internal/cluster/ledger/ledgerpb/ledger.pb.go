@@ -879,8 +879,10 @@ type Accept struct {
 	Window uint64 `protobuf:"varint,50,opt,name=window,proto3" json:"window,omitempty"`
 	// The version of the catalog against which the ingress validated the upload.
 	ValidatedVersion uint64 `protobuf:"varint,5,opt,name=validated_version,json=validatedVersion,proto3" json:"validated_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Client.unblock_count as the ingress read it. No other one accepts the update, so a refusal for a block also holds for a second copy.
+	UnblockCount  uint64 `protobuf:"varint,6,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -951,6 +953,13 @@ func (x *Accept) GetWindow() uint64 {
 func (x *Accept) GetValidatedVersion() uint64 {
 	if x != nil {
 		return x.ValidatedVersion
+	}
+	return 0
+}
+
+func (x *Accept) GetUnblockCount() uint64 {
+	if x != nil {
+		return x.UnblockCount
 	}
 	return 0
 }
@@ -2007,7 +2016,9 @@ type Client struct {
 	// The window of the last accepted update, in a private task. It outlasts an erasure.
 	Window uint64 `protobuf:"varint,9,opt,name=window,proto3" json:"window,omitempty"`
 	// The client's last group in the predecessor task, or 0. It outlasts later updates.
-	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	// The number of blocks that were lifted, from format 4. It outlasts later updates and an erasure.
+	UnblockCount  uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2115,6 +2126,13 @@ func (x *Client) GetWindow() uint64 {
 func (x *Client) GetFormerGroup() uint64 {
 	if x != nil {
 		return x.FormerGroup
+	}
+	return 0
+}
+
+func (x *Client) GetUnblockCount() uint64 {
+	if x != nil {
+		return x.UnblockCount
 	}
 	return 0
 }
@@ -3133,7 +3151,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\x12:\n" +
 	"\x19counted_unix_milliseconds\x18\x05 \x01(\x03R\x17countedUnixMilliseconds\"<\n" +
 	"\vAcceptBatch\x12-\n" +
-	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xf2\x01\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\x97\x02\n" +
 	"\x06Accept\x12+\n" +
 	"\x06update\x18\x01 \x01(\v2\x13.acfl.ledger.UpdateR\x06update\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
@@ -3142,7 +3160,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"generation\x12:\n" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\x12\x16\n" +
 	"\x06window\x182 \x01(\x04R\x06window\x12+\n" +
-	"\x11validated_version\x18\x05 \x01(\x04R\x10validatedVersion\"n\n" +
+	"\x11validated_version\x18\x05 \x01(\x04R\x10validatedVersion\x12#\n" +
+	"\runblock_count\x18\x06 \x01(\x04R\funblockCount\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
 	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xef\x03\n" +
@@ -3245,7 +3264,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xbc\x02\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xe1\x02\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -3258,7 +3277,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fhas_reported\x18\x0f \x01(\bR\vhasReported\x12!\n" +
 	"\ferased_epoch\x18\x1e \x01(\x04R\verasedEpoch\x12\x16\n" +
 	"\x06window\x18\t \x01(\x04R\x06window\x12!\n" +
-	"\fformer_group\x18P \x01(\x04R\vformerGroup\"7\n" +
+	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12#\n" +
+	"\runblock_count\x18\n" +
+	" \x01(\x04R\funblockCount\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbf\x03\n" +

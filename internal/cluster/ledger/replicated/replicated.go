@@ -89,6 +89,24 @@ func (l *Ledger) readState(ctx context.Context) (*committedState, error) {
 	}
 }
 
+// ReadSnapshot returns a snapshot that holds every command committed before the call. The caller closes it.
+// Replica.NewSnapshot can be older than an earlier view, since a replica that reopens its store returns to the last synced state.
+func (l *Ledger) ReadSnapshot(ctx context.Context) (consensus.Snapshot, error) {
+	for {
+		state, err := l.readState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		snapshot, err := l.Replica.NewSnapshot()
+		if err != nil || l.machine.loadCount.Load() == state.loadCount {
+			return snapshot, err
+		}
+		if err := snapshot.Close(); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // ObserveClient reads the local record of a client, for the Accept of its update.
 func (l *Ledger) ObserveClient(client []byte) (*ledgerpb.Observation, error) {
 	return l.machine.observeClient(l.taskNumber, l.Replica, client)
