@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +16,15 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
+
+// maxOfferCount is the number of check-ins of one call that offer to evaluate.
+const maxOfferCount = 2
+
+// trainingModelExpiredError reports that the URL of the training model expired during the download of served.
+type trainingModelExpiredError struct {
+	error
+	served *Model
+}
 
 // ClientOptions configure one Client.
 type ClientOptions struct {
@@ -44,7 +55,7 @@ type Client struct {
 // Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
 type Assignment struct {
 	GroupModel
-	// TrainingParameters are Parameters, unless CheckInAndEvaluate received a candidate. Never deploy them unchanged: they are not checked.
+	// TrainingParameters are a copy of Parameters, unless CheckInAndEvaluate received a candidate. Never deploy them unchanged: they are not checked.
 	TrainingParameters Parameters
 	// Ticket is empty after a check-in without a signature, which permits no upload.
 	Ticket string
@@ -70,20 +81,13 @@ func (c *Cluster) NewClient(id string, options ClientOptions) (*Client, error) {
 	if options.Token == nil {
 		options.Token = c.token
 	}
-	var state State
+	client := &Client{cluster: c, path: path, options: options, state: State{ClientID: id, TaskID: c.task.Load().TaskID}}
 	if options.Store != nil {
-		if state, err = options.Store.LoadState(); err != nil {
-			return nil, fmt.Errorf("load client state: %w", err)
+		if err := client.loadState(); err != nil {
+			return nil, err
 		}
 	}
-	if state.ClientID != "" && state.ClientID != id {
-		return nil, fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, id)
-	}
-	// Versions and tickets of an earlier task mean nothing in this one.
-	if taskID := c.task.Load().TaskID; state.TaskID != taskID {
-		state = State{ClientID: id, TaskID: taskID, LastSequence: state.LastSequence}
-	}
-	return &Client{cluster: c, path: path, options: options, state: state}, nil
+	return client, nil
 }
 
 func formatClientPath(id string) (string, error) {
@@ -99,8 +103,11 @@ func formatClientPath(id string) (string, error) {
 //
 // It first resends a pending upload, as Resume does, and fails if that fails.
 func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endCall, err := c.beginCall()
+	if err != nil {
+		return nil, err
+	}
+	defer endCall()
 	assignment, _, err := c.checkIn(ctx, signature, false)
 	return assignment, err
 }
@@ -125,21 +132,15 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 		r.body = builder.Encode()
 		r.header.Set("Content-Type", binaryContentType)
 	}
-	held := c.cluster.models.findModel(c.lastETag)
-	if held != nil {
-		r.header.Set(api.HeaderHave, c.lastETag)
-	}
 	if c.cluster.usesModelURLs {
 		r.header.Set("Prefer", api.PreferMinimal)
 	}
-	if isEvaluator {
-		r.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
-	}
-	assignment, header, err := c.downloadModels(ctx, r, held)
+	assignment, header, err := c.sendCheckIn(ctx, r, isEvaluator)
 	if err != nil {
 		return nil, nil, err
 	}
 	c.lastETag = assignment.etag
+	assignment.TrainingParameters = c.cluster.cloneUnlessShared(cmp.Or(assignment.candidate, assignment.Model).Parameters)
 	assignment.LastSequence, err = parseNumericHeader(header, api.HeaderLastSequence)
 	if err != nil {
 		return nil, nil, err
@@ -152,14 +153,39 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 		return nil, nil, fmt.Errorf("refresh client_config: %w", err)
 	}
 	assignment.NextUploadDelay = parseRetryAfter(header.Get(api.HeaderNextUpload))
-	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), c.cluster.task.Load().ClientConfig
+	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), slices.Clone(c.cluster.task.Load().ClientConfig)
 	return assignment, header, nil
+}
+
+// sendCheckIn repeats a check-in whose training URL has expired, each time with a new retry timeout. The next check-in names the
+// served model in Acfl-Have, so it is fast unless that model was replaced too. A check-in without an offer has no training URL.
+func (c *Client) sendCheckIn(ctx context.Context, r request, isEvaluator bool) (*Assignment, http.Header, error) {
+	held := c.cluster.models.findModel(c.lastETag)
+	for index := 0; ; index++ {
+		if held != nil {
+			r.header.Set(api.HeaderHave, held.etag)
+		}
+		if r.header.Del(api.HeaderEvaluate); isEvaluator && index < maxOfferCount {
+			r.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
+		}
+		assignment, header, err := c.downloadModels(ctx, r, held)
+		expiry, isExpired := errors.AsType[trainingModelExpiredError](err)
+		if !isExpired {
+			return assignment, header, err
+		}
+		if held = nil; expiry.served.etag != "" {
+			held = expiry.served
+		}
+	}
 }
 
 // GetGroupModel returns the model of group, or of its successor if it was merged or retired.
 func (c *Client) GetGroupModel(ctx context.Context, group uint64) (GroupModel, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endCall, err := c.beginCall()
+	if err != nil {
+		return GroupModel{}, err
+	}
+	defer endCall()
 	assignment, _, err := c.downloadModels(ctx, c.newRequest(http.MethodGet, fmt.Sprintf("/v1/groups/%d/model", group)), nil)
 	if err != nil {
 		return GroupModel{}, err
@@ -193,6 +219,9 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 		model.Model, err = c.readModel(ctx, reply, model.Group, held)
 		if candidate = nil; err == nil && header.Get(api.HeaderTrainingURL) != "" {
 			candidate, err = c.getNamedModel(ctx, model.Group, header.Get(api.HeaderTrainingURL))
+			if errors.Is(err, errModelExpired) && r.header.Get(api.HeaderEvaluate) != "" {
+				return permanentError{trainingModelExpiredError{err, model.Model}}
+			}
 		}
 		return err
 	}
@@ -205,14 +234,52 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 	}
 	c.base = cmp.Or(model.base, c.base)
 	model.Model = c.cluster.copyUnlessShared(model.Model)
-	if candidate != nil {
-		candidate = c.cluster.copyUnlessShared(candidate)
-	}
-	return &Assignment{GroupModel: model, TrainingParameters: cmp.Or(candidate, model.Model).Parameters, candidate: candidate}, header, err
+	return &Assignment{GroupModel: model, candidate: candidate}, header, err
 }
 
 func (c *Client) newRequest(method, path string) request {
 	return request{method: method, path: path, header: http.Header{}, token: c.options.Token, affinity: &c.affinity, isURLVerified: true}
+}
+
+// beginCall takes c.mutex. It also locks a FileStore and reads it again, because another Client may have written it.
+func (c *Client) beginCall() (endCall func(), _ error) {
+	c.mutex.Lock()
+	store, isLockable := c.options.Store.(lockableStore)
+	if !isLockable {
+		return c.mutex.Unlock, nil
+	}
+	unlockStore, err := store.lockState()
+	if err != nil {
+		c.mutex.Unlock()
+		return nil, fmt.Errorf("lock client state: %w", err)
+	}
+	endCall = func() {
+		unlockStore()
+		c.mutex.Unlock()
+	}
+	if err := c.loadState(); err != nil {
+		endCall()
+		return nil, err
+	}
+	return endCall, nil
+}
+
+// loadState replaces c.state by that of the store, unless the store is empty.
+func (c *Client) loadState() error {
+	state, err := c.options.Store.LoadState()
+	switch {
+	case err != nil:
+		return fmt.Errorf("load client state: %w", err)
+	case state.ClientID != "" && state.ClientID != c.state.ClientID:
+		return fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, c.state.ClientID)
+	case state.TaskID == c.state.TaskID:
+		state.ClientID = c.state.ClientID
+		c.state = state
+	default:
+		// Versions and tickets of another task mean nothing in this one.
+		c.state.LastSequence = max(c.state.LastSequence, state.LastSequence)
+	}
+	return nil
 }
 
 // saveState changes the state in memory only once the store holds it.

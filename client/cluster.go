@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,8 +121,18 @@ func Connect(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) Close() { c.sender.close() }
 
 // GetTask returns the task, with the client_config that was current at the latest check-in.
-// The caller must not modify its slices.
-func (c *Cluster) GetTask() api.Task { return *c.task.Load() }
+// The caller owns the result.
+func (c *Cluster) GetTask() api.Task {
+	schema := *c.task.Load()
+	schema.ClientConfig, schema.Tensors = slices.Clone(schema.ClientConfig), slices.Clone(schema.Tensors)
+	for index, t := range schema.Tensors {
+		schema.Tensors[index].Shape, schema.Tensors[index].Aliases = slices.Clone(t.Shape), slices.Clone(t.Aliases)
+	}
+	if schema.Privacy != nil {
+		schema.Privacy = new(*schema.Privacy)
+	}
+	return schema
+}
 
 // GetReference returns the frozen model at which signatures are computed.
 func (c *Cluster) GetReference() *Model { return c.copyUnlessShared(c.reference) }

@@ -17,6 +17,10 @@ type partialBody struct {
 
 // readReply adds the body of reply to p. A reply that is not a range replaces p's content.
 func (p *partialBody) readReply(reply *http.Response, maxBytes int64) error {
+	if reply.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		// A chunked reply was cut after its last byte. Decoding rejects an incomplete body.
+		return nil
+	}
 	if reply.StatusCode != http.StatusPartialContent {
 		*p = partialBody{etag: reply.Header.Get("ETag")}
 	} else if contentRange, offset := reply.Header.Get("Content-Range"), len(p.data); !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {

@@ -12,7 +12,7 @@ import (
 )
 
 // EvaluateFunc returns the mean loss of a model on the client's held-out data, which it never trains on.
-// Equal parameters must give an equal loss. It must not modify parameters.
+// Equal parameters must give an equal loss. It owns parameters, unless Options.ShareModels is set.
 type EvaluateFunc func(parameters Parameters) (float32, error)
 
 // CheckInAndEvaluate is CheckIn for a client that takes part in the release check. If the cluster asks, it also
@@ -20,8 +20,11 @@ type EvaluateFunc func(parameters Parameters) (float32, error)
 //
 // The report is best effort: only an error of evaluate, or the end of ctx, fails the call after the check-in.
 func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endCall, err := c.beginCall()
+	if err != nil {
+		return nil, err
+	}
+	defer endCall()
 	return c.checkInAndEvaluate(ctx, signature, evaluate)
 }
 
@@ -41,7 +44,7 @@ func (c *Client) checkInAndEvaluate(ctx context.Context, signature []float32, ev
 
 func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, header http.Header, evaluate EvaluateFunc) (err error) {
 	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), Losses: []*float64{}}
-	if report.ServedLoss, err = computeFiniteLoss(evaluate, assignment.Model); report.ServedLoss == nil {
+	if report.ServedLoss, err = c.computeFiniteLoss(evaluate, assignment.Model); report.ServedLoss == nil {
 		return err
 	}
 	for path := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
@@ -49,7 +52,7 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 		if err != nil {
 			return ctx.Err()
 		}
-		loss, err := computeFiniteLoss(evaluate, model)
+		loss, err := c.computeFiniteLoss(evaluate, model)
 		if err != nil {
 			return err
 		}
@@ -67,8 +70,8 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 }
 
 // computeFiniteLoss returns nil for a loss that is not finite.
-func computeFiniteLoss(evaluate EvaluateFunc, model *Model) (*float64, error) {
-	loss, err := evaluate(model.Parameters)
+func (c *Client) computeFiniteLoss(evaluate EvaluateFunc, model *Model) (*float64, error) {
+	loss, err := evaluate(c.cluster.cloneUnlessShared(model.Parameters))
 	if err != nil {
 		return nil, fmt.Errorf("evaluate: %w", err)
 	}

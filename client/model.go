@@ -53,6 +53,13 @@ func (c *Cluster) copyUnlessShared(model *Model) *Model {
 	return &Model{Parameters: model.Parameters.Clone(), Frozen: model.Frozen, etag: model.etag, original: model}
 }
 
+func (c *Cluster) cloneUnlessShared(parameters Parameters) Parameters {
+	if c.sharesModels {
+		return parameters
+	}
+	return parameters.Clone()
+}
+
 // GroupModel is the model of a group at a version.
 type GroupModel struct {
 	*Model
@@ -147,12 +154,14 @@ func (c *Client) decodeModel(ctx context.Context, group uint64, body []byte) (mo
 	return model, nil
 }
 
+var errModelExpired = errors.New("the model's URL has expired")
+
 // download is sender.download for a model that a reply named.
 func (c *Client) download(ctx context.Context, path string, body partialBody, decode func([]byte) error) error {
 	err := c.cluster.sender.download(ctx, c.newRequest(http.MethodGet, path), body, c.cluster.computeMaxModelBytes(), decode)
 	if HasCode(err, api.CodeModelNotFound) {
 		// Not wrapped, so that the request that named the model is repeated, and names a newer one.
-		return errors.New(err.Error())
+		return fmt.Errorf("%w: %s", errModelExpired, err.Error())
 	}
 	if err != nil {
 		return permanentError{err}

@@ -25,7 +25,7 @@ const (
 	incompleteHeaderBody = "400 Bad Request"
 )
 
-// replyReader consumes a 2xx reply.
+// replyReader consumes a 2xx reply, or the 416 of a Range.
 type replyReader func(*http.Response) error
 
 // permanentError marks a local failure that a retry cannot fix.
@@ -106,7 +106,8 @@ func readStatusError(reply *http.Response, requestBody []byte) error {
 	result := &statusError{status: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"))}
 	body, _ := io.ReadAll(io.LimitReader(reply.Body, maxProblemBytes)) // The status suffices if the body is cut off.
 	var problem api.Problem
-	if json.Unmarshal(body, &problem) == nil && problem.Code != "" && problem.Status == reply.StatusCode {
+	// A gateway can send problem documents too, so only a code of the API identifies a node's.
+	if json.Unmarshal(body, &problem) == nil && api.StatusByCode[problem.Code] == reply.StatusCode && problem.Status == reply.StatusCode {
 		result.cause = &problem
 		if problem.Code == api.CodeTruncatedBody {
 			_, err := tensor.Parse(requestBody)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 )
@@ -13,7 +14,7 @@ import (
 // Trainer is the application's model and data, for RunRound.
 type Trainer struct {
 	// ComputeGradient returns the mean loss gradient over the training data at reference,
-	// which it must not modify.
+	// which it owns unless Options.ShareModels is set.
 	ComputeGradient func(reference Parameters) (Parameters, error)
 	// Train changes parameters in place, and returns the number of examples that it used.
 	Train func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
@@ -40,7 +41,7 @@ type Round struct {
 	// Receipt is zero if the round skipped its upload because of Assignment.NextUploadDelay.
 	Receipt api.Receipt
 	// Best is the model to use on the device: the served one, unless Evaluate shows that its
-	// fine-tuned copy or Trainer.LocalModel is better. It must not be modified.
+	// fine-tuned copy or Trainer.LocalModel is better. The caller owns it, unless Options.ShareModels is set.
 	Best       Parameters
 	BestSource ModelSource
 }
@@ -75,15 +76,22 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 		return nil, err
 	}
 	update := Update{Trained: assignment.TrainingParameters.Clone(), Signature: signature}
-	if update.ExampleCount, err = trainer.Train(update.Trained, assignment.ClientConfig); err != nil {
+	if update.ExampleCount, err = trainer.Train(update.Trained, slices.Clone(assignment.ClientConfig)); err != nil {
 		return nil, fmt.Errorf("train: %w", err)
 	}
+	// A round that skips its upload must not select a diverged model either.
+	if err := c.cluster.validateParameters(update.Trained); err != nil {
+		return nil, fmt.Errorf("train: %w", err)
+	}
+	// The application's model can keep the slices that it has trained, and Evaluate can overwrite that model.
+	update.Trained = update.Trained.Clone()
 	round := &Round{Assignment: assignment, Best: assignment.Parameters, BestSource: SourceServed}
 	if trainer.Evaluate != nil {
-		if err := round.selectBestModel(trainer, &update); err != nil {
+		if err := round.selectBestModel(c.cluster, trainer, &update); err != nil {
 			return nil, err
 		}
 	}
+	round.Best = c.cluster.cloneUnlessShared(round.Best)
 	if assignment.NextUploadDelay == 0 {
 		round.Receipt, err = c.Upload(ctx, assignment, update)
 	}
@@ -92,7 +100,7 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 
 // selectBestModel also puts the held-out losses into update. A non-finite loss, such as
 // the mean over no examples, is neither reported nor selected.
-func (r *Round) selectBestModel(trainer Trainer, update *Update) error {
+func (r *Round) selectBestModel(cluster *Cluster, trainer Trainer, update *Update) error {
 	losses := map[ModelSource]*float32{}
 	for _, candidate := range []struct {
 		source     ModelSource
@@ -101,7 +109,7 @@ func (r *Round) selectBestModel(trainer Trainer, update *Update) error {
 		if candidate.parameters == nil {
 			continue
 		}
-		loss, err := trainer.Evaluate(candidate.parameters)
+		loss, err := trainer.Evaluate(cluster.cloneUnlessShared(candidate.parameters))
 		if err != nil {
 			return fmt.Errorf("evaluate the %s model: %w", candidate.source, err)
 		}

@@ -218,7 +218,8 @@ func (s *sender) sendTo(node *endpoint, r request, outgoing *http.Request) error
 	if final := reply.Request; final != nil && final.Method != r.method {
 		return permanentError{fmt.Errorf("a redirect to %s changed the method to %s; expected status 307 or 308", final.URL.Redacted(), final.Method)}
 	}
-	if reply.StatusCode/100 != 2 {
+	isRangePastEnd := reply.StatusCode == http.StatusRequestedRangeNotSatisfiable && outgoing.Header.Get("Range") != ""
+	if reply.StatusCode/100 != 2 && !isRangePastEnd {
 		return readStatusError(reply, r.body)
 	}
 	if r.readReply == nil {

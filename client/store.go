@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,7 +42,13 @@ type Store interface {
 	SaveState(State) error
 }
 
-// FileStore is a Store in one file, which it creates with mode 0600.
+// lockableStore is a Store that several Clients can open. Each holds the lock for a whole call.
+type lockableStore interface {
+	lockState() (unlock func(), _ error)
+}
+
+// FileStore is a Store in one file, which it creates with mode 0600. A call of a Client locks the file Path+".lock",
+// and fails if a call of another Client, in any process, holds that lock.
 type FileStore struct {
 	Path string
 }
@@ -90,6 +97,23 @@ func (s FileStore) SaveState(state State) error {
 	return replaceFile(s.Path, func(writer io.Writer) error {
 		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state.computeChecksum(), state})
 	})
+}
+
+func (s FileStore) lockState() (unlock func(), _ error) {
+	if err := os.MkdirAll(filepath.Dir(s.Path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(s.Path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if isLocked, err := tryLockFile(file); !isLocked {
+		return nil, errors.Join(cmp.Or(err, fmt.Errorf("state file %s is in use by another Client", s.Path)), file.Close())
+	}
+	return func() {
+		unlockFile(file)
+		_ = file.Close() // Nothing was written to it.
+	}, nil
 }
 
 // replaceFile writes path atomically. The temporary file has a fixed name, so crashes do not accumulate copies.

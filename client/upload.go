@@ -45,8 +45,11 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endCall, err := c.beginCall()
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	defer endCall()
 	if c.state.Pending != nil {
 		return api.Receipt{}, fmt.Errorf("the outbox still holds upload %d: call Resume first", c.state.LastSequence)
 	}
@@ -67,8 +70,11 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.
 func (c *Client) Resume(ctx context.Context) (*api.Receipt, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	endCall, err := c.beginCall()
+	if err != nil {
+		return nil, err
+	}
+	defer endCall()
 	if c.state.Pending == nil {
 		return nil, nil
 	}
