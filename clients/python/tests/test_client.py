@@ -56,7 +56,8 @@ def run_operation(node_url, **operation):
 
 def create_problem_fault(status, code, **headers):
     headers["Content-Type"] = "application/problem+json"
-    return lambda _: httpx.Response(status, headers=headers, json={"code": code, "detail": "test"})
+    problem = {"status": status, "code": code, "detail": "test"}
+    return lambda _: httpx.Response(status, headers=headers, json=problem)
 
 
 def leave_update_in_outbox(client, proxy):

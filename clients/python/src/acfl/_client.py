@@ -4,8 +4,10 @@ import logging
 import math
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field, fields, replace
 from functools import cached_property, partial
+from itertools import count
 from typing import TypeVar, get_args
 from urllib.parse import quote
 
@@ -19,6 +21,7 @@ from acfl._errors import AcflError, RefusedError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
 from acfl._models import ModelReader, parse_model_paths
 from acfl._parameters import copy_parameters
+from acfl._refusals import OUTBOX_PRESERVING_CODES
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Reference, Signature
 from acfl._state import State
@@ -30,12 +33,13 @@ _logger = logging.getLogger("acfl")
 
 _OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
 _TASK_KEYS = (*_OUTBOX_KEYS, "min_version", "local_tensors")
-# These refusals concern the credentials, the URL or the cluster, so the outbox keeps the update.
-_OUTBOX_PRESERVING_CODES = frozenset(
-    {"forbidden", "proxy_refused", "task_not_found", "unauthenticated"}
-    | {"method_not_allowed", "not_found"}
-)
 _MAX_RENUMBERING_COUNT = 3
+# The number of check-ins of one call that offer to evaluate.
+_MAX_OFFER_COUNT = 2
+
+
+class _TrainingModelExpiredError(Exception):
+    """The URL of the training model expired during the download of the served model."""
 
 
 @dataclass(frozen=True)
@@ -174,12 +178,8 @@ class Client:
             headers["Acfl-Locale"] = quote(self._locale)
         if self._use_model_urls:
             headers["Prefer"] = "return=minimal"
-        if self._last_model is not None:
-            headers["Acfl-Have"] = self._last_model.etag
         body = b""
         if signature is not None:
-            if evaluate is not None:
-                headers["Acfl-Evaluate"] = "1"
             signature = np.array(signature, dtype=np.float32)
             body = encode_tensors(encode_signature(signature, self._upload_encoding))
 
@@ -187,7 +187,13 @@ class Client:
             model = self._parse_model(reply)
             base, training_path = model.parameters, None
             if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
-                base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
+                try:
+                    base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
+                except RefusedError as refusal:
+                    if refusal.code != "model_not_found" or "Acfl-Evaluate" not in headers:
+                        raise
+                    self._last_model = model
+                    raise _TrainingModelExpiredError from refusal
             return Assignment(
                 **vars(model),
                 ticket=reply.headers.get("Acfl-Ticket") or None,
@@ -200,9 +206,20 @@ class Client:
                 _evaluation_request=EvaluationRequest.from_reply(reply),
             )
 
-        assignment = self._request_model(
-            "POST", self._path + "/checkins", parse_assignment, headers, body
-        )
+        # After an expired training URL the next check-in names the served model in Acfl-Have, so it
+        # is fast unless that model was replaced too. A check-in without an offer has no such URL.
+        offer_count = 0 if evaluate is None or signature is None else _MAX_OFFER_COUNT
+        for index in count():
+            headers.pop("Acfl-Evaluate", None)
+            if index < offer_count:
+                headers["Acfl-Evaluate"] = "1"
+            if self._last_model is not None:
+                headers["Acfl-Have"] = self._last_model.etag
+            with suppress(_TrainingModelExpiredError):
+                assignment = self._request_model(
+                    "POST", self._path + "/checkins", parse_assignment, headers, body
+                )
+                break
         if evaluate is None:
             return assignment
         served_loss = self._report_losses(assignment, evaluate)
@@ -252,6 +269,7 @@ class Client:
         # The cluster's last_sequence restores the counter of a client that lost its state.
         sequence = max(self._state.get_value("last_sequence", 0), assignment.last_sequence) + 1
         update = (sequence, assignment.ticket, int(example_count), body)
+        self._state.reserve_space(len(body))
         self._state.set_values(
             {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
         )
@@ -277,7 +295,7 @@ class Client:
     def load_local_tensors(self) -> Parameters:
         """Return the tensors of the last save_local_tensors call for this task."""
         body = self._state.get_value("local_tensors")
-        return {} if body is None else decode_tensors(body)[0]
+        return {} if body is None else copy_parameters(decode_tensors(body)[0])
 
     def save_local_tensors(self, tensors: Parameters) -> None:
         """Store tensors that never leave the device."""
@@ -383,10 +401,10 @@ class Client:
                     sequence += 1
                     self._state.set_values({"outbox.sequence": sequence, "last_sequence": sequence})
                     continue
-                if refusal.code not in _OUTBOX_PRESERVING_CODES:
-                    self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
+                if refusal.code not in OUTBOX_PRESERVING_CODES:
+                    self._state.delete_values(_OUTBOX_KEYS)
                 raise
-            self._state.set_values(dict.fromkeys(_OUTBOX_KEYS))
+            self._state.delete_values(_OUTBOX_KEYS)
             return result
 
 

@@ -4,6 +4,7 @@ import json
 import os
 import re
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any, TypeVar
 
 import httpx
@@ -65,10 +66,14 @@ class Cluster:
         self.connection.close()
 
     def get_task(self, min_settings_version: int = 0) -> Task:
-        """Return the task, from memory unless its settings predate min_settings_version."""
+        """Return the task, from memory unless its settings predate min_settings_version.
+
+        The caller owns the result's client_config.
+        """
         if self._task is None or self._task.settings_version < min_settings_version:
             self._task = self._download_task()
-        return self._task
+        # copy.deepcopy would exceed the recursion limit at a lower depth than the JSON parser.
+        return replace(self._task, client_config=json.loads(json.dumps(self._task.client_config)))
 
     def get_reference(self) -> Reference:
         """Return the reference model and the sketch. The caller owns the result's parameters."""

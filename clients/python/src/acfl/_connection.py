@@ -6,15 +6,14 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing
-from email.utils import mktime_tz, parsedate_tz
+from contextlib import closing, suppress
 from typing import TypeVar
 
 import httpx
 
 from acfl._endpoint import Endpoint
-from acfl._errors import RefusedError, UnavailableError
-from acfl._safetensors import is_truncated
+from acfl._errors import UnavailableError
+from acfl._refusals import RetryableReplyError, check_tunnel_failure, convert_error_reply
 
 Result = TypeVar("Result")
 Token = str | Callable[[], str]
@@ -27,29 +26,11 @@ _MAX_BACKOFF_SECONDS = 10.0
 # A call reaches this backoff after several failures on every node, so a failover does not warn.
 _WARNING_BACKOFF_SECONDS = 1.0
 _MAX_REDIRECT_COUNT = 8
-_MAX_QUOTED_BODY_BYTES = 100
 _MAX_BUFFERED_REPLY_BYTES = 16 << 20
 # The write timeout applies to each chunk. Python's TLS sockets apply it to a whole send call.
 _BODY_CHUNK_BYTES = 16 << 10
 # The default of a node's limits.min_bytes_per_second.
 _MIN_BYTES_PER_SECOND = 8192
-# Codes with a 4xx status for which an unchanged request can succeed later.
-_RETRYABLE_CODES = frozenset({"body_timeout", "rate_limited"})
-# Codes with a 5xx status which state that the request changed nothing.
-_NO_EFFECT_CODES = frozenset({"overloaded", "unavailable"})
-# The statuses with which a proxy refuses the request itself. 400 and 404 are absent, because a
-# load balancer also sends them for a broken transfer and for a missing backend.
-_CODE_BY_PROXY_STATUS = {
-    **dict.fromkeys((401, 403, 405, 407, 411, 414, 415, 431, 501, 505), "proxy_refused"),
-    413: "body_too_large",
-}
-
-
-class _RetryableReplyError(Exception):
-    def __init__(self, reply: httpx.Response, description: str, is_outcome_unknown: bool) -> None:
-        super().__init__(description)
-        self.retry_after = _parse_retry_after(reply.headers.get("Retry-After", ""))
-        self.is_outcome_unknown = is_outcome_unknown
 
 
 class Connection:
@@ -92,7 +73,7 @@ class Connection:
 
         parse_reply receives each 2xx reply. If it raises KeyError, TypeError or ValueError, the
         reply is not a valid one (a captive portal's page, for example) and the request is retried.
-        If is_streamed, parse_reply must read the body itself.
+        If is_streamed, parse_reply must read the body itself. It also receives the 416 of a Range.
         """
         deadline = time.monotonic() + self._retry_timeout
         backoff = _MIN_BACKOFF_SECONDS
@@ -112,21 +93,22 @@ class Connection:
                     endpoint.acquire_connection() as connection,
                     closing(_send_with_redirects(connection, request)) as reply,
                 ):
-                    if not (is_streamed and reply.is_success):
+                    _check_status(request, reply, body or b"")
+                    if not is_streamed:
                         content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
                         reply = httpx.Response(
                             reply.status_code, headers=reply.headers, content=content
                         )
-                    _check_status(reply, body)
                     return parse_reply(reply)
-            except _RetryableReplyError as error:
+            except RetryableReplyError as error:
                 failure, retry_after = str(error), error.retry_after
                 is_outcome_unknown |= error.is_outcome_unknown
             # The JSON parser raises RecursionError for deep nesting.
             except (httpx.RequestError, KeyError, RecursionError, TypeError, ValueError) as error:
+                check_tunnel_failure(error)
                 failure = f"{type(error).__name__}: {error}"
                 is_outcome_unknown |= not isinstance(
-                    error, httpx.ConnectError | httpx.ConnectTimeout
+                    error, httpx.ConnectError | httpx.ConnectTimeout | httpx.ProxyError
                 )
                 if _is_certificate_failure(error):
                     untrusted_indexes.add(endpoint_index)
@@ -212,14 +194,6 @@ def _send_with_redirects(connection: httpx.Client, request: httpx.Request) -> ht
     raise ValueError(f"more than {_MAX_REDIRECT_COUNT} redirects")
 
 
-def _parse_retry_after(text: str) -> float:
-    """Return seconds for both forms of RFC 9110, since a proxy may send a date."""
-    if text.isdecimal():
-        return float(text)
-    date = parsedate_tz(text)
-    return 0 if date is None else max(0, mktime_tz(date) - time.time())
-
-
 def _is_certificate_failure(error: BaseException | None) -> bool:
     while error is not None and not isinstance(error, ssl.SSLCertVerificationError):
         error = error.__cause__ or error.__context__
@@ -231,29 +205,13 @@ def _split_body(body: bytes) -> Iterator[bytes]:
         yield body[offset : offset + _BODY_CHUNK_BYTES]
 
 
-def _check_status(reply: httpx.Response, request_body: bytes | None) -> None:
-    """Raise RefusedError for a permanent failure, and _RetryableReplyError for any other."""
-    if reply.is_success:
+def _check_status(request: httpx.Request, reply: httpx.Response, request_body: bytes) -> None:
+    """Raise RefusedError for a permanent failure, and RetryableReplyError for any other."""
+    is_range_past_end = reply.status_code == httpx.codes.REQUESTED_RANGE_NOT_SATISFIABLE
+    if reply.is_success or (is_range_past_end and "Range" in request.headers):
         return
-    status = reply.status_code
-    if not reply.headers.get("Content-Type", "").startswith("application/problem+json"):
-        excerpt = reply.content[:_MAX_QUOTED_BODY_BYTES]
-        if code := _CODE_BY_PROXY_STATUS.get(status):
-            detail = f"a proxy refused a request of {len(request_body or b'')} bytes: {excerpt!r}"
-            raise RefusedError(status, code, detail)
-        raise _RetryableReplyError(reply, f"HTTP {status} {excerpt!r}", is_outcome_unknown=True)
-    problem = reply.json()
-    refusal = RefusedError(
-        status, problem["code"], problem["detail"], problem.get("next_upload_s", 0)
-    )
-    is_truncated_in_transit = refusal.code == "truncated_body" and not is_truncated(
-        request_body or b""
-    )
-    if (
-        reply.is_client_error
-        and refusal.code not in _RETRYABLE_CODES
-        and not is_truncated_in_transit
-    ):
-        raise refusal
-    is_outcome_unknown = reply.is_server_error and refusal.code not in _NO_EFFECT_CODES
-    raise _RetryableReplyError(reply, str(refusal), is_outcome_unknown)
+    content = b""
+    # The status suffices if a proxy has cut off or compressed the body.
+    with suppress(httpx.TransportError, ValueError):
+        content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
+    raise convert_error_reply(reply, content, request_body)

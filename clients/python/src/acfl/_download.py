@@ -30,6 +30,9 @@ class Download:
         if self._verify_reply is not None:
             self._verify_reply(reply)
         self._range_headers.clear()
+        if reply.status_code == httpx.codes.REQUESTED_RANGE_NOT_SATISFIABLE:
+            # A chunked reply was cut after its last byte. Decoding rejects an incomplete body.
+            return self._take_body()
         if reply.status_code != httpx.codes.PARTIAL_CONTENT:
             self._buffer, self._etag = io.BytesIO(), reply.headers.get("ETag", "")
         elif not reply.headers["Content-Range"].startswith(f"bytes {self._buffer.tell()}-"):
@@ -47,8 +50,7 @@ class Download:
                 self._range_headers["Range"] = f"bytes={self._buffer.tell()}-"
                 self._range_headers["If-Range"] = self._etag
             raise
-        buffer, self._buffer = self._buffer, io.BytesIO()
-        return buffer.getvalue()
+        return self._take_body()
 
     def fetch_remainder(
         self, connection: Connection, path: str, decode_body: Callable[[bytes], Result]
@@ -67,3 +69,7 @@ class Download:
             except UnavailableError:
                 if self._buffer.tell() <= start_offset:
                     raise
+
+    def _take_body(self) -> bytes:
+        buffer, self._buffer = self._buffer, io.BytesIO()
+        return buffer.getvalue()

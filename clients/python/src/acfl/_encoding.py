@@ -28,7 +28,8 @@ def encode_values(
     if encoding == "f32":
         return {name: values}
     if encoding == "f16":
-        return {name: _convert_to_float16(values)}
+        is_in_range = np.abs(values).max(initial=0) <= np.finfo(np.float16).max
+        return {name: _convert_to_float16(values) if is_in_range else values}
     if encoding == "bf16":
         return {name: BFloat16.from_float32(values)}
     return _quantize_to_int8(name, values)
@@ -52,10 +53,9 @@ def encode_signature(
 
 def _convert_to_float16(values: NDArray[np.float32]) -> NDArray[np.float16]:
     limits = np.finfo(np.float16)
-    rounded = np.clip(values.reshape(-1), limits.min, limits.max)
     # NumPy raises the underflow flag for each inexact subnormal result, which makes converting a
     # typical delta 20 times slower. Multiples of the smallest subnormal convert exactly.
-    rounded /= limits.smallest_subnormal
+    rounded = values.reshape(-1) / np.float32(limits.smallest_subnormal)
     np.rint(rounded, out=rounded)
     rounded *= limits.smallest_subnormal
     return rounded.astype(np.float16).reshape(values.shape)

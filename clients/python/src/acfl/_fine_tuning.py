@@ -48,12 +48,14 @@ def fine_tune(
         raise ValueError(f"max_pass_count is {max_pass_count}, expected at least 0")
     config = {} if config is None else config
     with learner.preserve_model():
-        model = PersonalModel(evaluate_copy(learner, parameters, config), 0, parameters)
-        while model.loss is not None and model.pass_count < max_pass_count:
-            next_model = _run_pass(learner, model, config)
-            if next_model is model:
-                break
-            model = next_model
+        loss = evaluate_copy(learner, parameters, config)
+        model = PersonalModel(loss, 0, copy_parameters(parameters))
+        with learner.isolate_training():
+            while model.loss is not None and model.pass_count < max_pass_count:
+                next_model = _run_pass(learner, model, config)
+                if next_model is model:
+                    break
+                model = next_model
         learner.load_model(copy_parameters(model.parameters))
     return model
 

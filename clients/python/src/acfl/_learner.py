@@ -45,6 +45,13 @@ class Learner(ABC):
         """
         return nullcontext()
 
+    def isolate_training(self) -> AbstractContextManager[None]:
+        """Return a context manager for trainings whose result is not uploaded.
+
+        Override it if train keeps state, such as momentum, that these trainings must not change.
+        """
+        return nullcontext()
+
     def load_model(self, parameters: Parameters) -> None:  # noqa: B027
         """Receive the model that the device should use until the next round."""
 

@@ -7,11 +7,14 @@ from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from typing import Any, Literal
 
+import numpy as np
+
 from acfl._autocast import disable_autocast_cache
 from acfl._client import Client, Receipt
 from acfl._encoding import Parameters
 from acfl._errors import RefusedError
 from acfl._learner import Learner, evaluate_copy, train_copy
+from acfl._local_tensors import LocalTensors
 from acfl._parameters import copy_parameters
 from acfl._signature import Signature
 from acfl._task import Task
@@ -63,36 +66,44 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
 
 
 def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str]) -> RoundResult:
-    task = client.cluster.get_task()
-    local_names = _get_local_names(task, local_tensors)
+    local_names = _get_local_names(client.cluster.get_task(), local_tensors)
     receipt = _resume_interrupted_upload(client)
-    signature = _get_signature(client, learner, task.client_config)
-    local_values = _load_local_values(client, local_names)
+    signature = _get_signature(client, learner)
+    local = LocalTensors(client, local_names)
 
     def evaluate_model(parameters: Parameters) -> float | None:
-        model = {**parameters, **copy_parameters(local_values)}
-        return learner.evaluate(model, client.cluster.get_task().client_config)
+        model = {**parameters, **copy_parameters(local.values)}
+        return learner.evaluate(model, _copy_config(client))
 
     # The cluster delays its releases for the reports of the devices that offer to evaluate.
     loss = None if signature is None else evaluate_model(client.get_reference().parameters)
     has_held_out_data = loss is not None and not math.isnan(loss)
     assignment = client.check_in(signature, evaluate_model if has_held_out_data else None)
-    config = assignment.task.client_config
-    models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local_values}}
+    models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local.values}}
     losses: dict[ModelSource, float] = {}
+    example_count = 0
     if assignment.ticket is not None:
-        models["fine_tuned"], example_count = train_copy(
-            learner, {**assignment.training_parameters, **local_values}, config
+        trained, example_count = train_copy(
+            learner, {**assignment.training_parameters, **local.values}, _copy_config(client)
         )
+    if example_count != 0:
+        models["fine_tuned"] = trained
+        # A round that skips its upload must not deploy or store a diverged model either.
+        assignment.task.validate_update(assignment.training_parameters, models["fine_tuned"])
+        local.validate_values(models["fine_tuned"])
         if (served_loss := assignment.served_loss) is None:
-            served_loss = evaluate_copy(learner, models["served"], config)
+            served_loss = evaluate_copy(learner, models["served"], _copy_config(client))
         if served_loss is not None:
-            models["local"], _ = train_copy(
-                learner, {**client.get_reference().parameters, **local_values}, config
-            )
+            with learner.isolate_training():
+                models["local"], _ = train_copy(
+                    learner,
+                    {**client.get_reference().parameters, **local.values},
+                    _copy_config(client),
+                )
             losses["served"] = served_loss
             for source in ("fine_tuned", "local"):
-                if (loss := evaluate_copy(learner, models[source], config)) is not None:
+                loss = evaluate_copy(learner, models[source], _copy_config(client))
+                if loss is not None:
                     losses[source] = loss
         if receipt is None and not assignment.next_upload_seconds:
             receipt = client.upload(
@@ -102,12 +113,12 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
                 served_loss=served_loss,
                 local_loss=losses.get("local"),
             )
-        if local_names:
-            client.save_local_tensors({name: models["fine_tuned"][name] for name in local_names})
 
     finite_sources = [source for source, loss in losses.items() if math.isfinite(loss)]
     best_source: ModelSource = min(finite_sources, key=losses.__getitem__, default="served")
-    learner.load_model(copy_parameters(models[best_source]))
+    # load_model is the last step that can fail, because a learner need not be able to undo it.
+    with local.replace_stored(models.get("fine_tuned")):
+        learner.load_model(copy_parameters(models[best_source]))
     return RoundResult(
         assignment.group,
         assignment.version,
@@ -130,12 +141,26 @@ def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:
     return matches
 
 
-def _get_signature(client: Client, learner: Learner, config: Any) -> Signature | None:
-    fingerprint = learner.compute_fingerprint(client.get_reference(), config)
+def _copy_config(client: Client) -> Any:
+    return client.cluster.get_task().client_config
+
+
+def _get_signature(client: Client, learner: Learner) -> Signature | None:
+    fingerprint = learner.compute_fingerprint(client.get_reference(), _copy_config(client))
     signature = None if fingerprint is None else client.load_signature(fingerprint)
-    if signature is None:
-        signature = learner.compute_signature(client.get_reference(), config)
-        if fingerprint is not None and signature is not None:
+    # The cluster refuses a signature that is not finite, so a stored one would fail every round.
+    if signature is None or not np.isfinite(signature).all():
+        signature = learner.compute_signature(client.get_reference(), _copy_config(client))
+        if signature is None:
+            return None
+        # The learner can reuse its array in the evaluation that precedes the check-in.
+        signature = np.array(signature, dtype=np.float32)
+        if not np.isfinite(signature).all():
+            raise ValueError(
+                "the signature is not finite; "
+                "the loss or its gradient overflows at the initial model"
+            )
+        if fingerprint is not None:
             client.save_signature(fingerprint, signature)
     return signature
 
@@ -148,14 +173,6 @@ def _get_local_names(task: Task, patterns: Collection[str]) -> set[str]:
             raise ValueError(f"local tensor {name!r} is trainable in the task, so it is uploaded")
         names.update((schemas[name].name, *schemas[name].aliases))
     return names
-
-
-def _load_local_values(client: Client, names: Collection[str]) -> Parameters:
-    if not names:
-        return {}
-    tensors = {**client.get_reference().parameters, **client.load_local_tensors()}
-    # A view is not a shared array, so the learner gets a writable copy of it.
-    return {name: tensors[name].view() for name in names}
 
 
 def _resume_interrupted_upload(client: Client) -> Receipt | None:

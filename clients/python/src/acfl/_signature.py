@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Iterable
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,8 +30,6 @@ class Reference:
         body: The reply to GET /v1/task/reference.
         parameters: The reference model.
         statistic_names: The tensors that the cluster averages.
-        buckets: For each trainable tensor, the signature index of each element.
-        weights: For each trainable tensor, the sign times the scale of each element.
     """
 
     def __init__(self, task: Task, body: bytes, frozen: Parameters | None = None) -> None:
@@ -41,25 +40,38 @@ class Reference:
         self.signature_size = task.signature_size
         self.statistic_names = [schema.name for schema in task.tensors if schema.statistic]
         self.parameters = task.decode_model({**tensors, **(frozen or {})})
-        self.buckets: Parameters = {
+        self._buckets: Parameters = {
             name: tensors[BUCKET_PREFIX + name].astype(np.int32, copy=False) for name in names
         }
-        self.weights: Parameters = {
+        self._weights: Parameters = {
             name: decode_values(WEIGHT_PREFIX + name, tensors) for name in names
         }
         for schema in task.tensors:
             if schema.trainable:
-                schema.validate_shape(self.weights[schema.name])
-                buckets = schema.validate_shape(self.buckets[schema.name])
+                schema.validate_shape(self._weights[schema.name])
+                buckets = schema.validate_shape(self._buckets[schema.name])
                 if not 0 <= buckets.min() <= buckets.max() < task.signature_size:
                     raise ValueError(
                         f"tensor {schema.name!r} has a bucket outside [0, {task.signature_size})"
                     )
 
+    @cached_property
+    def buckets(self) -> Parameters:
+        """For each trainable tensor, the signature index of each element."""
+        return copy_parameters(self._buckets)
+
+    @cached_property
+    def weights(self) -> Parameters:
+        """For each trainable tensor, the sign times the scale of each element."""
+        return copy_parameters(self._weights)
+
     def create_copy(self) -> "Reference":
-        """Return a Reference whose parameters can be modified without affecting this one."""
+        """Return a Reference whose attributes can be modified without affecting this one."""
         result = copy.copy(self)
         result.parameters = copy_parameters(self.parameters)
+        result.statistic_names = list(self.statistic_names)
+        for name in ("buckets", "weights"):
+            vars(result).pop(name, None)
         return result
 
     def create_probe_model(self, seed: int = 0) -> Parameters:
@@ -88,7 +100,7 @@ class Reference:
             if not schema.trainable or (schema.statistic and schema.name not in mean_gradient):
                 continue
             name, values = schema.name, schema.select_values(mean_gradient).reshape(-1)
-            weights, buckets = self.weights[name].reshape(-1), self.buckets[name].reshape(-1)
+            weights, buckets = self._weights[name].reshape(-1), self._buckets[name].reshape(-1)
             for start in range(0, len(values), _BLOCK_LENGTH):
                 block = slice(start, start + _BLOCK_LENGTH)
                 products = values[block] * weights[block]

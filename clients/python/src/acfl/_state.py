@@ -17,19 +17,25 @@ The cached bodies are:
     reference, frozen     the replies to GET /v1/task/reference?form=compact and /v1/task/frozen
     base                  safetensors of the offsets of the packed model named FINGERPRINT
     signature             little-endian float32 values
+
+While the outbox holds an update, the file PATH-reserve holds the disk space for emptying it.
 """
 
 import json
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from acfl._errors import AcflError
 
 _FORMAT_VERSION = 2
+# A deletion journals a few pages of the table and its index, and one for each 1,000 that it frees.
+_MIN_RESERVE_BYTES = 128 << 10
+_VALUE_BYTES_PER_JOURNAL_BYTE = 500
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
 
@@ -41,15 +47,19 @@ class State:
     """A key-value store whose writes are atomic and durable. One process at a time opens it."""
 
     def __init__(self, path: str | os.PathLike[str] | None) -> None:
-        if path is not None:
-            Path(path).parent.mkdir(parents=True, exist_ok=True)
-            # Opening an existing file here would release the POSIX lock of its current owner.
-            if not Path(path).exists():
-                Path(path).touch(mode=0o600)
         self._path = path
-        self._database = sqlite3.connect(
-            ":memory:" if path is None else path, timeout=0, check_same_thread=False
-        )
+        self._reserve_path = None if path is None else Path(f"{os.path.abspath(path)}-reserve")
+        try:
+            if path is not None:
+                Path(path).parent.mkdir(parents=True, exist_ok=True)
+                # Opening an existing file here would release the POSIX lock of its current owner.
+                if not Path(path).exists():
+                    Path(path).touch(mode=0o600)
+            self._database = sqlite3.connect(
+                ":memory:" if path is None else path, timeout=0, check_same_thread=False
+            )
+        except (OSError, sqlite3.Error) as error:
+            raise AcflError(f"cannot open state_file {path}: {error}") from error
         # Damaged text must reach the comparison of checksums.
         self._database.text_factory = lambda text: text.decode(errors="replace")
         self._database.create_function("compute_checksum", 2, _compute_checksum)
@@ -109,7 +119,7 @@ class State:
         deleted_namespaces: Iterable[str] = (),
     ) -> None:
         """Delete the keys NAMESPACE.* and write values, in one transaction. None deletes a key."""
-        with self._database:
+        with self._convert_write_errors(), self._database:
             for namespace in deleted_namespaces:
                 self._database.execute("DELETE FROM state WHERE key GLOB ?", (f"{namespace}.*",))
             for key, value in values.items():
@@ -118,6 +128,38 @@ class State:
                 else:
                     row = (key, value, _compute_checksum(key, value))
                     self._database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
+
+    def reserve_space(self, value_bytes: int) -> None:
+        """Allocate the disk space that delete_values needs for values of value_bytes in total."""
+        if self._reserve_path is not None:
+            # Random bytes occupy their size on a file system that compresses.
+            content = os.urandom(_MIN_RESERVE_BYTES + value_bytes // _VALUE_BYTES_PER_JOURNAL_BYTE)
+            with self._convert_write_errors():
+                self._reserve_path.write_bytes(content)
+
+    def delete_values(self, keys: Iterable[str]) -> None:
+        """Delete keys in one transaction. After reserve_space that succeeds on a full disk."""
+        values = dict.fromkeys(keys)
+        with self._convert_write_errors():
+            if self._reserve_path is not None:
+                self._reserve_path.unlink(missing_ok=True)
+            try:
+                self.set_values(values)
+            except AcflError:
+                # Overwriting the values with zeros first copies them to the journal. FAST leaves
+                # their pages as they are, until later values reuse them.
+                self._database.execute("PRAGMA secure_delete = FAST")
+                try:
+                    self.set_values(values)
+                finally:
+                    self._database.execute("PRAGMA secure_delete = ON")
+
+    @contextmanager
+    def _convert_write_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error) as error:
+            raise AcflError(f"cannot write state_file {self._path}: {error}") from error
 
 
 def _compute_checksum(key: str, value: object) -> int:

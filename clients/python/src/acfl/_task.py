@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -121,20 +121,8 @@ class Task:
         """Return the body of an upload. Losses that are None or out of range are left out."""
         tensors = encode_signature(signature, encoding)
         packed_deltas = {}
-        for schema in self.tensors:
-            if not schema.trainable:
-                continue
+        for schema, delta in self._compute_deltas(served, trained):
             name = schema.name
-            delta = compute_delta(served[name], schema.select_values(trained))
-            magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
-            limit = self.max_absolute_value ** (2 if schema.statistic else 1)
-            # Checked here because quantization would hide a NaN from the cluster's validation.
-            if not magnitude <= limit:
-                raise ValueError(
-                    f"training diverged: tensor {name!r} changed by {magnitude}, "
-                    f"and the limit is {limit}"
-                )
-            _check_ties(schema, served, trained)
             if encoding == "packed" and delta.size >= MIN_PACKED_LENGTH and not schema.statistic:
                 packed_deltas[name] = delta
             else:
@@ -146,6 +134,32 @@ class Task:
             if loss is not None and abs(float(loss)) <= self.max_absolute_value
         }
         return encode_tensors(tensors, metadata)
+
+    def validate_update(self, served: Parameters, trained: Parameters) -> None:
+        """Raise the ValueError that encode_update would."""
+        for _ in self._compute_deltas(served, trained):
+            pass
+
+    def _compute_deltas(
+        self, served: Parameters, trained: Parameters
+    ) -> Iterator[tuple[TensorSchema, NDArray[np.float32]]]:
+        for schema in self.tensors:
+            if schema.trainable:
+                delta = compute_delta(served[schema.name], schema.select_values(trained))
+                limit = self.max_absolute_value ** (2 if schema.statistic else 1)
+                # Checked here because quantization would hide a NaN from the cluster's validation.
+                check_change(schema.name, delta, limit)
+                _check_ties(schema, served, trained)
+                yield schema, delta
+
+
+def check_change(name: str, delta: Array, limit: float) -> None:
+    """Raise ValueError if delta, the change of tensor name, has a NaN or exceeds limit."""
+    magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
+    if not magnitude <= limit:
+        raise ValueError(
+            f"training diverged: tensor {name!r} changed by {magnitude}, and the limit is {limit}"
+        )
 
 
 def _check_ties(schema: TensorSchema, served: Parameters, trained: Parameters) -> None:

@@ -1,0 +1,108 @@
+"""The error table of docs/api.md: which replies are final, and which of those keep an update."""
+
+import json
+import re
+from email.utils import mktime_tz, parsedate_tz
+from time import time
+
+import httpx
+
+from acfl._errors import RefusedError
+from acfl._safetensors import is_truncated
+
+# These refusals concern the credentials, the URL or the cluster, so the outbox keeps the update.
+OUTBOX_PRESERVING_CODES = frozenset(
+    {"forbidden", "proxy_refused", "task_not_found", "unauthenticated"}
+    | {"method_not_allowed", "not_found"}
+)
+
+# A gateway can send problem documents too, so only these codes identify a node's.
+_NODE_CODES_BY_STATUS = {
+    400: {"invalid_request", "malformed_body", "truncated_body"},
+    401: {"unauthenticated"},
+    403: {"client_blocked", "forbidden", "invalid_ticket"},
+    404: {"group_not_found", "model_not_found", "not_found", "receipt_not_found", "task_not_found"},
+    405: {"method_not_allowed"},
+    408: {"body_timeout"},
+    409: {"operation_rejected", "sequence_conflict", "sequence_superseded"}
+    | {"task_conflict", "task_mismatch", "window_exhausted"},
+    410: {"task_ended", "ticket_expired"},
+    413: {"body_too_large"},
+    422: {"infinite_value", "invalid_example_count", "invalid_metadata", "invalid_settings"}
+    | {"missing_tensor", "nan_value", "shape_mismatch", "unknown_tensor"}
+    | {"unsupported_dtype", "value_too_large"},
+    429: {"rate_limited"},
+    500: {"internal"},
+    503: {"outcome_unknown", "overloaded", "unavailable"},
+}
+# Codes with a 4xx status for which an unchanged request can succeed later.
+_RETRYABLE_CODES = frozenset({"body_timeout", "rate_limited"})
+# Codes with a 5xx status which state that the request changed nothing.
+_NO_EFFECT_CODES = frozenset({"overloaded", "unavailable"})
+# The statuses with which a proxy refuses the request itself. 400 and 404 are absent, because a
+# load balancer also sends them for a broken transfer and for a missing backend.
+_CODE_BY_PROXY_STATUS = {
+    **dict.fromkeys((401, 403, 405, 407, 411, 414, 415, 431, 501, 505), "proxy_refused"),
+    413: "body_too_large",
+}
+_MAX_QUOTED_BODY_BYTES = 100
+
+
+class RetryableReplyError(Exception):
+    """An error reply after which the unchanged request can succeed."""
+
+    def __init__(self, reply: httpx.Response, description: str, is_outcome_unknown: bool) -> None:
+        super().__init__(description)
+        self.retry_after = _parse_retry_after(reply.headers.get("Retry-After", ""))
+        self.is_outcome_unknown = is_outcome_unknown
+
+
+def convert_error_reply(
+    reply: httpx.Response, content: bytes, request_body: bytes
+) -> RefusedError | RetryableReplyError:
+    """Return the exception for a reply other than 2xx, whose body is content."""
+    status = reply.status_code
+    if (refusal := _parse_node_problem(status, content)) is None:
+        excerpt = content[:_MAX_QUOTED_BODY_BYTES]
+        if code := _CODE_BY_PROXY_STATUS.get(status):
+            detail = f"a proxy refused a request of {len(request_body)} bytes: {excerpt!r}"
+            return RefusedError(status, code, detail)
+        return RetryableReplyError(reply, f"HTTP {status} {excerpt!r}", is_outcome_unknown=True)
+    is_truncated_in_transit = refusal.code == "truncated_body" and not is_truncated(request_body)
+    if (
+        reply.is_client_error
+        and refusal.code not in _RETRYABLE_CODES
+        and not is_truncated_in_transit
+    ):
+        return refusal
+    is_outcome_unknown = reply.is_server_error and refusal.code not in _NO_EFFECT_CODES
+    return RetryableReplyError(reply, str(refusal), is_outcome_unknown)
+
+
+def check_tunnel_failure(error: Exception) -> None:
+    """Raise RefusedError if error is a proxy's final refusal of CONNECT."""
+    # httpx reports that reply only as the message "STATUS REASON".
+    match = re.match("[0-9]{3} ", str(error)) if isinstance(error, httpx.ProxyError) else None
+    if match and _CODE_BY_PROXY_STATUS.get(int(match[0])) == "proxy_refused":
+        detail = f"a proxy refused CONNECT: {error}"
+        raise RefusedError(int(match[0]), "proxy_refused", detail) from error
+
+
+def _parse_node_problem(status: int, content: bytes) -> RefusedError | None:
+    try:
+        problem = json.loads(content)
+        if problem["status"] != status or problem["code"] not in _NODE_CODES_BY_STATUS[status]:
+            return None
+    except (KeyError, RecursionError, TypeError, ValueError):
+        return None
+    return RefusedError(
+        status, problem["code"], problem.get("detail", ""), problem.get("next_upload_s", 0)
+    )
+
+
+def _parse_retry_after(text: str) -> float:
+    """Return seconds for both forms of RFC 9110, since a proxy may send a date."""
+    if text.isdecimal():
+        return float(text)
+    date = parsedate_tz(text)
+    return 0 if date is None else max(0, mktime_tz(date) - time())

@@ -1,0 +1,99 @@
+"""What a round stores of its local tensors, and what it shares with the application."""
+
+import httpx
+import numpy as np
+import pytest
+
+import acfl
+from mean_learner import MeanLearner
+
+LOCAL_NAMES = ["personal", "mask"]
+
+
+class PersonalLearner(MeanLearner):
+    def __init__(self, step=1):
+        super().__init__(held_out_target=0)
+        self.step = step
+
+    def train(self, parameters, config):
+        return {**parameters, "personal": parameters["personal"] + self.step}, 1
+
+
+@pytest.fixture
+def client(cluster, proxy):
+    tensors = {"mean": np.zeros(4), "personal": np.zeros(2), "mask": np.array([0, -np.inf])}
+    cluster.create_task(acfl.encode_task(tensors, frozen=LOCAL_NAMES, client_config={"a": [1]}))
+    with acfl.Client(acfl.Cluster(proxy.url), "device", None) as client:
+        acfl.run_round(client, PersonalLearner(), LOCAL_NAMES)
+        yield client
+
+
+@pytest.mark.parametrize("step", [np.nan, np.inf, 1e30])
+def test_diverged_local_tensor_is_neither_stored_nor_deployed(client, proxy, step):
+    learner = PersonalLearner(step)
+    proxy.requests.clear()
+    with pytest.raises(ValueError, match="diverged: tensor 'personal'"):
+        acfl.run_round(client, learner, LOCAL_NAMES)
+    assert learner.model is None
+    assert all(request.method != "PUT" for request in proxy.requests)
+    assert client.load_local_tensors()["personal"].tolist() == [1, 1]
+
+
+def test_stored_nan_is_replaced_by_initial_values(client):
+    client.save_local_tensors({"personal": np.array([1, np.nan])})
+    acfl.run_round(client, PersonalLearner(2), LOCAL_NAMES)
+    assert client.load_local_tensors()["personal"].tolist() == [2, 2]
+
+
+def test_stored_nan_signature_is_computed_again(client):
+    learner = PersonalLearner()
+    learner.compute_fingerprint = lambda reference, config: "constant"
+    client.save_signature("constant", np.full(client.cluster.get_task().signature_size, np.nan))
+    assert acfl.run_round(client, learner).receipt.sequence == 2
+
+
+@pytest.mark.parametrize("step", ["upload", "save_local_tensors", "load_model"])
+def test_failed_round_keeps_model_and_local_tensors(client, proxy, monkeypatch, step):
+    def raise_error(_):
+        raise acfl.AcflError("injected")
+
+    def refuse_upload(request):
+        return httpx.Response(413) if request.method == "PUT" else proxy.forward_request(request)
+
+    learner = PersonalLearner()
+    if step == "upload":
+        proxy.faults = [refuse_upload] * 20
+    else:
+        monkeypatch.setattr(learner if step == "load_model" else client, step, raise_error)
+    with pytest.raises(acfl.AcflError):
+        acfl.run_round(client, learner, LOCAL_NAMES)
+    assert learner.model is None
+    assert client.load_local_tensors()["personal"].tolist() == [1, 1]
+
+
+def test_each_call_of_learner_owns_its_config(client):
+    learner, received_lists = PersonalLearner(), []
+
+    def wrap_method(method):
+        def modify_config(argument, config):
+            received_lists.append(list(config["a"]))
+            config["a"].append(2)
+            return method(argument, config)
+
+        return modify_config
+
+    for name in ("compute_fingerprint", "compute_signature", "train", "evaluate"):
+        setattr(learner, name, wrap_method(getattr(learner, name)))
+    acfl.run_round(client, learner, LOCAL_NAMES)
+    assert received_lists == [[1]] * max(8, len(received_lists))
+
+
+def test_caller_owns_sketch_and_local_tensors(client):
+    gradient = {"mean": np.arange(4)}
+    reference = client.get_reference()
+    expected = reference.compute_signature(gradient)
+    for tensors in (reference.buckets, reference.weights, client.load_local_tensors()):
+        for values in tensors.values():
+            values.fill(0)
+    np.testing.assert_array_equal(client.get_reference().compute_signature(gradient), expected)
+    assert client.get_reference().weights["mean"].all()

@@ -1,0 +1,67 @@
+"""A state file on a full disk, and one that SQLite cannot write."""
+
+import sqlite3
+
+import numpy as np
+import pytest
+
+import acfl
+from acfl._state import State
+
+# The byte of a SQLite header above whose value 2 the database is read-only.
+WRITE_VERSION_OFFSET = 18
+
+
+class FullDiskConnection:
+    """Fails a commit if the files of directory then hold more bytes than they do now."""
+
+    def __init__(self, connection, directory):
+        self.connection, self.directory = connection, directory
+        self.capacity_bytes = self.count_used_bytes()
+
+    def count_used_bytes(self):
+        return sum(path.stat().st_size for path in self.directory.iterdir())
+
+    def __getattr__(self, name):
+        return getattr(self.connection, name)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        if self.count_used_bytes() > self.capacity_bytes:
+            self.connection.rollback()
+            raise sqlite3.OperationalError("database or disk is full")
+        return self.connection.__exit__(*exception)
+
+
+def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
+    cluster.create_task(acfl.encode_task({"weight": np.zeros(200_000)}, signature_size=16))
+    state_file = tmp_path / "state.db"
+    with acfl.Client(acfl.Cluster(proxy.url), "a", state_file, upload_encoding="f32") as client:
+
+        def fill_disk(request):
+            client._state._database = FullDiskConnection(client._state._database, tmp_path)
+            return proxy.forward_request(request)
+
+        assignment = client.check_in(np.ones(16))
+        proxy.faults = [fill_disk]
+        assert client.upload(assignment, {"weight": np.ones(200_000)}, 1).sequence == 1
+        assert not client.has_pending_upload()
+        with pytest.raises(acfl.AcflError, match=f"{state_file}: database or disk is full"):
+            client.save_local_tensors({"personal": np.ones(1_000_000)})
+
+
+def test_damaged_write_version_is_named(tmp_path):
+    state_file = tmp_path / "state.db"
+    State(state_file).close()
+    content = bytearray(state_file.read_bytes())
+    content[WRITE_VERSION_OFFSET] ^= 2
+    state_file.write_bytes(content)
+    with pytest.raises(acfl.AcflError, match=str(state_file)):
+        State(state_file).set_values({"min_version": 1})
+
+
+def test_unusable_path_is_named(tmp_path):
+    with pytest.raises(acfl.AcflError, match=f"cannot open state_file {tmp_path}"):
+        State(tmp_path)
