@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /** One check-in: its request, the version floor, its downloads and its report of losses. */
@@ -42,7 +43,13 @@ final class CheckIn {
     modelFile = directory.getFile("model");
     lastModel = modelFile.readCachedContent();
     floorFile = directory.getFile("version");
-    StoredFile.Content floor = floorFile.readCachedContent();
+    StoredFile.Content floor;
+    try {
+      floor = floorFile.readContent();
+    } catch (InvalidDataException error) {
+      throw new IOException(
+          error.getMessage() + "; delete it to continue without the version floor", error);
+    }
     versionFloor = floor != null && floor.key().equals(task.id()) ? floor.body().getLong(0) : 0;
   }
 
@@ -57,8 +64,11 @@ final class CheckIn {
     return headers;
   }
 
-  /** signature and evaluator may be null. */
-  Assignment requestAssignment(
+  /**
+   * Returns nothing if the URL of the training model expired during the download of the served
+   * model. signature and evaluator may be null.
+   */
+  Optional<Assignment> requestAssignment(
       String clientPath, float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
       throws IOException {
     Map<String, String> headers = new HashMap<>(optionHeaders);
@@ -74,12 +84,16 @@ final class CheckIn {
     var request = new Request("POST", clientPath + "/checkins", headers, encodeBody(signature));
     Reply reply;
     try {
-      reply = sender.sendRequest(request, exchange -> readReply(exchange, signature));
+      reply =
+          sender.sendRequest(request, exchange -> readReply(exchange, signature, evaluator != null));
     } catch (RefusedException refusal) {
       if (refusal.getCode().equals(Problem.TASK_MISMATCH)) {
         taskCache.invalidateTask();
       }
       throw refusal;
+    }
+    if (reply == null) {
+      return Optional.empty();
     }
     Assignment assignment = reply.assignment;
     assignment.evaluator = evaluator;
@@ -93,7 +107,7 @@ final class CheckIn {
         reportLosses(clientPath, reply, evaluator);
       }
     }
-    return assignment;
+    return Optional.of(assignment);
   }
 
   /** Evaluates one model at a time. A failed request only omits the report. */
@@ -127,7 +141,8 @@ final class CheckIn {
     return builder.encodeBody();
   }
 
-  private Reply readReply(Exchange reply, float[] signature) throws IOException {
+  /** Returns null if hasOffer is set and the URL of the training model has expired. */
+  private Reply readReply(Exchange reply, float[] signature, boolean hasOffer) throws IOException {
     taskCache.verifyReplyTask(task, reply);
     var headers = Assignment.Headers.parseReply(reply);
     if (headers.version() < versionFloor) {
@@ -137,15 +152,21 @@ final class CheckIn {
           headers.version(), versionFloor, floorFile.path());
     }
     List<String> trainingPaths = ModelDecoder.parseModelPaths(reply, "Acfl-Training-Url", 1);
-    Map<String, float[]> parameters;
+    Map<String, float[]> parameters = null;
     Map<String, float[]> trainingParameters;
     try {
       parameters = readModel(reply);
       trainingParameters =
           trainingPaths.isEmpty() ? parameters : decoder.downloadModel(trainingPaths.get(0));
     } catch (RefusedException refusal) {
+      if (!refusal.getCode().equals("model_not_found")) {
+        throw refusal;
+      }
+      if (parameters != null && hasOffer) {
+        return null;
+      }
       // The next attempt of the check-in names a newer model.
-      throw refusal.getCode().equals("model_not_found") ? new IOException(refusal) : refusal;
+      throw new IOException(refusal);
     }
     Task currentTask = taskCache.refreshSettings(headers.settingsVersion());
     return new Reply(

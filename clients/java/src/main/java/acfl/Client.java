@@ -24,6 +24,8 @@ public final class Client implements Closeable {
 
   private static final int MAX_CLIENT_ID_BYTES = 128;
   private static final int MIN_PACKED_PARAMETER_COUNT = 500_000;
+  // The number of check-ins of one call that offer to evaluate.
+  private static final int MAX_OFFER_COUNT = 2;
 
   private interface Call<T> {
     T runCall() throws IOException;
@@ -60,7 +62,7 @@ public final class Client implements Closeable {
   /**
    * Checks in, trains, uploads one update, and leaves the best model in learner. If the outbox
    * holds the update of an interrupted round, that update is this round's upload. After an
-   * exception learner may hold any model of the round.
+   * exception learner holds the model that it exported before the round.
    */
   public RoundResult runRound(Learner learner) throws IOException {
     return runExclusively(() -> new Round(this, learner).runSteps());
@@ -99,8 +101,17 @@ public final class Client implements Closeable {
     return runExclusively(
         () -> {
           Encoding encoding = selectEncoding(taskCache.getTask());
-          return new CheckIn(directory, sender, taskCache, encoding, checkInHeaders)
-              .requestAssignment(clientPath, signatureCopy, signature == null ? null : evaluator);
+          // After an expired training URL the next check-in names the served model in Acfl-Have, so
+          // it is fast unless that model was replaced too. One without an offer has no such URL.
+          for (int index = 0; ; index++) {
+            boolean hasOffer = signature != null && index < MAX_OFFER_COUNT;
+            Optional<Assignment> assignment =
+                new CheckIn(directory, sender, taskCache, encoding, checkInHeaders)
+                    .requestAssignment(clientPath, signatureCopy, hasOffer ? evaluator : null);
+            if (assignment.isPresent()) {
+              return assignment.get();
+            }
+          }
         });
   }
 

@@ -32,6 +32,10 @@ final class Download implements AutoCloseable {
   void appendReply(Exchange reply) throws IOException {
     boolean isRangeExpected = !rangeHeaders.isEmpty();
     rangeHeaders.clear();
+    if (reply.getStatus() == Exchange.HTTP_RANGE_NOT_SATISFIABLE) {
+      // A chunked reply was cut after its last byte. Decoding rejects an incomplete body.
+      return;
+    }
     String range = reply.getHeader("Content-Range");
     if (reply.getStatus() != HttpURLConnection.HTTP_PARTIAL) {
       writer.startBody();
@@ -46,8 +50,7 @@ final class Download implements AutoCloseable {
       writer.startBody();
       throw oversized;
     } catch (IOException failure) {
-      // Without a declared length the body may be complete, and no range would be satisfiable.
-      if (!etag.isEmpty() && !reply.getHeader("Content-Length").isEmpty()) {
+      if (!etag.isEmpty()) {
         rangeHeaders.put("Range", "bytes=" + writer.getBodyLength() + "-");
         rangeHeaders.put("If-Range", etag);
       }

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,6 +34,8 @@ import java.util.concurrent.TimeoutException;
  * progress. The total time has no limit, because on a slow link every retry would exceed it too.
  */
 final class Exchange implements Closeable {
+  static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
   // The default of a node's limits.min_bytes_per_second.
   private static final long MIN_BYTES_PER_SECOND = 8192;
   private static final int MAX_BUFFERED_REPLY_BYTES = 1 << 20;
@@ -42,6 +45,7 @@ final class Exchange implements Closeable {
   private final long timeoutNanos;
   // The System.nanoTime by which the written bytes have left the socket's buffer on a slow link.
   private volatile long drainTime = System.nanoTime();
+  private volatile boolean isWriteIncomplete;
   private int status;
 
   Exchange(HttpURLConnection connection, Duration timeout) {
@@ -62,9 +66,17 @@ final class Exchange implements Closeable {
   }
 
   /** Returns once the reply's headers have arrived. token may be null. */
-  void sendRequest(Request request, String token) throws IOException {
+  void sendRequest(Request request, String token, boolean expectsContinue) throws IOException {
     configureConnection(request, token);
-    status = runOnWorker(() -> transferRequest(request.body()));
+    if (expectsContinue) {
+      connection.setRequestProperty("Expect", "100-continue");
+    }
+    status = runOnWorker(() -> transferRequest(request.body(), expectsContinue));
+  }
+
+  /** Reports whether the request's body was begun and not finished. */
+  boolean isWriteIncomplete() {
+    return isWriteIncomplete;
   }
 
   int getStatus() {
@@ -176,13 +188,14 @@ final class Exchange implements Closeable {
     connection.setReadTimeout((int) TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos));
   }
 
-  private int transferRequest(byte[] body) throws IOException {
+  private int transferRequest(byte[] body, boolean expectsContinue) throws IOException {
     connection.connect();
     // disconnect has no effect while the connection is being opened.
     throwIfInterrupted();
     long startTime = System.nanoTime();
     drainTime = startTime;
     if (body != null) {
+      isWriteIncomplete = true;
       try (OutputStream output = connection.getOutputStream()) {
         for (int offset = 0; offset < body.length; ) {
           int length = Math.min(Bytes.CHUNK_LENGTH, body.length - offset);
@@ -191,7 +204,12 @@ final class Exchange implements Closeable {
           long elapsedNanos = System.nanoTime() - startTime;
           drainTime = startTime + Math.max(elapsedNanos, computeDrainNanos(offset));
         }
+      } catch (ProtocolException refusal) {
+        // The JDK throws this for a status other than 100. It then keeps only that status, and any
+        // other method of connection would send the request again.
+        throw expectsContinue ? new ExpectationException(connection.getResponseCode()) : refusal;
       }
+      isWriteIncomplete = false;
     }
     int replyStatus = connection.getResponseCode();
     if (replyStatus <= 0) {
@@ -206,6 +224,18 @@ final class Exchange implements Closeable {
 
   private static long computeDrainNanos(long byteCount) {
     return TimeUnit.SECONDS.toNanos(byteCount) / MIN_BYTES_PER_SECOND;
+  }
+
+  /** The reply to "Expect: 100-continue" had another status. */
+  static final class ExpectationException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final int status;
+
+    ExpectationException(int status) {
+      super("the reply before the request's body has status " + status);
+      this.status = status;
+    }
   }
 
   private static Thread createDaemon(Runnable action) {

@@ -11,7 +11,11 @@ public interface Learner {
   /** Replaces the model's tensors. frozen is the same for all models of a task. */
   void loadParameters(Map<String, float[]> parameters, Map<String, Tensor> frozen);
 
-  /** Returns the model's trainable tensors, with any rounding that the model has applied. */
+  /**
+   * Returns the model's trainable tensors, with any rounding that the model has applied. A round
+   * calls it first, and loads the result again if it fails. A learner that has no model yet may
+   * return null or an empty map, or throw.
+   */
   Map<String, float[]> exportParameters();
 
   /**

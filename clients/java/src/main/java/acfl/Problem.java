@@ -3,6 +3,8 @@ package acfl;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A reply other than 2xx, and the rules for it. code is empty for a proxy's transient error. */
 record Problem(int status, String code, String detail, long nextUploadSeconds) {
@@ -15,6 +17,12 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
   // 400 and 404 are absent: a load balancer also sends them for a broken transfer or backend.
   private static final List<Integer> PROXY_REFUSAL_STATUSES =
       Arrays.asList(403, 405, 407, 411, 414, 415, 431, 501, 505);
+  // HttpURLConnection reports the reply to CONNECT only in a message: the JDK's, or Android's two.
+  private static final Pattern TUNNEL_FAILURE =
+      Pattern.compile(
+          "(?:Unable to tunnel through proxy\\. Proxy returns \"HTTP/\\S+"
+              + "|Unexpected response code for CONNECT:) ([0-9]{3})"
+              + "|Failed to authenticate with proxy");
 
   Problem(int status, String code, String detail) {
     this(status, code, detail, 0);
@@ -24,16 +32,21 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
     int status = reply.getStatus();
     try {
       JsonObject json = Json.parseObject(reply.readBody());
-      if (json.getField("status", Long.class) == status) {
+      String code = json.getField("code", String.class);
+      if (json.getField("status", Long.class) == status && getNodeStatus(code) == status) {
         return new Problem(
             status,
-            json.getField("code", String.class),
-            json.getField("detail", String.class),
+            code,
+            json.hasField("detail") ? json.getField("detail", String.class) : "",
             json.hasField("next_upload_s") ? json.getField("next_upload_s", Long.class) : 0);
       }
     } catch (IOException error) {
       Client.LOGGER.fine("the reply with status " + status + " is not a node's: " + error);
     }
+    return convertStatus(status);
+  }
+
+  private static Problem convertStatus(int status) {
     return switch (status) {
       // The JDK discards the body of a 401 after a streamed request.
       case 401 -> new Problem(status, "unauthenticated", "the token is missing or was rejected");
@@ -42,7 +55,47 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
           new Problem(
               status,
               PROXY_REFUSAL_STATUSES.contains(status) ? PROXY_REFUSED : "",
-              "the reply is not from a node");
+              "the reply has no problem document of a node");
+    };
+  }
+
+  /** Returns the final refusal of CONNECT or of an Expect header that failure reports, or null. */
+  static Problem findEarlyRefusal(IOException failure) {
+    if (failure instanceof Exchange.ExpectationException reply) {
+      Problem problem = convertStatus(reply.status);
+      return problem.isRetryable() ? null : problem;
+    }
+    Matcher matcher = TUNNEL_FAILURE.matcher(String.valueOf(failure.getMessage()));
+    if (!matcher.lookingAt()) {
+      return null;
+    }
+    int status = matcher.group(1) == null ? 407 : Integer.parseInt(matcher.group(1));
+    return status == 401 || PROXY_REFUSAL_STATUSES.contains(status)
+        ? new Problem(status, PROXY_REFUSED, "a proxy refused CONNECT")
+        : null;
+  }
+
+  /** A gateway can send problem documents too, so only these codes identify a node's. */
+  private static int getNodeStatus(String code) {
+    return switch (code) {
+      case "invalid_request", "malformed_body", "truncated_body" -> 400;
+      case "unauthenticated" -> 401;
+      case "client_blocked", "forbidden", "invalid_ticket" -> 403;
+      case "group_not_found", "model_not_found", "not_found", "receipt_not_found",
+          "task_not_found" -> 404;
+      case "method_not_allowed" -> 405;
+      case "body_timeout" -> 408;
+      case "operation_rejected", "sequence_conflict", "sequence_superseded", "task_conflict",
+          TASK_MISMATCH, "window_exhausted" -> 409;
+      case "task_ended", "ticket_expired" -> 410;
+      case "body_too_large" -> 413;
+      case "infinite_value", "invalid_example_count", "invalid_metadata", "invalid_settings",
+          "missing_tensor", "nan_value", "shape_mismatch", "unknown_tensor", "unsupported_dtype",
+          "value_too_large" -> 422;
+      case "rate_limited" -> 429;
+      case "internal" -> 500;
+      case "outcome_unknown", "overloaded", "unavailable" -> 503;
+      default -> 0;
     };
   }
 

@@ -14,13 +14,26 @@ final class Round {
   private final Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
   private ModelSource bestSource = ModelSource.SERVED;
   private Map<String, float[]> bestParameters;
+  // The learner's model before the round. originalParameters is empty if it had none.
+  private Map<String, float[]> originalParameters = Collections.emptyMap();
+  private Map<String, Tensor> originalFrozenTensors;
 
   Round(Client client, Learner learner) {
     this.client = client;
     this.learner = learner;
   }
 
+  /** Restores the learner's model if a step fails. */
   RoundResult runSteps() throws IOException {
+    try {
+      return runUnprotectedSteps();
+    } catch (IOException | RuntimeException | Error failure) {
+      restoreModel(failure);
+      throw failure;
+    }
+  }
+
+  private RoundResult runUnprotectedSteps() throws IOException {
     Optional<Receipt> receipt = resumeInterruptedUpload();
     Assignment assignment;
     try {
@@ -36,6 +49,9 @@ final class Round {
       Update update = trainModels(assignment);
       if (!receipt.isPresent() && assignment.getNextUploadDelay().isZero()) {
         receipt = Optional.of(client.uploadUpdate(assignment, update));
+      } else {
+        // A round that skips its upload must not deploy a diverged model either.
+        update.validateDeltas(assignment);
       }
     }
     loadParameters(Assignment.copyTensors(bestParameters));
@@ -56,6 +72,9 @@ final class Round {
 
   private Assignment checkIn() throws IOException {
     Reference reference = client.getReference();
+    if (originalFrozenTensors == null) {
+      saveModel(reference);
+    }
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
     float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
@@ -69,6 +88,28 @@ final class Round {
           learner.loadParameters(parameters, reference.getFrozenTensors());
           return learner.evaluateModel();
         });
+  }
+
+  private void saveModel(Reference reference) {
+    originalFrozenTensors = reference.getFrozenTensors();
+    try {
+      originalParameters = exportCopy();
+    } catch (RuntimeException failure) {
+      // A learner need not have a model before the first call of loadParameters.
+      Client.LOGGER.fine("the learner exports no model to restore after a failure: " + failure);
+    }
+  }
+
+  private void restoreModel(Throwable failure) {
+    if (!originalParameters.isEmpty()) {
+      try {
+        learner.loadParameters(originalParameters, originalFrozenTensors);
+      } catch (RuntimeException secondFailure) {
+        if (secondFailure != failure) {
+          failure.addSuppressed(secondFailure);
+        }
+      }
+    }
   }
 
   private Update trainModels(Assignment assignment) throws IOException {

@@ -19,8 +19,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Repeats a request, on one node after another, until it succeeds, is refused or times out. */
 final class Sender {
   /**
-   * Consumes a 2xx reply. An IOException fails only the attempt. A failure of local storage or of
-   * the token source is thrown as an UncheckedIOException instead, and ends the call.
+   * Consumes a 2xx reply, or the 416 of a Range. An IOException fails only the attempt. A failure
+   * of local storage or of the token source is an UncheckedIOException instead, and ends the call.
    */
   interface ReplyReader<T> {
     T readReply(Exchange reply) throws IOException;
@@ -53,22 +53,32 @@ final class Sender {
       Exchange.throwIfInterrupted();
       String token = getToken();
       try {
-        return sendAttempt(request, token, reader, 0);
+        return sendAttempt(request, token, reader, retries, 0);
       } catch (RefusedException | UnavailableException permanent) {
         throw permanent;
       } catch (IOException failure) {
+        Problem refusal = Problem.findEarlyRefusal(failure);
+        if (refusal != null) {
+          throw new RefusedException(refusal);
+        }
         retries.waitAfterFailure(failure);
       }
     }
   }
 
-  private <T> T sendAttempt(Request request, String token, ReplyReader<T> reader, int redirectCount)
+  private <T> T sendAttempt(
+      Request request, String token, ReplyReader<T> reader, Retries retries, int redirectCount)
       throws IOException {
     HttpURLConnection connection = endpoints.get(0).createConnection(request.path());
     try (var exchange = new Exchange(connection, requestTimeout)) {
-      exchange.sendRequest(request, token);
+      try {
+        exchange.sendRequest(request, token, retries.expectsContinue);
+      } finally {
+        retries.expectsContinue = !retries.expectsContinue && exchange.isWriteIncomplete();
+      }
       int status = exchange.getStatus();
-      if (status / 100 == 2) {
+      boolean hasRange = request.headers().containsKey("Range");
+      if (status / 100 == 2 || (status == Exchange.HTTP_RANGE_NOT_SATISFIABLE && hasRange)) {
         return reader.readReply(exchange);
       }
       // Only a path is followed, so the token never leaves the configured endpoints.
@@ -77,7 +87,7 @@ final class Sender {
           && Request.isApiPath(location)
           && redirectCount < MAX_REDIRECT_COUNT) {
         var redirected = new Request(request.method(), location, request.headers(), request.body());
-        return sendAttempt(redirected, token, reader, redirectCount + 1);
+        return sendAttempt(redirected, token, reader, retries, redirectCount + 1);
       }
       Problem problem = Problem.readReply(exchange);
       throw problem.isRetryable()
@@ -121,6 +131,9 @@ final class Sender {
     private int consecutiveCertificateFailureCount;
     private long firstFailureTime;
     private boolean isOutcomeUnknown;
+    // HttpURLConnection reads no reply after a failed write, so the next attempt awaits status 100
+    // before its body. The one after that does not, since the JDK then discards a refusal's body.
+    private boolean expectsContinue;
 
     Retries(Request request) {
       description = request.method() + " " + request.path();

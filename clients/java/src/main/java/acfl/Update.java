@@ -48,6 +48,13 @@ public record Update(
     return builder.encodeBody();
   }
 
+  /** Throws what encodeBody would for an invalid tensor. */
+  void validateDeltas(Assignment assignment) {
+    for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
+      computeDelta(assignment, schema);
+    }
+  }
+
   private float[] computeDelta(Assignment assignment, TensorSchema schema) {
     Task task = assignment.getTask();
     float[] before = task.selectValues("start", start, schema);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.BeforeClass;
 import org.junit.Rule;
 import org.junit.Test;
@@ -197,6 +198,53 @@ public final class ClientTest {
     }
     assertEquals(0, requestCount);
     assertEquals(1, runRound(NODE_URL, new Bf16Learner()).receipt().get().sequence());
+  }
+
+  @Test
+  public void failureAtAnyStepRestoresModel() throws IOException {
+    var remainingStepCount = new AtomicInteger();
+    Runnable countStep =
+        () -> {
+          if (remainingStepCount.getAndDecrement() == 0) {
+            throw new IllegalStateException("injected");
+          }
+        };
+    var learner =
+        new Bf16Learner() {
+          @Override
+          public void loadParameters(Map<String, float[]> loaded, Map<String, Tensor> frozen) {
+            super.loadParameters(loaded, frozen);
+            countStep.run();
+          }
+
+          @Override
+          public int trainModel(Object clientConfig) {
+            int exampleCount = super.trainModel(clientConfig);
+            countStep.run();
+            return exampleCount;
+          }
+        };
+    learner.target = 0;
+    Options.TokenSource tokenSource =
+        () -> {
+          countStep.run();
+          return "token";
+        };
+    Options options = new Options(NODE_URL).setTokenSource(tokenSource);
+    for (int index = 0; ; index++) {
+      learner.parameters = Map.of("w", new float[] {5, 6}, VARIANCE, new float[] {7, 8});
+      remainingStepCount.set(index);
+      Path directory = getStateDirectory().resolve("step" + index);
+      try (var client = new Client("step" + index, directory, options)) {
+        client.runRound(learner);
+        assertTrue("the round has " + index + " steps", index > 8);
+        return;
+      } catch (IllegalStateException failure) {
+        assertEquals("injected", failure.getMessage());
+        assertArrayEquals(new float[] {5, 6}, learner.parameters.get("w"), 0);
+        assertArrayEquals(new float[] {7, 8}, learner.parameters.get(VARIANCE), 0);
+      }
+    }
   }
 
   @Test

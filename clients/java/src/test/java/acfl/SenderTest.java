@@ -5,8 +5,10 @@ import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -61,6 +63,31 @@ public final class SenderTest {
       } finally {
         server.stop(0);
       }
+    }
+  }
+
+  @Test(timeout = 60_000)
+  public void refusalIsReadAfterFailedWrite() throws Exception {
+    try (var server = new ServerSocket(0, 1, LOOPBACK)) {
+      Options options = createOptions(server.getLocalPort()).setRetryTimeout(Duration.ofSeconds(5));
+      var upload =
+          new FutureTask<>(
+              () -> assertThrows(RefusedException.class, () -> sendUpload(options, 32 << 20)));
+      new Thread(upload).start();
+      // The JDK discards the body of a 410 that precedes the upload, so the attempts continue.
+      for (String status : List.of("413", "410", "413", "413")) {
+        try (Socket connection = server.accept()) {
+          var lines =
+              new BufferedReader(
+                  new InputStreamReader(connection.getInputStream(), StandardCharsets.ISO_8859_1));
+          while (!lines.readLine().isEmpty()) {
+            continue;
+          }
+          String reply = "HTTP/1.1 " + status + " Refused\r\nContent-Length: 0\r\n\r\n";
+          connection.getOutputStream().write(reply.getBytes(StandardCharsets.UTF_8));
+        }
+      }
+      assertEquals("body_too_large", upload.get().getCode());
     }
   }
 
