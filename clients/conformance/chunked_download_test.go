@@ -36,5 +36,5 @@ func checkCutAtEndOfBody(t *testing.T, d *device) {
 	})
 	d.requireServedModel(t)
 	require.True(t, isCut.Load(), "the client requested no model URL")
-	require.True(markLanguages(t, "go", "python"), refusalCount.Load() < maxRefusalCount, "the client repeated a range that got status 416")
+	require.True(t, refusalCount.Load() < maxRefusalCount, "the client repeated a range that got status 416")
 }

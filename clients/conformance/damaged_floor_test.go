@@ -9,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func init() { suites["small_model"].scenarios["damaged_version_floor"] = checkDamagedVersionFloor }
@@ -32,5 +31,5 @@ func checkDamagedVersionFloor(t *testing.T, d *device) {
 	d.injectFaults(http.MethodPost)
 	d.sendCommand("check_in")
 	reply := d.readReply()
-	require.True(xfail.Mark(t), !strings.HasPrefix(reply, "model"), "the reply is %q after version %d, expected an error", reply, floor)
+	require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, path), "the reply is %q after version %d, expected an error that names the file", reply, floor)
 }

@@ -10,10 +10,12 @@
 //	check_in            "model VERSION SUM"; the gradient is the reference model, and SUM adds the
 //	                    magnitudes of the served tensor "w"
 //	evaluate NAN_INDEX  "training VALUE"; it checks in with an evaluate function that returns the first value of
-//	                    "w", or NaN in the call with that index. VALUE is that of the training model
+//	                    "w", or NaN in the call with that index. VALUE is that of the training model.
+//	                    The function overwrites its argument
+//	served              as check_in, for the served model of the last check-in, without a request
 //	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each value of the training model, in place
-//	round               "round SEQUENCE SECONDS"; the library's round uploads a zero delta. SEQUENCE is 0 without
-//	                    a receipt, and SECONDS is the delay until the next upload
+//	round [STEP]        "round SEQUENCE SECONDS"; the library's round, whose training adds STEP or 0 to the first value
+//	                    of "w". SEQUENCE is 0 without a receipt, and SECONDS is the delay until the next upload
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
 // A failed command answers "error MESSAGE", or "deferred SECONDS" if its refusal has such a delay.

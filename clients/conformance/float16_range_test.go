@@ -21,5 +21,5 @@ func checkFloat16Range(t *testing.T, d *device) {
 	d.injectFaults(http.MethodPut, sendProblem(api.CodeTicketExpired))
 	d.requireError("upload 320000 1", string(api.CodeTicketExpired))
 	delta, _ := d.decodeLastDelta()
-	require.True(markLanguages(t, "python"), math.Abs(float64(delta[0])-320_000) < 1, "the delta starts with %v, expected 320000", delta[0])
+	require.True(t, math.Abs(float64(delta[0])-320_000) < 1, "the delta starts with %v, expected 320000", delta[0])
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Scanner;
@@ -28,7 +29,12 @@ final class Driver {
   private static Assignment assignment;
 
   private static final class ConstantLearner implements Learner {
+    private final float step;
     private Map<String, float[]> parameters;
+
+    ConstantLearner(float step) {
+      this.step = step;
+    }
 
     @Override
     public void loadParameters(Map<String, float[]> parameters, Map<String, Tensor> frozen) {
@@ -47,6 +53,7 @@ final class Driver {
 
     @Override
     public int trainModel(Object clientConfig) {
+      parameters.get("w")[0] += step;
       return 1;
     }
   }
@@ -97,6 +104,8 @@ final class Driver {
     if (words[0].equals("check_in")) {
       Reference reference = client.getReference();
       assignment = client.checkIn(reference.computeSignature(reference.copyParameters()));
+    }
+    if (words[0].equals("check_in") || words[0].equals("served")) {
       double magnitudeSum = 0;
       for (float value : assignment.copyParameters().get("w")) {
         magnitudeSum += Math.abs(value);
@@ -109,11 +118,16 @@ final class Driver {
       assignment =
           client.checkIn(
               reference.computeSignature(reference.copyParameters()),
-              model -> callsBeforeNan.getAndDecrement() == 0 ? Double.NaN : model.get("w")[0]);
+              model -> {
+                double loss = callsBeforeNan.getAndDecrement() == 0 ? Double.NaN : model.get("w")[0];
+                Arrays.fill(model.get("w"), 0);
+                return loss;
+              });
       return "training " + assignment.copyTrainingParameters().get("w")[0];
     }
     if (words[0].equals("round")) {
-      RoundResult result = client.runRound(new ConstantLearner());
+      float step = words.length > 1 ? Float.parseFloat(words[1]) : 0;
+      RoundResult result = client.runRound(new ConstantLearner(step));
       long sequence = result.receipt().map(Receipt::sequence).orElse(0L);
       return "round " + sequence + " " + result.assignment().getNextUploadDelay().toSeconds();
     }

@@ -12,10 +12,14 @@ import acfl
 
 
 class ConstantLearner(acfl.Learner):
+    def __init__(self, step: str = "0") -> None:
+        self.step = float(step)
+
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature:
         return reference.compute_signature(reference.parameters)
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
+        parameters["w"].flat[0] += self.step
         return parameters, 1
 
 
@@ -52,16 +56,19 @@ class Driver:
 
             def evaluate_model(parameters: acfl.Parameters) -> float:
                 is_finite = next(call_indices) != int(arguments[0])
-                return float(parameters["w"].flat[0]) if is_finite else np.nan
+                loss = float(parameters["w"].flat[0]) if is_finite else np.nan
+                parameters["w"].fill(0)
+                return loss
 
             self.assignment = self.client.check_in(signature, evaluate_model)
             return f"training {self.assignment.training_parameters['w'].flat[0]}"
         if name == "check_in":
             self.assignment = self.client.check_in(signature)
+        if name in ("check_in", "served"):
             magnitude_sum = np.abs(self.assignment.parameters["w"]).sum(dtype=np.float64)
             return f"model {self.assignment.version} {magnitude_sum}"
         if name == "round":
-            result = acfl.run_round(self.client, ConstantLearner())
+            result = acfl.run_round(self.client, ConstantLearner(*arguments))
             sequence = result.receipt.sequence if result.receipt else 0
             return f"round {sequence} {result.next_upload_seconds}"
         if name == "resume":

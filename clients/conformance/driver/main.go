@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -71,6 +72,7 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 	case "evaluate":
 		callsBeforeNaN := require.Value(strconv.Atoi(argument))
 		d.assignment, err = d.device.CheckInAndEvaluate(ctx, d.signature, func(parameters client.Parameters) (float32, error) {
+			defer clear(parameters["w"])
 			if callsBeforeNaN--; callsBeforeNaN == -1 {
 				return float32(math.NaN()), nil
 			}
@@ -84,6 +86,8 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 		if d.assignment, err = d.device.CheckIn(ctx, d.signature); err != nil {
 			return "", err
 		}
+		fallthrough
+	case "served":
 		sum := 0.0
 		for _, value := range d.assignment.Parameters["w"] {
 			sum += math.Abs(float64(value))
@@ -92,8 +96,11 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 	case "round":
 		round, err := d.device.RunRound(ctx, client.Trainer{
 			ComputeGradient: func(reference client.Parameters) (client.Parameters, error) { return reference, nil },
-			Train:           func(client.Parameters, json.RawMessage) (int, error) { return 1, nil },
-			Evaluate:        func(client.Parameters) (float32, error) { return float32(math.NaN()), nil },
+			Train: func(parameters client.Parameters, _ json.RawMessage) (int, error) {
+				parameters["w"][0] += float32(require.Value(strconv.ParseFloat(cmp.Or(argument, "0"), 32)))
+				return 1, nil
+			},
+			Evaluate: func(client.Parameters) (float32, error) { return float32(math.NaN()), nil },
 		})
 		if err != nil {
 			return "", err

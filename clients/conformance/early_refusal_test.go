@@ -1,0 +1,60 @@
+package conformance
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func init() {
+	suites["constant_model"].scenarios["refused_tunnel"] = checkRefusedTunnel
+	suites["large_model"].scenarios["refusal_before_body"] = checkRefusalBeforeBody
+}
+
+// checkRefusedTunnel requires that a forward proxy's 502 to CONNECT is retried, and that its 407 or 403 is not.
+func checkRefusedTunnel(t *testing.T, d *device) {
+	var connectCount, finalStatus atomic.Int64
+	forwardProxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if connectCount.Add(1) == 1 {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			w.WriteHeader(int(finalStatus.Load()))
+		}
+	}))
+	defer forwardProxy.Close()
+	// Only the proxy receives this name.
+	d.endpoints = []string{"https://node.invalid"}
+	d.environment = []string{
+		"HTTPS_PROXY=" + forwardProxy.URL,
+		"JAVA_TOOL_OPTIONS=-Dhttps.proxyHost=127.0.0.1 -Dhttps.proxyPort=" + require.Value(url.Parse(forwardProxy.URL)).Port(),
+	}
+	for text, status := range map[string]int64{"407": http.StatusProxyAuthRequired, "403": http.StatusForbidden} {
+		connectCount.Store(0)
+		finalStatus.Store(status)
+		d.requireError("check_in", text)
+		require.True(t, connectCount.Load() == 2, "status %d: the client sent %d CONNECT requests, expected 2", status, connectCount.Load())
+	}
+}
+
+// checkRefusalBeforeBody answers an upload with 413, and closes the connection without reading the body.
+func checkRefusalBeforeBody(_ *testing.T, d *device) {
+	gateway := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut {
+			d.ServeHTTP(w, r)
+		} else if connection, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = io.WriteString(connection, "HTTP/1.1 413 Content Too Large\r\nContent-Length: 0\r\n\r\n")
+			_ = connection.Close()
+		}
+	}))
+	defer gateway.Close()
+	d.endpoints, d.encoding = []string{gateway.URL}, api.EncodingF32
+	d.checkIn()
+	d.requireError(upload, "413")
+	d.requireReply(resume, "empty")
+}

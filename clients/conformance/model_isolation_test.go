@@ -1,0 +1,47 @@
+package conformance
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func init() {
+	suites["constant_model"].scenarios["served_model_isolation"] = checkServedModelIsolation
+	suites["constant_model"].scenarios["diverged_round"] = checkDivergedRound
+}
+
+// checkServedModelIsolation requires that neither an evaluate function nor training in place changes the model to deploy.
+func checkServedModelIsolation(t *testing.T, d *device) {
+	_, expected := d.checkIn()
+	requireServedSum := func(step string) {
+		var version uint64
+		var sum float64
+		d.sendCommand("served")
+		require.Value(fmt.Sscanf(d.readReply(), "model %d %g", &version, &sum))
+		require.True(t, sum == expected, "after %s the served model's magnitudes add to %v, expected %v", step, sum, expected)
+	}
+	d.injectFaults(http.MethodPut, sendProblem(api.CodeTicketExpired))
+	d.requireError(upload, string(api.CodeTicketExpired))
+	requireServedSum("training")
+
+	d.injectFaults(http.MethodPost, requestEvaluation(api.HeaderEvaluationURLs, ""))
+	d.checkInAndEvaluate(noNaN)
+	require.True(t, len(d.listPosts("evaluations")) > 0, "the client evaluated no model")
+	requireServedSum("an evaluation")
+}
+
+// checkDivergedRound requires that a round refuses a diverged model even if it skips its upload.
+func checkDivergedRound(t *testing.T, d *device) {
+	d.injectPersistentFault(http.MethodPost, addHeader(api.HeaderNextUpload, "60", forwardRequest))
+	for _, step := range []string{"NaN", "1e30"} {
+		d.sendCommand("round " + step)
+		reply := d.readReply()
+		require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, "tensor"), "step %s: the reply is %q, expected an error that names the tensor", step, reply)
+	}
+	d.requireReply("round 1", "round 0 60")
+}
