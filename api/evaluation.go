@@ -59,6 +59,9 @@ const (
 	EventApprove EventType = "approve"
 )
 
+// EventReset is the reset of a diverged candidate. Its evidence has dropped_update_count.
+const EventReset EventType = "reset"
+
 // IsReleaseControl reports whether t is a pause, a resumption or an approval.
 func (t EventType) IsReleaseControl() bool {
 	return t == EventPause || t == EventResume || t == EventApprove
@@ -76,9 +79,11 @@ type Release struct {
 	ResetCount uint32 `json:"reset_count"`
 	// ResetVersion is the version of the last reset, which dropped the unchecked steps, or 0.
 	ResetVersion uint64 `json:"reset_version"`
+	// DroppedUpdateCount is the number of updates that resets have dropped since the group's last rollback.
+	DroppedUpdateCount uint64 `json:"dropped_update_count"`
 	// ReportCount is the number of clients that have reported in the open trial.
 	ReportCount int `json:"report_count"`
-	// EvaluatorShare is the share of recent updates whose clients offered to evaluate.
+	// EvaluatorShare is the share of recent updates whose clients offered to evaluate. While requests stay unanswered, only confirmed offers count.
 	EvaluatorShare float64 `json:"evaluator_share"`
 	// LastTrial is nil until a trial has ended.
 	LastTrial *Trial `json:"last_trial"`

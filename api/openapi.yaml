@@ -683,8 +683,9 @@ components:
         held_count: {type: integer, description: Worse candidates since the last one that passed}
         reset_count: {type: integer, description: Those of them that had diverged}
         reset_version: {type: integer, description: "The version of the last reset, which dropped the unchecked steps, or 0"}
+        dropped_update_count: {type: integer, description: "Updates that resets have dropped, since the group's last rollback"}
         report_count: {type: integer, description: Clients that have reported in the open trial}
-        evaluator_share: {type: number, description: Recent updates whose clients offered to evaluate}
+        evaluator_share: {type: number, description: "The share of recent updates whose clients offered to evaluate. While requests stay unanswered, only offers that a loss or a report has confirmed count"}
         last_trial: {oneOf: [{$ref: "#/components/schemas/Trial"}, {type: "null"}]}
     Trial:
       type: object
@@ -785,7 +786,7 @@ components:
       type: object
       properties:
         sequence: {type: integer}
-        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, inherit, rename, pause, resume, approve]}
+        type: {type: string, enum: [merge, split, retire, pin, unpin, rollback, settings, discard, restore, inherit, rename, pause, resume, approve, reset]}
         time: {type: string, format: date-time, description: The leader's wall clock; absent in an event of release 0.1.x}
         version: {type: integer}
         task_time_s: {type: number}

@@ -42,6 +42,9 @@ func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, generat
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
 func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) error {
+	if err := e.addResetEvents(); err != nil {
+		return err
+	}
 	sealed := e.sealed
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.

@@ -71,6 +71,9 @@ func (s *State) setRecentUpdates(updates []*RecentUpdate) []*RecentUpdate {
 	return updates
 }
 
+// AreRecentUpdatesTruncated reports whether RecentUpdates is full, so that it may lack some of the group's clients.
+func (s *State) AreRecentUpdatesTruncated() bool { return len(s.RecentUpdates) >= recentClientCount }
+
 // computeMeanWeight returns the mean weight of the active clients, without the largest: one first update could make up most of it.
 func computeMeanWeight(updates []*RecentUpdate) float64 {
 	var sum, largest, count float64

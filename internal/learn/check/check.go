@@ -23,8 +23,6 @@ var Fractions = [...]float64{0.25, 0.5, 1}
 const (
 	// maxLoss replaces a loss that is NaN or larger, so that the squares of differences stay finite.
 	maxLoss = 1e15
-	// Each report moves State.MedianLatency toward its own latency by latencyStepShare, or by a second.
-	latencyStepShare = 0.1
 	// maxLatencySeconds bounds the median latency for which a vote waits.
 	maxLatencySeconds = 300
 )
@@ -67,15 +65,15 @@ type Report struct {
 // AddReport records the report's gains, and counts it, at task time now, in the trial and the comparison that it belongs to.
 // Those ignore a second report of one client, and a report that arrives after their end. releasedMass is the group's.
 func (s *State) AddReport(report Report, releasedMass, now float64) {
-	step := math.Copysign(max(s.MedianLatency*latencyStepShare, 1), now-report.TaskTime-s.MedianLatency)
-	if now-report.TaskTime != s.MedianLatency {
-		s.MedianLatency = max(s.MedianLatency+step, 0)
-	}
-	if s.recordReporter(report.Client, now); len(report.Losses) != report.CountModels() {
+	open := s.BuildRequest(report.Group, report.Client, now)
+	if (open.Trial == 0 || report.Trial != open.Trial) && (open.Comparison == 0 || report.Comparison != open.Comparison) && s.isResent(report, now) {
 		return
 	}
+	if s.recordReporter(report, now); len(report.Losses) != report.CountModels() {
+		return
+	}
+	s.recordMember(report)
 	report = s.recordGains(report, releasedMass)
-	open := s.BuildRequest(report.Group, report.Client, now)
 	if open.Trial != 0 && report.Trial == open.Trial {
 		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0
 	} else if hasVote(s.Trial.GetVotes(), report.Client) {
@@ -123,6 +121,7 @@ func clampLoss(loss float32) float32 {
 // EraseClient removes the reports of client.
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
+	s.removeMember(client)
 	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
@@ -159,16 +158,21 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
 	child.Lag, child.LaggingSnapshots, child.RepresentedAt = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots), nil
+	child.Reporters, child.ReportersSince, child.Members = nil, 0, nil
+	if child.limitEvaluatorMemory(); child.Lag != nil {
+		// The parent still holds those updates, and counts them.
+		child.Lag.UnservedUpdateCount, child.Lag.PassedUpdateCount = 0, 0
+	}
 	child.SquaredCentroidNorm, child.Unproven, child.InitialGains = s.SquaredCentroidNorm, s.Unproven, proto.CloneOf(s).InitialGains
 	return child
 }
 
 // Restart returns the check of a group that serves its candidate from version on. It keeps the pause, and what describes the clients.
 func (s *State) Restart(version uint64) *State {
-	return &State{
+	return proto.CloneOf(&State{
 		CandidateVersion: version, Paused: s.Paused, UpdatesPerSecond: s.UpdatesPerSecond, PeakTaskUpdatesPerSecond: s.PeakTaskUpdatesPerSecond,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
-		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt,
+		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt, Reporters: s.Reporters, ReportersSince: s.ReportersSince, Members: s.Members,
 		ConfirmedShare: s.ConfirmedShare, ConfirmedWeight: s.ConfirmedWeight, UnansweredCount: s.UnansweredCount,
-	}
+	})
 }

@@ -43,10 +43,10 @@ func TestVerdicts(t *testing.T) {
 		"spike":      {[]float64{-0.01, 0.3, 2}, &Result{Verdict: Result_VERDICT_PASSED, Fraction: 0.25, Diverged: true, ClientCount: 5}},
 		"small rise": {[]float64{0.01, 0.02, 0.03}, &Result{Verdict: Result_VERDICT_WORSE, ClientCount: 5}},
 		"not finite": {[]float64{math.Inf(-1), math.Inf(1), math.NaN()}, &Result{Verdict: Result_VERDICT_WORSE, Diverged: true, ClientCount: 5}},
-		"no change":  {[]float64{0, 0, 0}, &Result{ClientCount: maxClientCount}},
+		"no change":  {[]float64{0, 0, 0}, &Result{ClientCount: maxVoteCount}},
 	} {
 		result := runTrial(&State{}, func(client int) Report { return newReport(client, test.differences...) })
-		if result.LossChange, result.StandardError, result.BestFraction, result.Version = 0, 0, 0, 0; !proto.Equal(result, test.expected) {
+		if result.LossChange, result.StandardError, result.BestFraction, result.Version, result.TrialVersion = 0, 0, 0, 0, 0; !proto.Equal(result, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, result, test.expected)
 		}
 	}
@@ -174,11 +174,11 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 		now        float64
 		isDecided  bool
 	}{
-		"all clients have voted":      {Population{3, []uint64{0, 1, 2}}, 1, 0, true},
-		"the latest of many clients":  {Population{300, []uint64{0, 1, 2}}, 1, 0, false},
-		"the voters repeat at once":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 0, false},
-		"the group is idle for a day": {Population{4, []uint64{0, 1, 2, 3}}, 1, 2 * reporterMemorySeconds, false},
-		"the other client has left":   {Population{4, []uint64{0, 1, 2, 3}}, 3, 2 * reporterMemorySeconds, true},
+		"all clients have voted":      {Population{EstimatedCount: 3, RecentClients: []uint64{0, 1, 2}}, 1, 0, true},
+		"the latest of many clients":  {Population{EstimatedCount: 300, RecentClients: []uint64{0, 1, 2}}, 1, 0, false},
+		"the voters repeat at once":   {Population{EstimatedCount: 4, RecentClients: []uint64{0, 1, 2, 3}}, 3, 0, false},
+		"the group is idle for a day": {Population{EstimatedCount: 4, RecentClients: []uint64{0, 1, 2, 3}}, 1, 2 * reporterMemorySeconds, false},
+		"the other client has left":   {Population{EstimatedCount: 4, RecentClients: []uint64{0, 1, 2, 3}}, 3, 2 * reporterMemorySeconds, true},
 	} {
 		state := newTrialState()
 		for range test.roundCount {
@@ -194,7 +194,7 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 	for client, difference := range []float64{-1, -1, -1, -1, 1e9} {
 		state.AddReport(newReport(client, 0, 0, difference), 0, 0)
 	}
-	if result := state.DecideTrial(Population{5, []uint64{0, 1, 2, 3, 4}}, 8, 0); result.GetFraction() != 1 {
+	if result := state.DecideTrial(Population{EstimatedCount: 5, RecentClients: []uint64{0, 1, 2, 3, 4}}, 8, 0); result.GetFraction() != 1 {
 		t.Errorf("one false report of a group's five gave %v, expected the fraction 1", result)
 	}
 	if result := runTrial(state, func(index int) Report { return newReport(index%6+index/100*index, 0, 0, 0) }); result.ClientCount != 6 {
@@ -236,7 +236,7 @@ func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 	const latencySeconds = 60
 	state := newTrialState()
 	for index := range 200 {
-		state.AddReport(Report{}, 0, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
+		state.AddReport(Report{Client: uint64(100 + index)}, 0, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
 	}
 	for client := range 5 {
 		state.AddReport(newReport(client, -1, -1, -2), 0, latencySeconds)

@@ -36,7 +36,11 @@ func estimateDifference(votes []*Vote, index int) Estimate {
 			estimate.WorseCount++
 		}
 	}
-	differences = excludeOutliers(differences)
+	// Among mostly tied losses, such as error rates on few examples, every nonzero difference would be an outlier.
+	if differences = slices.DeleteFunc(differences, func(difference float64) bool { return difference == 0 }); len(differences) > 0 {
+		differences = excludeOutliers(differences)
+	}
+	differences = append(differences, make([]float64, len(votes)-estimate.BetterCount-estimate.WorseCount)...)
 	count, squareSum := float64(len(differences)), 0.0
 	for _, difference := range differences {
 		estimate.Mean += difference / count

@@ -18,19 +18,24 @@ const (
 	divergedLossShare = 0.05
 	// vetoShare is a minority that false reports rarely exceed.
 	vetoShare = 0.3
+	// maxVoteCount ends a trial that has fewer than maxClientCount untied votes.
+	maxVoteCount = 8 * maxClientCount
 )
 
 // Population describes the clients of a group.
 type Population struct {
 	EstimatedCount float64
-	// RecentClients are the clients of the group's latest updates. In a small group they are all its clients.
+	// RecentClients are the clients of the group's latest updates. They are all its clients, unless IsTruncated.
 	RecentClients []uint64
+	IsTruncated   bool
 }
 
 // poll holds the votes of a trial or a comparison that count so far, and their estimate for each model.
 type poll struct {
 	votes     []*Vote
 	estimates []Estimate
+	// untiedCount is the number of votes with a nonzero difference.
+	untiedCount int
 	// isExhausted is set if no further vote is expected, and isComplete if the voters are also known to represent the group.
 	isExhausted, isComplete bool
 	probabilityLimit        float64
@@ -43,13 +48,13 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 	if len(votes) == 0 {
 		return nil
 	}
-	lacksClient := len(population.RecentClients) == 0 || slices.ContainsFunc(population.RecentClients, func(client uint64) bool { return !hasVote(votes, client) })
-	hasAllClients, isExhausted := !lacksClient && population.EstimatedCount <= 2*float64(len(votes)), s.isExhausted(votes, int(repeatCount))
+	hasAllClients, isExhausted := s.hasAllClients(votes, population), s.isExhausted(votes, int(repeatCount))
+	untiedCount := len(slices.DeleteFunc(slices.Clone(votes), (*Vote).isTied))
 	p := &poll{
-		votes: votes, isExhausted: hasAllClients || isExhausted,
+		votes: votes, untiedCount: untiedCount, isExhausted: hasAllClients || isExhausted,
 		isComplete: hasAllClients || isExhausted && now-s.ReportersSince > reporterMemorySeconds,
 		// Each further report and each held candidate is another chance for false reports. The limit falls, so that the chances have a bounded sum.
-		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(len(votes))/float64(minClientCount), 3),
+		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(max(untiedCount, minClientCount))/minClientCount, 3),
 	}
 	// The estimated count includes departed clients.
 	requiredCount := minClientCount
@@ -65,16 +70,36 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 	return p
 }
 
-// hasQuorum reports whether count agreeing votes are too many to be false.
-func (p *poll) hasQuorum(count int) bool {
-	return computeFalseProbability(count, len(p.votes)) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
+// hasAllClients reports whether every known client of the group has one of votes.
+func (s *State) hasAllClients(votes []*Vote, population Population) bool {
+	// The estimated count is imprecise, but only it shows the clients that a truncated list lacks.
+	maxEstimatedCount := 2 * float64(len(votes))
+	if population.IsTruncated {
+		maxEstimatedCount = float64(len(votes))
+	}
+	return len(population.RecentClients) > 0 && math.Round(population.EstimatedCount) <= maxEstimatedCount && s.countMissingReporters(votes) == 0 &&
+		!slices.ContainsFunc(population.RecentClients, func(client uint64) bool { return !hasVote(votes, client) })
+}
+
+func (v *Vote) isTied() bool {
+	return !slices.ContainsFunc(v.Differences, func(difference float32) bool { return difference != 0 })
+}
+
+// expectsMoreVotes reports whether an undecided trial stays open.
+func (p *poll) expectsMoreVotes() bool {
+	return p.untiedCount < maxClientCount && len(p.votes) < maxVoteCount && !p.isExhausted
+}
+
+// hasQuorum reports whether count agreeing votes of estimate are too many to be false. A tie agrees with neither side.
+func (p *poll) hasQuorum(count int, estimate Estimate) bool {
+	return computeFalseProbability(count, estimate.BetterCount+estimate.WorseCount) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
 }
 
 // findWinner returns the index of the best model that is significantly better than the served one and is not vetoed, or -1.
 func (p *poll) findWinner() int {
 	winner := -1
 	for index, estimate := range p.estimates {
-		isBetter := estimate.Mean+marginErrors*estimate.StandardError < 0 && p.hasQuorum(estimate.BetterCount) && !p.isVetoed(index)
+		isBetter := estimate.Mean+marginErrors*estimate.StandardError < 0 && p.hasQuorum(estimate.BetterCount, estimate) && !p.isVetoed(index)
 		if isBetter && (winner < 0 || estimate.Mean < p.estimates[winner].Mean) {
 			winner = index
 		}

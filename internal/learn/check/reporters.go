@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
 
 const (
 	// A client is one of State.Reporters for reporterMemorySeconds after its report.
@@ -11,7 +15,15 @@ const (
 	reportTimeoutSeconds = 7 * 24 * 3600
 )
 
-func (s *State) recordReporter(client uint64, now float64) {
+// isResent reports whether an earlier epoch has counted a report of that client from the same check-in or a later one.
+func (s *State) isResent(report Report, now float64) bool {
+	return report.TaskTime < now && slices.ContainsFunc(s.Reporters, func(reporter *Reporter) bool {
+		return reporter.Client == report.Client && reporter.RequestedAt != nil && report.TaskTime <= *reporter.RequestedAt
+	})
+}
+
+func (s *State) recordReporter(report Report, now float64) {
+	client := report.Client
 	s.ReportedAt, s.UnreportedSince = &now, nil
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return now-reporter.ReportedAt > reporterMemorySeconds })
 	if len(s.Reporters) == 0 {
@@ -22,7 +34,15 @@ func (s *State) recordReporter(client uint64, now float64) {
 		s.addUnansweredRequests(-(1/minEvaluatorShare - 1))
 	}
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
-	s.Reporters = append(s.Reporters[max(len(s.Reporters)-maxSmallReporterCount, 0):], &Reporter{Client: client, ReportedAt: now})
+	s.Reporters = append(s.Reporters[max(len(s.Reporters)-maxSmallReporterCount, 0):], &Reporter{Client: client, ReportedAt: now, RequestedAt: &report.TaskTime})
+	// Each client has one latency, however often it reports.
+	var latencies []float64
+	for _, reporter := range s.Reporters {
+		if reporter.RequestedAt != nil {
+			latencies = append(latencies, max(reporter.ReportedAt-*reporter.RequestedAt, 0))
+		}
+	}
+	s.MedianLatency = tensor.ComputeMedian(latencies)
 }
 
 func (s *State) isReporter(client uint64) bool {
@@ -32,14 +52,17 @@ func (s *State) isReporter(client uint64) bool {
 // isExhausted reports whether a small group can expect no vote beyond votes: all its reporters but the share
 // that may be false have voted, and the last repeatCount reports came from voters again.
 func (s *State) isExhausted(votes []*Vote, repeatCount int) bool {
-	missingCount := 0
+	return len(s.Reporters) <= maxSmallReporterCount && float64(s.countMissingReporters(votes)) <= falseReportShare*float64(len(s.Reporters)) &&
+		repeatCount >= max(min(2*len(votes), maxClientCount-len(votes)), 1)
+}
+
+func (s *State) countMissingReporters(votes []*Vote) (count int) {
 	for _, reporter := range s.Reporters {
 		if !hasVote(votes, reporter.Client) {
-			missingCount++
+			count++
 		}
 	}
-	return len(s.Reporters) <= maxSmallReporterCount && float64(missingCount) <= falseReportShare*float64(len(s.Reporters)) &&
-		repeatCount >= max(min(2*len(votes), maxClientCount-len(votes)), 1)
+	return count
 }
 
 // HasReports reports whether a client of the group has reported within reportTimeoutSeconds before now.

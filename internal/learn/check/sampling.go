@@ -12,6 +12,8 @@ const (
 	minEvaluatorShare = 0.25
 	// evaluatorMemory is the update weight that State.EvaluatorShare remembers.
 	evaluatorMemory = 200
+	// regroupedMemory is the weight that it keeps when the group's clients change.
+	regroupedMemory = 10
 	// Above maxUnansweredCount in State.UnansweredCount, only a confirmed offer counts.
 	maxUnansweredCount = 12
 )
@@ -66,6 +68,20 @@ func computeRequestProbability(sampledShare, balance float64) float64 {
 		return 1
 	}
 	return sampledShare * math.Sqrt(balance)
+}
+
+// RecordRevision lets the next updates outweigh the shares of evaluators if revision shows that the group's clients have changed.
+func (s *State) RecordRevision(revision uint64) {
+	if s.EvaluatorRevision != revision {
+		s.EvaluatorRevision = revision
+		s.limitEvaluatorMemory()
+	}
+}
+
+func (s *State) limitEvaluatorMemory() {
+	s.EvaluatorWeight, s.ConfirmedWeight = min(s.EvaluatorWeight, regroupedMemory), min(s.ConfirmedWeight, regroupedMemory)
+	// A full list would confirm every offer, even if all those reporters have left.
+	s.UnansweredCount, s.Reporters = max(s.UnansweredCount, 0), s.Reporters[max(len(s.Reporters)-maxSmallReporterCount, 0):]
 }
 
 // RecordUpdate counts an update of that balance in the group's share of evaluators.

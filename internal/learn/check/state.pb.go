@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -89,10 +89,16 @@ type State struct {
 	Paused     bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The version at which the candidate was last reset.
 	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
+	// The updates that resets have dropped from the candidate since the group's last rollback.
+	DroppedUpdateCount uint64 `protobuf:"varint,40,opt,name=dropped_update_count,json=droppedUpdateCount,proto3" json:"dropped_update_count,omitempty"`
+	// The last version at which the group took a part of the release budget.
+	BudgetedVersion uint64 `protobuf:"varint,41,opt,name=budgeted_version,json=budgetedVersion,proto3" json:"budgeted_version,omitempty"`
 	// The running share of updates whose clients offered to evaluate, and the weight in it.
 	EvaluatorShare  float64 `protobuf:"fixed64,9,opt,name=evaluator_share,json=evaluatorShare,proto3" json:"evaluator_share,omitempty"`
 	EvaluatorWeight float64 `protobuf:"fixed64,10,opt,name=evaluator_weight,json=evaluatorWeight,proto3" json:"evaluator_weight,omitempty"`
-	// The same for updates whose clients have also shown that they have held-out data.
+	// The group's revision when those were last limited by a change of its clients.
+	EvaluatorRevision uint64 `protobuf:"varint,43,opt,name=evaluator_revision,json=evaluatorRevision,proto3" json:"evaluator_revision,omitempty"`
+	// The share and the weight of updates whose clients have also shown that they have held-out data.
 	ConfirmedShare  float64 `protobuf:"fixed64,37,opt,name=confirmed_share,json=confirmedShare,proto3" json:"confirmed_share,omitempty"`
 	ConfirmedWeight float64 `protobuf:"fixed64,38,opt,name=confirmed_weight,json=confirmedWeight,proto3" json:"confirmed_weight,omitempty"`
 	// The expected number of evaluation requests to the other clients, less an allowance for each new reporter.
@@ -103,7 +109,7 @@ type State struct {
 	PeakTaskUpdatesPerSecond float64 `protobuf:"fixed64,25,opt,name=peak_task_updates_per_second,json=peakTaskUpdatesPerSecond,proto3" json:"peak_task_updates_per_second,omitempty"`
 	// The time of the last report.
 	ReportedAt *float64 `protobuf:"fixed64,11,opt,name=reported_at,json=reportedAt,proto3,oneof" json:"reported_at,omitempty"`
-	// The running median of the time from a check-in to its report.
+	// The median of the reporters' latencies.
 	MedianLatency float64 `protobuf:"fixed64,13,opt,name=median_latency,json=medianLatency,proto3" json:"median_latency,omitempty"`
 	// The time of the first update since the last report.
 	UnreportedSince *float64 `protobuf:"fixed64,20,opt,name=unreported_since,json=unreportedSince,proto3,oneof" json:"unreported_since,omitempty"`
@@ -124,6 +130,8 @@ type State struct {
 	Trailing bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
 	// The last time at which at most half of a trial's voters were foreign.
 	RepresentedAt *float64 `protobuf:"fixed64,36,opt,name=represented_at,json=representedAt,proto3,oneof" json:"represented_at,omitempty"`
+	// The latest clients that have reported while they were not foreign, oldest first.
+	Members       []*Member `protobuf:"bytes,42,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +229,20 @@ func (x *State) GetResetVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetDroppedUpdateCount() uint64 {
+	if x != nil {
+		return x.DroppedUpdateCount
+	}
+	return 0
+}
+
+func (x *State) GetBudgetedVersion() uint64 {
+	if x != nil {
+		return x.BudgetedVersion
+	}
+	return 0
+}
+
 func (x *State) GetEvaluatorShare() float64 {
 	if x != nil {
 		return x.EvaluatorShare
@@ -231,6 +253,13 @@ func (x *State) GetEvaluatorShare() float64 {
 func (x *State) GetEvaluatorWeight() float64 {
 	if x != nil {
 		return x.EvaluatorWeight
+	}
+	return 0
+}
+
+func (x *State) GetEvaluatorRevision() uint64 {
+	if x != nil {
+		return x.EvaluatorRevision
 	}
 	return 0
 }
@@ -361,6 +390,66 @@ func (x *State) GetRepresentedAt() float64 {
 	return 0
 }
 
+func (x *State) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type Member struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	// Set if the client has since reported as a foreign one.
+	Drifted       bool `protobuf:"varint,2,opt,name=drifted,proto3" json:"drifted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Member) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Member) GetDrifted() bool {
+	if x != nil {
+		return x.Drifted
+	}
+	return false
+}
+
 // Gain is one client's loss under another model, minus its loss under the served model.
 type Gain struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +469,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +481,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +494,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Gain) GetClient() uint64 {
@@ -470,7 +559,7 @@ type RetainedModel struct {
 
 func (x *RetainedModel) Reset() {
 	*x = RetainedModel{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +571,7 @@ func (x *RetainedModel) String() string {
 func (*RetainedModel) ProtoMessage() {}
 
 func (x *RetainedModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +584,7 @@ func (x *RetainedModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
 func (*RetainedModel) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetainedModel) GetGroup() uint64 {
@@ -527,16 +616,18 @@ func (x *RetainedModel) GetFoldedAt() float64 {
 }
 
 type Reporter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	ReportedAt    float64                `protobuf:"fixed64,2,opt,name=reported_at,json=reportedAt,proto3" json:"reported_at,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Client     uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	ReportedAt float64                `protobuf:"fixed64,2,opt,name=reported_at,json=reportedAt,proto3" json:"reported_at,omitempty"`
+	// The time of the check-in of that report. Release 0.3.0 did not store it.
+	RequestedAt   *float64 `protobuf:"fixed64,3,opt,name=requested_at,json=requestedAt,proto3,oneof" json:"requested_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +639,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +652,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -578,6 +669,13 @@ func (x *Reporter) GetReportedAt() float64 {
 	return 0
 }
 
+func (x *Reporter) GetRequestedAt() float64 {
+	if x != nil && x.RequestedAt != nil {
+		return *x.RequestedAt
+	}
+	return 0
+}
+
 // Lag describes a served model that differs from the candidate.
 type Lag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -589,13 +687,16 @@ type Lag struct {
 	PassedMass float64 `protobuf:"fixed64,3,opt,name=passed_mass,json=passedMass,proto3" json:"passed_mass,omitempty"`
 	// Set if that model had no trial.
 	PassedUnchecked bool `protobuf:"varint,4,opt,name=passed_unchecked,json=passedUnchecked,proto3" json:"passed_unchecked,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The released updates that the candidate holds and the served model lacks, and those of them that the awaiting model holds.
+	UnservedUpdateCount uint64 `protobuf:"varint,5,opt,name=unserved_update_count,json=unservedUpdateCount,proto3" json:"unserved_update_count,omitempty"`
+	PassedUpdateCount   uint64 `protobuf:"varint,6,opt,name=passed_update_count,json=passedUpdateCount,proto3" json:"passed_update_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +708,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +721,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -651,6 +752,20 @@ func (x *Lag) GetPassedUnchecked() bool {
 	return false
 }
 
+func (x *Lag) GetUnservedUpdateCount() uint64 {
+	if x != nil {
+		return x.UnservedUpdateCount
+	}
+	return 0
+}
+
+func (x *Lag) GetPassedUpdateCount() uint64 {
+	if x != nil {
+		return x.PassedUpdateCount
+	}
+	return 0
+}
+
 // Trial collects the reports on the points between the served model and one frozen candidate.
 type Trial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -661,14 +776,16 @@ type Trial struct {
 	Mass  float64 `protobuf:"fixed64,3,opt,name=mass,proto3" json:"mass,omitempty"`
 	Votes []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// The reports, since the last vote, of clients that had already voted.
-	RepeatCount   uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	RepeatCount uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	// The part of Lag.unserved_update_count that the frozen candidate holds.
+	UpdateCount   uint64 `protobuf:"varint,6,opt,name=update_count,json=updateCount,proto3" json:"update_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +797,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +810,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -731,6 +848,13 @@ func (x *Trial) GetRepeatCount() uint32 {
 	return 0
 }
 
+func (x *Trial) GetUpdateCount() uint64 {
+	if x != nil {
+		return x.UpdateCount
+	}
+	return 0
+}
+
 // Comparison collects the reports on the initial model, and on the frozen served model of neighbor unless that is 0.
 type Comparison struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +876,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +888,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +901,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -854,7 +978,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +990,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1003,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -939,14 +1063,16 @@ type Result struct {
 	// The version at which the trial ended.
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// The fraction with the lowest loss on a parabola through the points. It is infinite if the loss falls at an undiminished rate.
-	BestFraction  float64 `protobuf:"fixed64,8,opt,name=best_fraction,json=bestFraction,proto3" json:"best_fraction,omitempty"`
+	BestFraction float64 `protobuf:"fixed64,8,opt,name=best_fraction,json=bestFraction,proto3" json:"best_fraction,omitempty"`
+	// The version at which the trial began.
+	TrialVersion  uint64 `protobuf:"varint,9,opt,name=trial_version,json=trialVersion,proto3" json:"trial_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1084,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1097,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1030,13 +1156,19 @@ func (x *Result) GetBestFraction() float64 {
 	return 0
 }
 
+func (x *Result) GetTrialVersion() uint64 {
+	if x != nil {
+		return x.TrialVersion
+	}
+	return 0
+}
+
 var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xd4\n" +
-	"\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x8e\f\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1049,10 +1181,13 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\vreset_count\x18\a \x01(\rR\n" +
 	"resetCount\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12#\n" +
-	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x12'\n" +
+	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x120\n" +
+	"\x14dropped_update_count\x18( \x01(\x04R\x12droppedUpdateCount\x12)\n" +
+	"\x10budgeted_version\x18) \x01(\x04R\x0fbudgetedVersion\x12'\n" +
 	"\x0fevaluator_share\x18\t \x01(\x01R\x0eevaluatorShare\x12)\n" +
 	"\x10evaluator_weight\x18\n" +
-	" \x01(\x01R\x0fevaluatorWeight\x12'\n" +
+	" \x01(\x01R\x0fevaluatorWeight\x12-\n" +
+	"\x12evaluator_revision\x18+ \x01(\x04R\x11evaluatorRevision\x12'\n" +
 	"\x0fconfirmed_share\x18% \x01(\x01R\x0econfirmedShare\x12)\n" +
 	"\x10confirmed_weight\x18& \x01(\x01R\x0fconfirmedWeight\x12)\n" +
 	"\x10unanswered_count\x18' \x01(\x01R\x0funansweredCount\x12,\n" +
@@ -1073,10 +1208,14 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\bunproven\x18! \x01(\bR\bunproven\x12B\n" +
 	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
 	"\btrailing\x18# \x01(\bR\btrailing\x12*\n" +
-	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01B\x0e\n" +
+	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01\x12,\n" +
+	"\amembers\x18* \x03(\v2\x12.acfl.check.MemberR\amembersB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
-	"\x0f_represented_at\"\xc5\x01\n" +
+	"\x0f_represented_at\":\n" +
+	"\x06Member\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x18\n" +
+	"\adrifted\x18\x02 \x01(\bR\adrifted\"\xc5\x01\n" +
 	"\x04Gain\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
@@ -1093,25 +1232,30 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x122\n" +
 	"\x15squared_centroid_norm\x18\x02 \x01(\x01R\x13squaredCentroidNorm\x12\x18\n" +
 	"\asupport\x18\x03 \x01(\x01R\asupport\x12\x1b\n" +
-	"\tfolded_at\x18\x04 \x01(\x01R\bfoldedAt\"C\n" +
+	"\tfolded_at\x18\x04 \x01(\x01R\bfoldedAt\"|\n" +
 	"\bReporter\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vreported_at\x18\x02 \x01(\x01R\n" +
-	"reportedAt\"\x97\x01\n" +
+	"reportedAt\x12&\n" +
+	"\frequested_at\x18\x03 \x01(\x01H\x00R\vrequestedAt\x88\x01\x01B\x0f\n" +
+	"\r_requested_at\"\xfb\x01\n" +
 	"\x03Lag\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x1f\n" +
 	"\vserved_mass\x18\x02 \x01(\x01R\n" +
 	"servedMass\x12\x1f\n" +
 	"\vpassed_mass\x18\x03 \x01(\x01R\n" +
 	"passedMass\x12)\n" +
-	"\x10passed_unchecked\x18\x04 \x01(\bR\x0fpassedUnchecked\"\x9f\x01\n" +
+	"\x10passed_unchecked\x18\x04 \x01(\bR\x0fpassedUnchecked\x122\n" +
+	"\x15unserved_update_count\x18\x05 \x01(\x04R\x13unservedUpdateCount\x12.\n" +
+	"\x13passed_update_count\x18\x06 \x01(\x04R\x11passedUpdateCount\"\xc2\x01\n" +
 	"\x05Trial\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12\x12\n" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
-	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\x89\x02\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\x12!\n" +
+	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"\x89\x02\n" +
 	"\n" +
 	"Comparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x1d\n" +
@@ -1130,7 +1274,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\vdifferences\x18\x03 \x03(\x02R\vdifferences\x12!\n" +
 	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\x12\x1c\n" +
 	"\tuncovered\x18\x05 \x01(\bR\tuncovered\x12\x18\n" +
-	"\aforeign\x18\x06 \x01(\bR\aforeign\"\xec\x02\n" +
+	"\aforeign\x18\x06 \x01(\bR\aforeign\"\x91\x03\n" +
 	"\x06Result\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.acfl.check.Result.VerdictR\averdict\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1a\n" +
@@ -1140,7 +1284,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"lossChange\x12%\n" +
 	"\x0estandard_error\x18\x06 \x01(\x01R\rstandardError\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12#\n" +
-	"\rbest_fraction\x18\b \x01(\x01R\fbestFraction\"J\n" +
+	"\rbest_fraction\x18\b \x01(\x01R\fbestFraction\x12#\n" +
+	"\rtrial_version\x18\t \x01(\x04R\ftrialVersion\"J\n" +
 	"\aVerdict\x12\x18\n" +
 	"\x14VERDICT_INCONCLUSIVE\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_PASSED\x10\x01\x12\x11\n" +
@@ -1159,38 +1304,40 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Gain)(nil),               // 2: acfl.check.Gain
-	(*RetainedModel)(nil),      // 3: acfl.check.RetainedModel
-	(*Reporter)(nil),           // 4: acfl.check.Reporter
-	(*Lag)(nil),                // 5: acfl.check.Lag
-	(*Trial)(nil),              // 6: acfl.check.Trial
-	(*Comparison)(nil),         // 7: acfl.check.Comparison
-	(*Vote)(nil),               // 8: acfl.check.Vote
-	(*Result)(nil),             // 9: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 10: acfl.optimizer.Snapshot
+	(*Member)(nil),             // 2: acfl.check.Member
+	(*Gain)(nil),               // 3: acfl.check.Gain
+	(*RetainedModel)(nil),      // 4: acfl.check.RetainedModel
+	(*Reporter)(nil),           // 5: acfl.check.Reporter
+	(*Lag)(nil),                // 6: acfl.check.Lag
+	(*Trial)(nil),              // 7: acfl.check.Trial
+	(*Comparison)(nil),         // 8: acfl.check.Comparison
+	(*Vote)(nil),               // 9: acfl.check.Vote
+	(*Result)(nil),             // 10: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 11: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	5,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	10, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	6,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	9,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	4,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	7,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	2,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
-	2,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
-	3,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
-	8,  // 9: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	8,  // 10: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0,  // 11: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	11, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	7,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	10, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	5,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	8,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	3,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
+	3,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
+	4,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
+	2,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
+	9,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	9,  // 11: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0,  // 12: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1199,13 +1346,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ var verdictNames = map[Result_Verdict]string{Result_VERDICT_INCONCLUSIVE: "incon
 // Summarize returns the check as operators see it. isChecked is false if the group's candidates are served without a trial.
 func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 	release := api.Release{
-		IsApprovable: isApprovable, HeldCount: s.HeldCount, ResetCount: s.ResetCount, ResetVersion: s.ResetVersion,
+		IsApprovable: isApprovable, HeldCount: s.HeldCount, ResetCount: s.ResetCount, ResetVersion: s.ResetVersion, DroppedUpdateCount: s.DroppedUpdateCount,
 		ReportCount: len(s.Trial.GetVotes()), EvaluatorShare: s.estimateEvaluatorShare(),
 	}
 	result := s.LastResult
@@ -26,7 +26,7 @@ func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and a model awaits approval."
 	case s.Paused:
 		release.State, release.Reason = api.ReleasePaused, "An operator paused releases, and no model has passed since the last one."
-	case !isChecked && s.Trial == nil:
+	case !isChecked && s.Trial == nil && s.Lag == nil:
 		release.State, release.Reason = api.ReleaseUnchecked, "Too few clients report held-out losses, so each candidate is served without a check."
 	case s.HeldCount > 0:
 		release.State = api.ReleaseHeld
@@ -36,6 +36,9 @@ func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 		release.State, release.Reason = api.ReleaseEvaluating, fmt.Sprintf("Clients are evaluating a candidate; reports so far: %d.", release.ReportCount)
 	default:
 		release.State, release.Reason = api.ReleaseCurrent, "The served model is the latest candidate."
+	}
+	if s.DroppedUpdateCount > 0 {
+		release.Reason += fmt.Sprintf(" Updates that resets have dropped: %d.", s.DroppedUpdateCount)
 	}
 	return release
 }

@@ -18,6 +18,13 @@ func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) b
 	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*max(s.MedianLatency, maxLatencySeconds)
 }
 
+// IsRejected reports whether the last trial has found the current candidate worse than the model that is served since releasedVersion.
+// Another trial would count the same evidence twice, and give false reports another chance.
+func (s *State) IsRejected(releasedVersion uint64) bool {
+	result := s.LastResult
+	return result.GetVerdict() == Result_VERDICT_WORSE && max(s.CandidateVersion, releasedVersion) <= result.TrialVersion
+}
+
 // DecideTrial ends the open trial if its reports suffice, and returns the result or nil.
 func (s *State) DecideTrial(population Population, version uint64, now float64) *Result {
 	poll := s.newPoll(s.Trial.GetVotes(), s.Trial.GetRepeatCount(), population, now)
@@ -31,10 +38,10 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 		return nil
 	}
 	result := poll.judgePoints()
-	if result.Verdict == Result_VERDICT_INCONCLUSIVE && len(poll.votes) < maxClientCount && !poll.isExhausted {
+	if result.Verdict == Result_VERDICT_INCONCLUSIVE && poll.expectsMoreVotes() {
 		return nil
 	}
-	result.Version, s.Trial, s.LastResult = version, nil, result
+	result.Version, result.TrialVersion, s.Trial, s.LastResult = version, s.Trial.Version, nil, result
 	switch {
 	case result.Verdict == Result_VERDICT_PASSED:
 		s.HeldCount, s.ResetCount = 0, 0
@@ -51,16 +58,6 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	return result
 }
 
-// checkVoters reports whether votes may decide a trial. While a group's own clients sleep, a community without a group can cast
-// all votes, and would release its model to them. So a foreign majority decides only once they have been absent for a day.
-func (s *State) checkVoters(votes []*Vote, now float64) bool {
-	if 2*len(slices.DeleteFunc(slices.Clone(votes), (*Vote).GetForeign)) >= len(votes) {
-		s.RepresentedAt = &now
-		return true
-	}
-	return s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
-}
-
 // judgePoints passes the winner among Fractions. Without one, the candidate is worse if that is significant and no point can still pass.
 func (p *poll) judgePoints() *Result {
 	candidate := p.estimates[len(Fractions)-1]
@@ -69,7 +66,7 @@ func (p *poll) judgePoints() *Result {
 		result.Verdict, result.Fraction = Result_VERDICT_PASSED, Fractions[index]
 		result.LossChange, result.StandardError = p.estimates[index].Mean, p.estimates[index].StandardError
 	}
-	if leastRise := candidate.Mean - marginErrors*candidate.StandardError; leastRise > 0 && p.hasQuorum(candidate.WorseCount) {
+	if leastRise := candidate.Mean - marginErrors*candidate.StandardError; leastRise > 0 && p.hasQuorum(candidate.WorseCount, candidate) {
 		result.Diverged = leastRise > p.computeDivergenceLimit()
 		if !p.hasPromisingModel() {
 			result.Verdict = Result_VERDICT_WORSE

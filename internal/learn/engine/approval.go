@@ -54,6 +54,8 @@ func (g *Group) approveModel(isForced bool, version uint64, taskTime float64) bo
 		}
 		if g.serveModel(model, version, taskTime); g.Check.Lag != nil {
 			g.Check.Lag.ServedMass = max(g.Check.Lag.ServedMass, g.Check.Lag.PassedMass)
+			g.Check.Lag.UnservedUpdateCount -= min(g.Check.Lag.PassedUpdateCount, g.Check.Lag.UnservedUpdateCount)
+			g.Check.Lag.PassedUpdateCount = 0
 		}
 	}
 	return model != nil

@@ -74,7 +74,7 @@ func (e *Epoch) AddDelta(sums Sums, updateIndex int, delta Delta) {
 
 // CountDeltaSumBytes returns about the most memory that AddDelta allocates in the Sums of one group.
 func (e *Epoch) CountDeltaSumBytes() int {
-	return 4 * (e.previous.newAggregator().CountSumValues() + e.previous.Layout.countSlotValues())
+	return 4 * (e.previous.newAggregator().CountSumValues() + e.previous.countSlotValues())
 }
 
 // stepModel adds the epoch's sums to the group's buffer, and releases it if that was planned.
@@ -124,6 +124,7 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	if reader.err != nil {
 		return reader.err
 	}
+	successor.addUpdateCounts(e.state.Groups[change.Group].Check, e.state.Version, e.state.Pool.GetSeed(change.Successor).GetReleasedMass())
 	// The successor's former models hold nothing of the folded group's, so a step from them would undo the mix.
 	folded = proto.CloneOf(folded)
 	folded.Buffer.ScaleCoefficients(foldedBuffer, float64(candidateWeight)/float64(change.FoldWeight))

@@ -16,8 +16,8 @@ func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums) (*grouping
 	if seed.Spare {
 		return seed, nil, nil
 	}
-	group := e.previous.Groups[id].clone()
-	if err := group.finishMigration(ctx); err != nil {
+	group, err := e.beginStep(ctx, id)
+	if err != nil {
 		return nil, nil, err
 	}
 	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: e.batchIndexes, batches: e.batches}

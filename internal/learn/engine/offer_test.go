@@ -41,3 +41,20 @@ func TestUpdatesWithLossesKeepAGroupCheckedWhileReportsAreLost(t *testing.T) {
 	}
 	c.expectVector(1, ServedModel, c.InitialModel.(Values)...)
 }
+
+func TestSplitSideWithoutEvaluatorsBecomesUnchecked(t *testing.T) {
+	for name, silentGroup := range map[string]uint64{"parent": 1, "child": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCheckedTraining(t, []float32{10, 0})
+			c.runCheckedEpochs(20, 12)
+			c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 5})
+			c.optima[2], c.evaluatorShare = c.optima[1], 0
+			for range 4 {
+				c.runEpoch(c.runRounds(10, silentGroup))
+			}
+			if release := c.DescribeRelease(silentGroup); release.State != api.ReleaseUnchecked {
+				t.Errorf("the release is %+v after 40 updates without an offer, expected an unchecked one", release)
+			}
+		})
+	}
+}

@@ -22,6 +22,9 @@ import (
 // These name the vectors of privacy.Step and privacy.UpdateRowEnergies. They are stored, so they must never change.
 const velocityVector, formerParentModel, rowEnergies = "velocity", "former_parent", "row_energies"
 
+// servedVelocity names the velocity of a paused group's served model. velocityVector is that of its candidate.
+const servedVelocity = "served_velocity"
+
 // LoadRowScales completes the plan of a private task, with one small vector of each group that has updates. Call it once, before the Epoch is shared.
 func (e *Epoch) LoadRowScales(ctx context.Context) error {
 	for id := range e.batchIndexes {
@@ -114,9 +117,14 @@ func (s *State) findRelative(id uint64, isEligible func(relativeMass, mass float
 // all clients train from, so the candidate of a paused group does not accumulate steps that no client could correct.
 func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *Group) {
 	state := seed.GetState().Aggregator
+	// A candidate that was not served is replaced, together with the momentum that it added.
+	velocity, isReplacement := group.Vectors[velocityVector], group.Check.Lag != nil
+	if isReplacement {
+		velocity = group.Vectors[servedVelocity]
+	}
 	step := privacy.Step{
 		Model:    reader.readVector(group.Vectors[ServedModel]),
-		Velocity: reader.readVector(group.Vectors[velocityVector], make(Values, e.previous.Layout.ParameterCount)),
+		Velocity: reader.readVector(velocity, make(Values, e.previous.Layout.ParameterCount)),
 		Backoff:  state.Backoff, NoiseEnergy: state.NoiseEnergy,
 	}
 	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
@@ -135,9 +143,14 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	if step.UpdateModel() {
 		group.Vectors[CandidateModel], group.Vectors[velocityVector] = Values(step.Model), Values(step.Velocity)
 		group.Check.CandidateVersion = e.version
+		if delete(group.Vectors, servedVelocity); group.Check.Paused && velocity != nil {
+			group.Vectors[servedVelocity] = velocity
+		}
 	}
 	privacy.UpdateRowEnergies(e.previous.Layout.Geometry, energies, step.DeltaSum, e.previous.Privacy.Options.ClipNorm)
-	state.Backoff, state.NoiseEnergy, group.Vectors[rowEnergies] = step.Backoff, step.NoiseEnergy, Values(energies)
+	if group.Vectors[rowEnergies] = Values(energies); !isReplacement {
+		state.Backoff, state.NoiseEnergy = step.Backoff, step.NoiseEnergy
+	}
 	aggregator.AddWindowSum(closedSum, releasedSum)
 	delete(group.Vectors, aggregator.ClosedSum)
 	delete(group.Vectors, formerParentModel)

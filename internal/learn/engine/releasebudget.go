@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -22,8 +23,12 @@ func (s *State) CountMaxReleases(durationSeconds float64) int {
 // planReleases selects the releasable groups that have waited longest. The others stay due.
 func (e *Epoch) planReleases() {
 	s := e.previous
+	// A planned release can leave the candidate unchanged, and has still used the budget.
+	getLastVersion := func(id uint64) uint64 {
+		return max(s.Groups[id].Check.CandidateVersion, s.Groups[id].Check.BudgetedVersion)
+	}
 	ids := slices.SortedFunc(maps.Keys(s.Groups), func(left, right uint64) int {
-		return cmp.Or(cmp.Compare(s.Groups[left].Check.CandidateVersion, s.Groups[right].Check.CandidateVersion), cmp.Compare(left, right))
+		return cmp.Or(cmp.Compare(getLastVersion(left), getLastVersion(right)), cmp.Compare(left, right))
 	})
 	maxCount := s.CountMaxReleases(e.taskTime - s.TaskTime)
 	e.isReleasePlanned = map[uint64]bool{}
@@ -32,6 +37,15 @@ func (e *Epoch) planReleases() {
 			e.isReleasePlanned[id] = true
 		}
 	}
+}
+
+// beginStep returns a mutable copy of the group id.
+func (e *Epoch) beginStep(ctx context.Context, id uint64) (*Group, error) {
+	group := e.previous.Groups[id].clone()
+	if e.isReleasePlanned[id] {
+		group.Check.BudgetedVersion = e.version
+	}
+	return group, group.finishMigration(ctx)
 }
 
 // IsReleasePlanned reports whether the epoch may release the group id.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestMinorityDoesNotMoveStatisticOfLargeRelease(t *testing.T) {
@@ -16,5 +15,5 @@ func TestMinorityDoesNotMoveStatisticOfLargeRelease(t *testing.T) {
 	c.runEpoch(updates)
 	variance := c.getVariance(1)
 	require.True(t, variance > 1, "the variance is %v, expected a release", variance)
-	require.True(xfail.Mark(t), variance < 10, "the variance is %v, expected at most the majority's 2", variance)
+	require.True(t, variance < 10, "the variance is %v, expected at most the majority's 2", variance)
 }

@@ -15,7 +15,7 @@ const EpochsPerArchivedCheckpoint = 16
 func (s *State) BoundEpochBytes(durationSeconds float64) int {
 	layout := s.Layout
 	// The short vectors of a group have a value for each row or statistic, and there are no more of them than of the long ones.
-	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + layout.countSlotValues())
+	vectorBytes := 4 * (layout.ParameterCount + layout.Geometry.CountRows() + s.countSlotValues())
 	releaseCount := min(len(s.Groups), s.CountMaxReleases(durationSeconds))
 	vectorCount := releasedVectorCount*releaseCount + bufferedVectorCount*(len(s.Groups)-releaseCount) + 2*(len(s.Groups)/EpochsPerArchivedCheckpoint+1)
 	rowSumBytes := 4 * (s.newAggregator().CountSumValues() - layout.Geometry.Length)

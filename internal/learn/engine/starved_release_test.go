@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestGroupThatCannotReleaseLeavesBudgetToOthers(t *testing.T) {
@@ -30,5 +29,5 @@ func TestGroupThatCannotReleaseLeavesBudgetToOthers(t *testing.T) {
 		c.Layout.ParameterCount = 4
 		c.runEpoch(newSmallUpdates())
 	}
-	require.True(xfail.Mark(t), isPlanned, "a group of one client takes the release budget in 10 of 10 epochs")
+	require.True(t, isPlanned, "a group of one client takes the release budget in 10 of 10 epochs")
 }

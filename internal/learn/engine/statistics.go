@@ -68,8 +68,7 @@ func (s *State) countRoundClients() int {
 
 func (e *Epoch) addStatistics(sums Sums, updateIndex int, delta Delta) {
 	if position, isCounted := e.statistics.positions[updateIndex]; isCounted {
-		layout := e.previous.Layout
-		layout.addToSlot(sums.AllocateVector(statisticsSum, layout.countSlotValues()), position, delta.(statisticsDelta))
+		e.previous.Layout.addToSlot(sums.AllocateVector(statisticsSum, e.previous.countSlotValues()), position, delta.(statisticsDelta))
 	}
 }
 
@@ -80,7 +79,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		return nil
 	}
 	if seed.GetState().StatisticsRound = round; isNewRound {
-		group.Vectors[statisticsSum] = make(Values, layout.countSlotValues())
+		group.Vectors[statisticsSum] = make(Values, e.previous.countSlotValues())
 		delete(group.Vectors, format2StatisticsSum)
 	}
 	// A mix of other groups' models needs the same mix of their statistics.
@@ -92,7 +91,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	hasEnoughClients := len(round.Contributors) >= minClientCount
 	// If clients change only the statistics, the optimizer has nothing to release.
 	isReleased := group.Check.CandidateVersion == e.version || hasEnoughClients && seed.GetState().Aggregator.Buffer.Mass == 0
-	if err := group.addToVector(ctx, statisticsSum, 1, sums[statisticsSum]); err != nil || !isReleased && !isNewRound {
+	if err := group.addSlots(ctx, sums[statisticsSum]); err != nil || !isReleased && !isNewRound {
 		return err
 	}
 	model, err := e.previous.Groups[seed.ID].Vectors[CandidateModel].ReadValues(ctx)
@@ -110,7 +109,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	}
 	if isRoundOver {
 		seed.GetState().StatisticsRound = &grouping.StatisticsRound{FirstVersion: e.version, LastVersion: e.version}
-		group.Vectors[statisticsSum] = make(Values, layout.countSlotValues())
+		group.Vectors[statisticsSum] = make(Values, e.previous.countSlotValues())
 	} else if !isReleased {
 		return nil
 	}

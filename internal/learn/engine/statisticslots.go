@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -9,6 +10,8 @@ import (
 const (
 	// A round has maxSlotCount slots, or down to minSlotCount if they would hold more than maxSlotValues.
 	minSlotCount, maxSlotCount, maxSlotValues = 5, 24, 1 << 22
+	// A round that needs more clients than that has a slot for each contributor, within maxLargeRoundValues.
+	maxLargeRoundValues = 1 << 24
 	// minRobustClientCount is the fewest values whose median one client cannot choose.
 	minRobustClientCount = 3
 	// clipDeviations is the distance from the median, in median absolute deviations, to which a value is clipped.
@@ -35,15 +38,38 @@ func (l Layout) countSlots() int {
 	return min(max(maxSlotValues/l.countStatistics(), minSlotCount), maxSlotCount)
 }
 
-// countSlotValues returns the length of the vector statisticsSum.
-func (l Layout) countSlotValues() int { return l.countSlots() * (l.countStatistics() + 1) }
+// countRoundSlots returns the number of slots of a round. One faulty value corrupts a shared slot, so a minority of the clients could corrupt most of them.
+func (s *State) countRoundSlots() int {
+	if len(s.Layout.Statistics) == 0 {
+		return 0
+	}
+	return max(s.Layout.countSlots(), min(s.countRoundClients(), maxLargeRoundValues/(s.Layout.countStatistics()+1)))
+}
+
+// countSlotValues returns the length of the vector statisticsSum in Sums. A group's is longer if min_release_clients fell during its round.
+func (s *State) countSlotValues() int { return s.countRoundSlots() * (s.Layout.countStatistics() + 1) }
+
+// addSlots adds the slots of an epoch, which it keeps, to those of the group's round.
+func (g *Group) addSlots(ctx context.Context, added []float32) error {
+	if added == nil {
+		return nil
+	}
+	reader := vectorReader{ctx: ctx}
+	slots := reader.readVector(g.Vectors[statisticsSum])
+	if len(slots) < len(added) {
+		slots, added = added, slots
+	}
+	tensor.Axpy(1, added, slots[:len(added)])
+	g.Vectors[statisticsSum] = Values(slots)
+	return reader.err
+}
 
 // addToSlot adds the delta of the round's contributor at position.
 func (l Layout) addToSlot(slots []float32, position int, delta statisticsDelta) {
 	slot := make([]float32, l.countStatistics()+1)
 	if delta.AddStatisticsTo(slot); tensor.Measure(slot).MaxMagnitude > 0 {
 		slot[len(slot)-1] = 1
-		tensor.Axpy(1, slot, slots[position%l.countSlots()*len(slot):][:len(slot)])
+		tensor.Axpy(1, slot, slots[position*len(slot)%len(slots):][:len(slot)])
 	}
 }
 

@@ -13,8 +13,8 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if seed.Spare {
 		return seed, nil, nil
 	}
-	group := e.previous.Groups[id].clone()
-	if err := group.finishMigration(ctx); err != nil {
+	group, err := e.beginStep(ctx, id)
+	if err != nil {
 		return nil, nil, err
 	}
 	stepModel := e.stepModel

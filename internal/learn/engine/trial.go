@@ -61,6 +61,7 @@ func (s *State) isChecked(group *Group) bool {
 // stepCheck follows the step of the candidate. It counts the epoch's reports, releases what has passed, and opens the next trial.
 func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group) error {
 	state := group.Check
+	state.RecordRevision(seed.GetState().Revision)
 	indexes := e.plan.ListServedUpdates(seed.ID)
 	for _, index := range indexes {
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
@@ -72,6 +73,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	e.confirmOffers(seed.ID, state)
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
+		state.Lag.UnservedUpdateCount += seed.GetState().Aggregator.ReleasedUpdateCount - e.previous.Pool.GetSeed(seed.ID).GetState().Aggregator.ReleasedUpdateCount
 	}
 	population := e.describePopulation(seed)
 	e.finishComparison(seed, group, population)
@@ -115,6 +117,7 @@ func (e *Epoch) describePopulation(seed *grouping.Seed) (population check.Popula
 	for _, update := range seed.GetState().Aggregator.RecentUpdates {
 		population.RecentClients = append(population.RecentClients, update.Client)
 	}
+	population.IsTruncated = seed.GetState().Aggregator.AreRecentUpdatesTruncated()
 	return population
 }
 
@@ -128,7 +131,7 @@ func (g *Group) beginLag(version uint64, servedMass float64) {
 // submitCandidate opens a trial of a candidate that is not served, unless a current one is open. It passes an unchecked candidate at once.
 func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version uint64, taskTime float64) {
 	switch {
-	case g.Check.Lag == nil:
+	case g.Check.Lag == nil, g.Check.IsRejected(g.ReleasedVersion):
 	// Reports also cease when the whole fleet is idle, which must not release a candidate that is in a trial.
 	case !isChecked && (g.Check.Trial == nil || g.Check.CandidateVersion == version):
 		g.closeTrial()
@@ -136,14 +139,15 @@ func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version u
 		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {
 			g.Check.Lag = nil
 		} else {
-			g.Check.Lag.PassedUnchecked = true
+			g.Check.Lag.PassedUnchecked, g.Check.Lag.PassedUpdateCount = true, g.Check.Lag.UnservedUpdateCount
 		}
 	case g.Check.NeedsTrial(candidateMass, version, taskTime):
 		// In a checked group, only a model that has passed a trial awaits approval or is the target of a reset.
 		if g.Check.Lag.PassedUnchecked {
 			delete(g.Vectors, passedModel)
 		}
-		g.Check.Trial, g.Vectors[frozenModel] = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass}, g.Vectors[CandidateModel]
+		g.Check.Trial = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass, UpdateCount: g.Check.Lag.UnservedUpdateCount}
+		g.Vectors[frozenModel] = g.Vectors[CandidateModel]
 	}
 }
 
@@ -171,6 +175,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 		if group.passModel(model, e.version, e.taskTime); !state.Paused {
 			// The best point holds all that was useful of that mass. Counting the rest as staleness would lower the gain without bound.
 			state.Lag.ServedMass = trial.Mass
+			state.Lag.UnservedUpdateCount -= trial.UpdateCount
 			if result.Fraction == 1 && state.CandidateVersion <= trial.Version {
 				state.Lag = nil
 			}
@@ -179,7 +184,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			if state.Lag.PassedMass == trial.Mass {
 				feedback.Mass = 0
 			}
-			state.Lag.PassedMass, state.Lag.PassedUnchecked = trial.Mass, false
+			state.Lag.PassedMass, state.Lag.PassedUpdateCount, state.Lag.PassedUnchecked = trial.Mass, trial.UpdateCount, false
 		}
 	}
 	if seed.GetState().Optimizer.AdaptToTrial(feedback) {
@@ -209,20 +214,6 @@ func (g *Group) serveModel(model Vector, version uint64, taskTime float64) {
 	g.Vectors[ServedModel], g.ReleasedVersion = model, version
 	delete(g.Vectors, passedModel)
 	delete(g.Vectors, servedCoverage)
-}
-
-// resetCandidate returns the candidate to the last model that passed. It drops the former candidates and the
-// momentum, since an update moves the candidate toward the model that it was trained from.
-func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
-	state := seed.GetState().Optimizer
-	state.Snapshots = nil
-	g.dropUnlistedSnapshots(g.getCandidateHistory(state))
-	delete(g.Vectors, trailingModel)
-	delete(g.Vectors, statisticsSum)
-	g.Check.CandidateVersion, g.Check.ResetVersion = version, version
-	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
-		g.Vectors[CandidateModel], g.Check.Lag = g.Vectors[ServedModel], nil
-	}
 }
 
 // DescribeRelease returns the release check of the live group id, as operators see it.

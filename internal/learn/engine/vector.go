@@ -71,6 +71,7 @@ var vectorPolicies = map[string]vectorPolicy{
 	retainedModelPrefix:    {foldVectors: keepSuccessorVector},
 	retainedCoveragePrefix: {foldVectors: keepSuccessorVector},
 	frozenModel:            {foldVectors: keepSuccessorVector},
+	passedModel:            {foldVectors: keepSuccessorVector},
 	neighborModel:          {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix:         {isInherited: true, foldVectors: keepSuccessorVector},

@@ -37,6 +37,7 @@ type eventEvidence struct {
 	BackupVersion        uint64        `json:"backup_version"`
 	RemovedUpdateCount   uint64        `json:"removed_update_count"`
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
+	DroppedUpdateCount   int           `json:"dropped_update_count"`
 	GroupCount           int           `json:"group_count"`
 	IsForced             bool          `json:"force"`
 	Predecessor          string        `json:"predecessor"`
@@ -83,6 +84,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("unpinned group %s", group)
 	case api.EventPause, api.EventResume, api.EventApprove:
 		action = evidence.describeReleaseControl(event.Type, group)
+	case api.EventReset:
+		return fmt.Sprintf("The release check reset the candidate of group %s, which had diverged in a trial of %s, and so dropped %s.",
+			group, formatCount(evidence.ClientCount, "client"), formatCount(evidence.DroppedUpdateCount, "update"))
 	case api.EventRollback:
 		action = fmt.Sprintf("rolled group %s back to its model of version %d", group, evidence.CheckpointVersion)
 		if evidence.RestoredGroup != 0 {

@@ -62,7 +62,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		emit("acfl_group_release_state", "1 for the state of the group's release check.", gauge, 1, prometheus.Labels{"group": strconv.FormatUint(seed.ID, 10), "state": string(release.State)})
 		emitGroup("acfl_group_held_candidates", "Candidates that were worse than the served model, since the last one that passed.", new(float64(release.HeldCount)))
 		emitGroup("acfl_group_diverged_candidates", "Held candidates that were so much worse that they were reset.", new(float64(release.ResetCount)))
-		emitGroup("acfl_group_evaluator_share", "Share of recent updates whose clients offered to evaluate.", &release.EvaluatorShare)
+		emitGroup("acfl_group_dropped_updates", "Updates that resets of diverged candidates have dropped, since the last rollback.", new(float64(release.DroppedUpdateCount)))
+		emitGroup("acfl_group_evaluator_share", "Share of recent updates whose clients offered to evaluate; only confirmed offers while requests stay unanswered.", &release.EvaluatorShare)
 		if release.LastTrial != nil {
 			emitGroup("acfl_group_trial_loss_change", "Mean change of the held-out loss in the last trial.", &release.LastTrial.LossChange)
 		}

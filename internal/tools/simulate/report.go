@@ -118,7 +118,7 @@ func NewReport(w *workload.Workload, run *Run, baselines *Baselines) *Report {
 	recentStart := w.ComputeDuration() - settledIntervalSeconds
 	for _, event := range run.Events {
 		report.Events = append(report.Events, EventReport{event.TaskTimeSeconds, event})
-		if event.TaskTimeSeconds > recentStart {
+		if event.TaskTimeSeconds > recentStart && event.Type != api.EventReset {
 			report.RecentEventCount++
 		}
 	}

@@ -229,6 +229,9 @@ func (b *Backend) applyUpdates(ctx context.Context, updates []grouping.Update, t
 		}
 	}
 	b.state = epoch.BuildState(seeds, groups)
+	for _, seed := range b.state.Pool.ListGroups() {
+		b.recordEvents(epoch.ListResetEvents(seed.ID, groups[seed.ID].Check))
+	}
 	b.activity.AdvanceTime(uint64(1000*taskTime), b.acceptedCount, uint64(len(b.lastIndexes)))
 	b.state.ClientCount = b.countActiveClients()
 	return nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestGroupLossesDescribeCurrentModel(t *testing.T) {
@@ -25,5 +24,5 @@ func TestGroupLossesDescribeCurrentModel(t *testing.T) {
 	groups := require.Value(f.backend.ListGroups(t.Context())).Groups
 	require.True(t, len(groups) == 1, "there are %d groups, expected 1", len(groups))
 	share := *groups[0].WorseThanLocalShare
-	require.True(xfail.Mark(t), share < 0.1, "worse_than_local_share is %.2f, although no client has been worse off for 4 days", share)
+	require.True(t, share < 0.1, "worse_than_local_share is %.2f, although no client has been worse off for 4 days", share)
 }

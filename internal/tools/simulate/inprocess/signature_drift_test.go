@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestReleasesFollowDriftOfAllSignatures(t *testing.T) {
@@ -20,5 +19,5 @@ func TestReleasesFollowDriftOfAllSignatures(t *testing.T) {
 		}
 		f.flushEpoch(1)
 	}
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(drifted))
+	requireBetterThanLocalOnly(t, f.measureError(drifted))
 }

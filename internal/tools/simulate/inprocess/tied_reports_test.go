@@ -2,8 +2,6 @@ package inprocess
 
 import (
 	"testing"
-
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // An error rate on few examples is the same for most pairs of models.
@@ -14,5 +12,5 @@ func TestTiedReportsDoNotPreventReleases(t *testing.T) {
 		device.Evaluate = func([]float32) float32 { return 0.5 }
 	}
 	f.runRounds(8, 24, community)
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(community))
+	requireBetterThanLocalOnly(t, f.measureError(community))
 }

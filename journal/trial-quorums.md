@@ -1,0 +1,14 @@
+# Five faults of a trial's quorum
+
+**Found by** the independent testers `learning`, `epochs`, `access` and `known` (models) (N2.13).
+
+| Script | Cause | Fix | Test that failed before |
+|---|---|---|---|
+| `majority_of_half_passes_trial.py`: 8 of 15 reports passed a trial in a group of 30 | The last 15 uploaders counted as all clients of a group of up to twice the votes | If that list is full, the estimated count must not exceed the votes. Every reporter of the last day must have voted too | `TestMajorityOfSomeClientsIsNoQuorum` |
+| `repeated_trials_raise_quorum.py`: `held_count` 325 for one candidate | Each retrial counted | A candidate that was found worse gets no further trial until it or the served model changes. Retrials without a count would give false reports unlimited chances | `TestUnchangedCandidateIsHeldOnce` |
+| `replayed_report_delays_releases.py`: one client held releases for 10 minutes | Every report moved the running latency | A resent report changes nothing. The latency is the median over the distinct reporters, so hoarded tickets gain nothing either | `TestResentReportChangesNothing`, `TestLateReportsOfOneClientDelayNoTrial` |
+| `k51_error_rate_reaches_no_quorum.py`: no release | Ties counted against the quorum, and made every other difference an outlier | Ties count in the mean and the veto only | `TestTiedVotesAreAbstentions`, `TestTiedReportsDoNotPreventReleases` |
+| `k28_drift_stops_releases.py`: the initial model for 24 hours | Drifted clients counted as a foreign community | A group remembers its last 32 reporters that were not foreign. The rule for voters lapses once most of them have returned as foreign | `TestReleasesFollowDriftOfAllSignatures` |
+
+**Cost.** Up to 0.7 KB more state for each checked group. A trial of tied reports lasts up to 192 reports instead of 24.
+False reports weigh more among ties. They can then pass a model that nearly all honest clients cannot tell from the served one.
