@@ -4,10 +4,8 @@ import numpy as np
 
 import acfl
 from acfl.flower import FlowerLearner, encode_task
-from known_issue import expect_failure
 
 
-@expect_failure("^fit received the learning rates")
 def test_fit_cannot_change_later_configs(cluster):
     learning_rates = set()
 

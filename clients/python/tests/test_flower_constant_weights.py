@@ -1,11 +1,11 @@
 """A Flower client's signature is a gradient at constant weights."""
 
 import numpy as np
+import torch
 from torch.utils.checkpoint import checkpoint
 
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import ConfigurableClient
-from known_issue import expect_failure
 
 
 def assert_parallel_signatures(reference, *clients):
@@ -14,7 +14,6 @@ def assert_parallel_signatures(reference, *clients):
     assert cosine > 0.99, f"the signatures of equal data have the cosine {cosine}"
 
 
-@expect_failure("^the signatures of equal data")
 def test_local_array_does_not_train_during_signature(cluster):
     small, large = ConfigurableClient(), ConfigurableClient()
     large.batches *= 10
@@ -22,7 +21,6 @@ def test_local_array_does_not_train_during_signature(cluster):
     assert_parallel_signatures(cluster.get_reference(), small, large)
 
 
-@expect_failure("^the signatures of equal data")
 def test_reentrant_checkpoint_keeps_signature(cluster):
     class CheckpointingClient(ConfigurableClient):
         def compute_logits(self, inputs):
@@ -31,3 +29,26 @@ def test_reentrant_checkpoint_keeps_signature(cluster):
     plain = ConfigurableClient()
     cluster.create_task(encode_task(plain.initial_arrays))
     assert_parallel_signatures(cluster.get_reference(), plain, CheckpointingClient())
+
+
+def test_autograd_backward_keeps_signature(cluster):
+    class AutogradClient(ConfigurableClient):
+        def take_step(self, optimizer, loss):
+            torch.autograd.backward(loss)
+            optimizer.step()
+
+    plain = ConfigurableClient()
+    cluster.create_task(encode_task(plain.initial_arrays))
+    assert_parallel_signatures(cluster.get_reference(), plain, AutogradClient())
+
+
+def test_compiled_model_and_step_keep_signature(cluster):
+    class CompiledClient(ConfigurableClient):
+        def take_step(self, optimizer, loss):
+            loss.backward()
+            torch.compile(lambda: optimizer.step(), backend="eager")()
+
+    plain, compiled = ConfigurableClient(), CompiledClient()
+    compiled.compute_logits = torch.compile(compiled.module, backend="eager")
+    cluster.create_task(encode_task(plain.initial_arrays))
+    assert_parallel_signatures(cluster.get_reference(), plain, compiled)

@@ -6,10 +6,8 @@ import torch
 
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
-from known_issue import expect_failure
 
 
-@expect_failure("^the fused optimizer changes")
 def test_fused_adam_learns_with_grad_scaler():
     scaler = torch.amp.GradScaler("cpu")
 
@@ -26,7 +24,6 @@ def test_fused_adam_learns_with_grad_scaler():
     assert ratio > 0.5, f"the fused optimizer changes the weights {ratio} times as much"
 
 
-@expect_failure("^the compiled step gives")
 def test_compiled_adam_step_is_finite():
     class CompiledClient(ConfigurableClient):
         def take_step(self, optimizer, loss):
@@ -36,7 +33,6 @@ def test_compiled_adam_step_is_finite():
     assert math.isfinite(CompiledClient().measure_change()), "the compiled step gives NaN"
 
 
-@expect_failure("^one step changes")
 def test_adam_with_weight_decay_steps_at_most_learning_rate():
     class DecayingClient(ConfigurableClient):
         def create_optimizer(self):
@@ -50,7 +46,6 @@ def test_adam_with_weight_decay_steps_at_most_learning_rate():
     assert change < 1.01 * LEARNING_RATE, f"one step changes the weights by {change}"
 
 
-@expect_failure("^the training changes")
 def test_restored_adam_state_steps_at_most_learning_rate(cluster):
     class StatefulClient(ConfigurableClient):
         optimizer = None

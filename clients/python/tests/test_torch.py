@@ -67,6 +67,7 @@ def test_task_classifies_tensors(cluster, initial_module):
     assert {name for name, schema in schemas.items() if schema.trainable} == {
         *("embedding.weight", "output.bias", "unused"),
         *("layer_norm.weight", "layer_norm.bias", "batch_norm.weight", "batch_norm.bias"),
+        *("batch_norm.running_mean", "batch_norm.running_var"),
     }
     assert schemas["embedding.weight"].aliases == ("output.weight",)
     parameters = cluster.get_reference().parameters
@@ -134,7 +135,7 @@ def test_local_tensors_survive_restart_and_are_not_uploaded(initial_module, prox
     (upload,) = (request for request in proxy.requests if request.method == "PUT")
     uploaded_names = safetensors.numpy.load(upload.content)
     assert "output.bias" in uploaded_names
-    assert not [name for name in uploaded_names if "personal" in name or "running" in name]
+    assert not [name for name in uploaded_names if "personal" in name or "num_batches" in name]
 
 
 def test_client_config_overrides_training_settings(cluster, initial_module):
@@ -189,7 +190,7 @@ def test_task_from_state_dict_with_statistics_and_float8_trains(cluster, proxy):
     module = nn.Sequential(nn.Embedding(20, 20), nn.BatchNorm1d(20))
     module.register_buffer("table", torch.tensor([0.5, -3]).to(torch.float8_e4m3fn))
     cluster.create_task(safetensors.torch.save(module.state_dict()))
-    expected_mean = 0.1 * module[0].weight.detach().mean(0)
+    expected_mean = module[0].weight.detach().mean(0)
     module.table.zero_()
     client = acfl.Client(
         acfl.Cluster(proxy.url, retry_timeout=5),

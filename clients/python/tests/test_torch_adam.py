@@ -1,5 +1,6 @@
 """Adam and AdamW on clients."""
 
+import sys
 from functools import partial
 
 import numpy as np
@@ -49,3 +50,37 @@ def test_optimizer_with_a_state_is_unchanged():
     parameter.grad = torch.ones(2)
     optimizer.step()
     assert prepare_optimizer(optimizer).state[parameter]["step"] == 1
+
+
+def test_restored_state_of_prepared_optimizer_keeps_step_limit():
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    previous = prepare_optimizer(torch.optim.Adam([parameter], lr=0.1))
+    parameter.grad = torch.zeros(2)
+    previous.step()
+    optimizer = torch.optim.Adam([parameter])
+    optimizer.load_state_dict(previous.state_dict())
+    parameter.grad = torch.ones(2)
+    prepare_optimizer(optimizer).step()
+    np.testing.assert_allclose(parameter.detach(), -0.1, atol=1e-3)
+
+
+def test_capturable_adam_steps_at_learning_rate(monkeypatch):
+    # The arithmetic of capturable=True is the same on every device.
+    adam_module = sys.modules["torch.optim.adam"]
+    monkeypatch.setattr(adam_module, "_get_capturable_supported_devices", lambda **_: ["cpu"])
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    optimizer = prepare_optimizer(torch.optim.Adam([parameter], lr=0.1, capturable=True))
+    parameter.grad = torch.ones(2)
+    optimizer.step()
+    np.testing.assert_allclose(parameter.detach(), -0.1, atol=1e-3)
+
+
+def test_fused_step_continues_after_overflow():
+    parameter, scaler = torch.nn.Parameter(torch.zeros(2)), torch.amp.GradScaler("cpu")
+    optimizer = prepare_optimizer(torch.optim.Adam([parameter], lr=0.1, fused=True))
+    for factor in (torch.inf, 1):
+        optimizer.zero_grad()
+        scaler.scale(factor * parameter.sum()).backward()
+        scaler.step(optimizer)
+        scaler.update()
+    np.testing.assert_allclose(parameter.detach(), -0.1, atol=1e-3)

@@ -2,10 +2,11 @@
 
 import pytest
 import torch
+from safetensors.torch import load
 from torch import nn
 
-from acfl.torch import TorchLearner
-from known_issue import expect_failure
+import acfl
+from acfl.torch import TorchLearner, encode_task
 
 
 class MergingLinear(nn.Linear):
@@ -29,7 +30,6 @@ def compute_losses(module, inputs):
     return module(inputs).square().mean(1)
 
 
-@expect_failure("^the evaluations return")
 def test_evaluation_includes_merged_adapter():
     torch.manual_seed(0)
     module, batch = MergingLinear(), torch.randn(32, 4)
@@ -38,3 +38,22 @@ def test_evaluation_includes_merged_adapter():
     learner = TorchLearner(module, compute_losses, [batch], [batch])
     losses = [learner.evaluate(parameters, {}) for _ in range(2)]
     assert losses == pytest.approx([expected] * 2, rel=1e-4), f"the evaluations return {losses}"
+
+
+def test_round_equals_that_of_layer_without_merging(cluster):
+    class UnmergedLinear(MergingLinear):
+        train = nn.Linear.train
+
+    task_files, results = [], []
+    for layer_type in (MergingLinear, UnmergedLinear):
+        torch.manual_seed(0)
+        module, batch = nn.Sequential(layer_type()).eval(), torch.randn(32, 4)
+        task_files.append(encode_task(module))
+        if not results:
+            cluster.create_task(task_files[0])
+        learner = TorchLearner(module, compute_losses, [batch], [batch])
+        result = acfl.run_round(acfl.Client(cluster, layer_type.__name__, None), learner)
+        outputs = module(batch).detach()
+        signature = learner.compute_signature(cluster.get_reference(), {})
+        results.append((result.losses, outputs, signature, load(task_files[-1])))
+    torch.testing.assert_close(*results)

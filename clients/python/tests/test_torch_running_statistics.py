@@ -6,7 +6,6 @@ from torch import nn
 
 import acfl
 from acfl.torch import TorchLearner, encode_task
-from known_issue import expect_failure
 
 INPUT_MEAN = 5
 
@@ -15,7 +14,6 @@ def compute_losses(module, inputs):
     return (module(inputs) - 1).square().flatten()
 
 
-@expect_failure("^the deployed running mean")
 @pytest.mark.parametrize(
     ("layer_type", "batch_count"), [(nn.BatchNorm1d, 0), (nn.InstanceNorm1d, 40)]
 )
@@ -41,3 +39,38 @@ def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_c
     assert not torch.equal(deployed[1].bias, initial[1].bias)
     mean = deployed[0].running_mean.item()
     assert mean > INPUT_MEAN / 2, f"the deployed running mean is {mean}, expected {INPUT_MEAN}"
+
+
+def export_parameters(module):
+    return {name: tensor.numpy().copy() for name, tensor in module.state_dict().items()}
+
+
+def test_local_statistics_are_frozen(cluster):
+    task = cluster.create_task(encode_task(nn.BatchNorm1d(4), local_tensors=["running_*"]))
+    assert {schema.name for schema in task.tensors if schema.trainable} == {"weight", "bias"}
+
+
+def test_layer_that_never_trains_keeps_its_statistics():
+    class PartlyFrozenNetwork(nn.Sequential):
+        def train(self, mode=True):
+            super().train(mode)
+            self[1].eval()
+            return self
+
+    module = PartlyFrozenNetwork(nn.BatchNorm1d(4), nn.BatchNorm1d(4))
+    module[1].running_mean.fill_(INPUT_MEAN)
+    TorchLearner(module, compute_losses, [torch.eye(4)]).load_model(export_parameters(module))
+    assert module[1].running_mean.tolist() == [INPUT_MEAN] * 4
+
+
+@pytest.mark.parametrize(
+    "apply_norm", [nn.utils.spectral_norm, nn.utils.parametrizations.spectral_norm]
+)
+def test_deployed_weight_has_spectral_norm_1(apply_norm):
+    torch.manual_seed(0)
+    module = apply_norm(nn.Linear(8, 8, bias=False))
+    parameters = export_parameters(module)
+    (weight_name,) = (name for name in parameters if "orig" in name)
+    parameters[weight_name] = torch.randn(8, 8).numpy()
+    TorchLearner(module, compute_losses, []).load_model(parameters)
+    assert torch.linalg.matrix_norm(module(torch.eye(8)), 2).item() == pytest.approx(1, abs=0.01)

@@ -7,6 +7,8 @@ client's amount of data. BlackBoxLearner uses the first of these that applies:
 2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
 3. The direction of training.
 
+A training that adds noise always gets the third, which reveals nothing but that training's result.
+
 journal/flower-signature.md compares the alternatives.
 """
 
@@ -18,6 +20,7 @@ from typing import Any
 import numpy as np
 
 import acfl
+from acfl._noise import PerturbedTrainingError, are_changes_uncorrelated
 
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
 # in the rounding of a float32 loss; a much longer one measures curvature instead of the gradient.
@@ -26,6 +29,8 @@ _STEP_LENGTH = 0.02
 _PROBE_COUNT = 2
 # The relative difference up to which two evaluations of one model count as equal.
 _LOSS_TOLERANCE = 1e-6
+# Signatures that 0.3.0 stored, without this prefix, can bypass the noise of a training.
+_FINGERPRINT_PREFIX = "2:"
 
 
 class BlackBoxLearner(acfl.Learner):
@@ -36,27 +41,33 @@ class BlackBoxLearner(acfl.Learner):
             self.evaluate(reference.create_probe_model(seed), config)
             for seed in range(_PROBE_COUNT)
         ]
-        return repr(losses) if all(loss and math.isfinite(loss) for loss in losses) else None
+        if not all(loss and math.isfinite(loss) for loss in losses):
+            return None
+        return _FINGERPRINT_PREFIX + repr(losses)
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
-        """Return the sketched gradient of the log of the loss.
+        """Return the sketched gradient of the loss, divided by the loss's magnitude.
 
-        The logarithm cancels any factor in the loss, so an evaluate that returns a sum over
+        The division cancels any factor in the loss, so an evaluate that returns a sum over
         examples or batches, as many do, gives the same signature as one that returns the mean.
         """
         if "torch" in sys.modules:
             from acfl._torch_recorder import record_log_loss_gradient
 
-            gradient = record_log_loss_gradient(
-                lambda model: self.train(model, config), reference.parameters, reference.weights
-            )
+            try:
+                with self.isolate_training():
+                    gradient = record_log_loss_gradient(
+                        lambda model: self.train(model, config)[0],
+                        reference.parameters,
+                        reference.weights,
+                    )
+            except PerturbedTrainingError:
+                return self._compute_training_direction(reference, config)
             if gradient is not None:
                 return reference.compute_signature(gradient)
         loss = self.evaluate(reference.parameters, config)
-        if loss is None:
+        if not (loss and math.isfinite(loss)) or self._is_training_noisy(reference, config):
             return self._compute_training_direction(reference, config)
-        if not 0 < loss < math.inf:
-            raise ValueError(f"evaluate returned the loss {loss}, expected a positive finite value")
         second_loss = self._require_loss(reference.parameters, config)
         if not math.isclose(loss, second_loss, rel_tol=_LOSS_TOLERANCE):
             raise ValueError(
@@ -67,18 +78,34 @@ class BlackBoxLearner(acfl.Learner):
             self._measure_derivative(reference, direction, loss, config)
             for direction in _generate_directions(reference)
         ]
-        return np.array(derivatives, dtype=np.float32) / np.float32(loss)
+        return np.array(derivatives, dtype=np.float32) / np.float32(abs(loss))
+
+    def _compute_training_change(
+        self, reference: acfl.Reference, config: Any
+    ) -> acfl.Parameters | None:
+        """Return the reference model minus the result of training it, or None without examples."""
+        with self.isolate_training():
+            trained, example_count = self.train(reference.parameters, config)
+        if example_count == 0:
+            return None
+        return {name: reference.parameters[name] - trained[name] for name in reference.weights}
+
+    def _is_training_noisy(self, reference: acfl.Reference, config: Any) -> bool:
+        """Report whether the changes of two trainings are about as uncorrelated as noise."""
+        first, second = (self._compute_training_change(reference, config) for _ in range(2))
+        if first is None or second is None:
+            return False
+        # Running statistics agree even if the weights get noise.
+        names = first.keys() - reference.statistic_names or first.keys()
+        return are_changes_uncorrelated({name: first[name] for name in names}, second)
 
     def _compute_training_direction(
         self, reference: acfl.Reference, config: Any
     ) -> acfl.Signature | None:
         """Return the unit-length sketch of the reference model minus the result of training it."""
-        trained, example_count = self.train(reference.parameters, config)
-        if example_count == 0:
+        if (change := self._compute_training_change(reference, config)) is None:
             return None
-        sketch = reference.compute_signature(
-            {name: reference.parameters[name] - trained[name] for name in reference.weights}
-        )
+        sketch = reference.compute_signature(change)
         return sketch / np.float32(np.linalg.norm(sketch) or 1)
 
     def _measure_derivative(

@@ -1,18 +1,19 @@
 """Adam for the few steps of one round. journal/adam-clients.md has the alternatives."""
 
+import inspect
 from collections.abc import Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
-from functools import cache
 from typing import Any
+from weakref import WeakSet
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from acfl._torch_steps import StepObserver, disable_compilation, has_closure, observe_steps
 
 # From this step count on, Adam's bias corrections are 1.
 _CONVERGED_STEP_COUNT = 1_000_000
 
-_seen_optimizers: ContextVar[set[torch.optim.Optimizer]] = ContextVar("seen_optimizers")
+_prepared_optimizers: WeakSet[torch.optim.Optimizer] = WeakSet()
 
 
 def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
@@ -24,59 +25,82 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Call it before the first backward pass. Any other optimizer, and one that already has a state,
-    is returned unchanged.
+    Call it before the first step. Any other optimizer, a subclass that overrides step, and one with
+    the state of an unprepared optimizer are returned unchanged.
     """
-    if not isinstance(optimizer, (torch.optim.Adam, torch.optim.AdamW)) or optimizer.state:
+    standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
+    if (
+        optimizer in _prepared_optimizers
+        or inspect.unwrap(type(optimizer).step) not in standard_steps
+        or (any(optimizer.state.values()) and not _has_prepared_state(optimizer))
+    ):
         return optimizer
-    # A step that changes no parameter creates the state, in the form that the options require.
-    rates = [group["lr"] for group in optimizer.param_groups]
     for group in optimizer.param_groups:
-        group.update(lr=0 * group["lr"], betas=(0 * group["betas"][0], group["betas"][1]))
-        for parameter in group["params"]:
-            parameter.grad = torch.zeros_like(parameter) if parameter.requires_grad else None
-    optimizer.step()
-    optimizer.zero_grad()
-    for group, rate in zip(optimizer.param_groups, rates, strict=True):
-        group["lr"] = rate
-    for state in optimizer.state.values():
-        state["step"].fill_(_CONVERGED_STEP_COUNT)
-    optimizer.register_step_pre_hook(_raise_second_moments)
+        group["betas"] = (0 * group["betas"][0], group["betas"][1])
+    optimizer.register_step_pre_hook(disable_compilation(_raise_second_moments))
+    _prepared_optimizers.add(optimizer)
     return optimizer
 
 
 @contextmanager
 def prepare_new_optimizers() -> Iterator[None]:
     """Apply prepare_optimizer to each optimizer at its first step in this thread and block."""
-    _register_global_hook()
-    token = _seen_optimizers.set(set())
-    try:
+    with observe_steps(_Preparer()):
         yield
-    finally:
-        _seen_optimizers.reset(token)
 
 
-# The hook is never removed, because another thread can be iterating over the hooks.
-@cache
-def _register_global_hook() -> None:
-    register_optimizer_step_pre_hook(_prepare_before_first_step)
+class _Preparer(StepObserver):
+    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
+        if not is_closure_step:
+            prepare_optimizer(optimizer)
 
 
-def _prepare_before_first_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
-    seen = _seen_optimizers.get(None)
-    # A closure computes the gradients after _raise_second_moments has run.
-    if seen is None or optimizer in seen or any(map(callable, (*args, *kwargs.values()))):
+def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
+    """Report whether optimizer has loaded the state_dict of a prepared optimizer."""
+    return all(group["betas"][0] == 0 for group in optimizer.param_groups) and all(
+        state["step"] >= _CONVERGED_STEP_COUNT for state in optimizer.state.values() if state
+    )
+
+
+def _raise_second_moments(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
+    # A closure computes the gradients after this hook has run.
+    if has_closure(args, kwargs):
         return
-    seen.add(optimizer)
-    gradients = {
-        weight: weight.grad for group in optimizer.param_groups for weight in group["params"]
-    }
-    prepare_optimizer(optimizer)
-    for weight, gradient in gradients.items():
-        weight.grad = gradient
+    for group in optimizer.param_groups:
+        for weight in group["params"]:
+            # Adam itself refuses a sparse gradient.
+            if weight.grad is None or weight.grad.is_sparse:
+                continue
+            state = optimizer.state[weight]
+            if not state:
+                state.update(_create_state(weight, group))
+            gradient = _compute_step_gradient(optimizer, group, weight)
+            # After an overflow, a GradScaler makes a fused optimizer skip its step.
+            minimum = _view_as_real(gradient).square().mean().nan_to_num(0, 0)
+            _view_as_real(state["exp_avg_sq"]).clamp_(min=minimum)
 
 
-def _raise_second_moments(optimizer: torch.optim.Optimizer, *_: Any) -> None:
-    for parameter, state in optimizer.state.items():
-        if parameter.grad is not None:
-            state["exp_avg_sq"].clamp_(min=parameter.grad.square().mean())
+def _create_state(weight: torch.Tensor, group: dict[str, Any]) -> dict[str, torch.Tensor]:
+    """Return the state that Adam creates for weight, without its bias corrections."""
+    names = ["exp_avg", "exp_avg_sq", *(["max_exp_avg_sq"] if group["amsgrad"] else [])]
+    device = weight.device if group["capturable"] or group["fused"] else "cpu"
+    step = torch.tensor(_CONVERGED_STEP_COUNT, dtype=torch.float32, device=device)
+    return {"step": step, **{name: torch.zeros_like(weight) for name in names}}
+
+
+def _compute_step_gradient(optimizer: Any, group: dict[str, Any], weight: Any) -> torch.Tensor:
+    """Return the gradient that Adam adds to its moments, in at least 32 bits."""
+    gradient: torch.Tensor = weight.grad.detach()
+    gradient = gradient.to(torch.promote_types(gradient.dtype, torch.float32))
+    # A GradScaler sets this attribute for a fused optimizer, which unscales inside its step.
+    if (scale := getattr(optimizer, "grad_scale", None)) is not None:
+        gradient = gradient / scale.to(gradient.device)
+    is_decoupled = group.get("decoupled_weight_decay", isinstance(optimizer, torch.optim.AdamW))
+    if group["weight_decay"] and not is_decoupled:
+        sign = -1 if group["maximize"] else 1
+        gradient = sign * gradient + group["weight_decay"] * weight.detach()
+    return gradient
+
+
+def _view_as_real(tensor: torch.Tensor) -> torch.Tensor:
+    return torch.view_as_real(tensor) if tensor.is_complex() else tensor

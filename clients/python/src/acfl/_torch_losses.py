@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
 import torch
 
 from acfl._encoding import Parameters
@@ -13,6 +14,9 @@ LossFunction = Callable[[Any, Any], torch.Tensor]
 
 # A model whose parameters all have this value predicts nothing. Zero would make norms divide by 0.
 _CONSTANT_PARAMETER_VALUE = 1e-3
+
+LOSS_SCALES = (1.0, 2.0**-8, 2.0**-16)
+"""The factors to try on a loss, in order, until its float16 backward pass does not overflow."""
 
 
 def compute_losses(
@@ -60,19 +64,35 @@ def compute_mean_gradient(
     for name, tensor in tensors.items():
         if isinstance(tensor, torch.nn.Parameter) and not tensor.requires_grad:
             raise ValueError(f"tensor {name!r} is trainable in the task but lacks requires_grad")
+    for loss_scale in LOSS_SCALES:
+        gradient = _compute_scaled_gradient(module, loss_function, batches, tensors, loss_scale)
+        if gradient is None or all(np.isfinite(values).all() for values in gradient.values()):
+            break
+    return gradient
+
+
+def _compute_scaled_gradient(
+    module: torch.nn.Module,
+    loss_function: LossFunction,
+    batches: Iterable[Any],
+    tensors: Mapping[str, torch.Tensor],
+    loss_scale: float,
+) -> Parameters | None:
     inputs = {name: tensor for name, tensor in tensors.items() if tensor.requires_grad}
     sums = {name: torch.zeros_like(tensor, dtype=torch.float32) for name, tensor in tensors.items()}
     total_count = 0
     with torch.enable_grad(), use_evaluation_mode(module):
         for losses, example_count in compute_losses(module, loss_function, batches):
-            gradients = torch.autograd.grad(losses.sum(), list(inputs.values()), allow_unused=True)
+            loss = loss_scale * losses.sum()
+            gradients = torch.autograd.grad(loss, list(inputs.values()), allow_unused=True)
             for name, gradient in zip(inputs, gradients, strict=True):
                 if gradient is not None:
                     sums[name].add_(gradient)
             total_count += example_count
     if total_count == 0:
         return None
-    return {name: total.div_(total_count).cpu().numpy() for name, total in sums.items()}
+    divisor = total_count * loss_scale
+    return {name: total.div_(divisor).cpu().numpy() for name, total in sums.items()}
 
 
 @contextmanager
@@ -80,21 +100,38 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     """Make module compute what it does after eval(), and restore each layer's mode on exit.
 
     Recurrent layers are in training mode without dropout, because cuDNN has no backward pass for
-    them in evaluation mode.
+    them in evaluation mode. Adapters are neither merged nor unmerged.
     """
     modes = {layer: layer.training for layer in module.modules()}
     dropouts = {layer: layer.dropout for layer in modes if isinstance(layer, torch.nn.RNNBase)}
-    module.eval()
+    subtrees = list(_find_subtrees_without_adapters(module))
+    for subtree in subtrees:
+        subtree.eval()
+    for layer in set(modes).difference(*(subtree.modules() for subtree in subtrees)):
+        layer.training = False
     for recurrent_layer in dropouts:
         recurrent_layer.training, recurrent_layer.dropout = True, 0.0
     try:
         yield
     finally:
-        module.train(modes[module])
+        for subtree in subtrees:
+            subtree.train(modes[subtree])
         for layer, is_training in modes.items():
             layer.training = is_training
         for recurrent_layer, dropout in dropouts.items():
             recurrent_layer.dropout = dropout
+
+
+def _find_subtrees_without_adapters(module: torch.nn.Module) -> Iterator[torch.nn.Module]:
+    """Yield the largest submodules whose parameters are all frozen or all trainable.
+
+    In any other, eval() can merge an adapter into a frozen weight, which stops its gradient.
+    """
+    if len({weight.requires_grad for weight in module.parameters()}) < 2:
+        yield module
+    else:
+        for child in module.children():
+            yield from _find_subtrees_without_adapters(child)
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 """Conversion between a torch.nn.Module's state and a task's named arrays."""
 
 import warnings
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 
 import numpy as np
@@ -37,7 +37,9 @@ def export_task_tensor(tensor: torch.Tensor, is_frozen: bool) -> Array | BFloat1
 
 
 def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
-    """Copy parameters into module. A missing or an unexpected name is an error."""
+    """Copy parameters into module, in training mode. A missing or unexpected name is an error."""
+    # A task's weights are unmerged, and a layer that merged its adapter in eval() now unmerges it.
+    module.train()
     keys = _map_state_keys(module, parameters)
     with warnings.catch_warnings():
         # The tensors are only read, and a copy of a large frozen base would double the memory.
@@ -49,22 +51,48 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
 
 
 @contextmanager
+def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
+    """Call module.train(), and restore each layer's mode on exit."""
+    modes = {layer: layer.training for layer in module.modules()}
+    module.train()
+    try:
+        yield
+    finally:
+        _restore_modes(modes)
+
+
+@contextmanager
 def preserve_module(module: torch.nn.Module) -> Iterator[None]:
     """Restore the tensors and the modes of module if the block raises."""
+    restore_module = snapshot_module(module)
+    try:
+        yield
+    except BaseException:
+        restore_module()
+        raise
+
+
+def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
+    """Return a function that restores the current tensors and modes of module."""
     modes = {layer: layer.training for layer in module.modules()}
     state = {
         name: tensor.to("cpu", copy=True)
         for name, tensor in module.state_dict().items()
         if isinstance(tensor, torch.Tensor) and not torch.nn.parameter.is_lazy(tensor)
     }
-    try:
-        yield
-    except BaseException:
+
+    def restore_module() -> None:
         # The modes come first, because a layer's train method can change its weights.
-        for layer, is_training in modes.items():
-            layer.train(is_training)
+        _restore_modes(modes)
         module.load_state_dict(state, strict=False)
-        raise
+
+    return restore_module
+
+
+def _restore_modes(modes: Mapping[torch.nn.Module, bool]) -> None:
+    for layer, is_training in modes.items():
+        if layer.training != is_training:
+            layer.train(is_training)
 
 
 def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> Parameters:

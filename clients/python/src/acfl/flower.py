@@ -1,6 +1,8 @@
 """Runs an unchanged Flower ClientApp, Client or NumPyClient. The last needs no Flower package."""
 
+import copy
 import importlib
+import inspect
 import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -77,7 +79,11 @@ class _FlowerAdapter(BlackBoxLearner):
     _loaded_model: acfl.Parameters | None = None
 
     def load_model(self, parameters: acfl.Parameters) -> None:
-        self.evaluate(parameters, {} if self._last_config is None else self._last_config)
+        if (
+            self.evaluate(parameters, {} if self._last_config is None else self._last_config)
+            is None
+        ):
+            self._set_parameters(parameters)
         self._loaded_model = parameters
 
     @contextmanager
@@ -87,17 +93,45 @@ class _FlowerAdapter(BlackBoxLearner):
                 from acfl._torch_state import preserve_module
 
                 stack.enter_context(preserve_module(module))
+            deployed_model = self._export_model() or self._loaded_model
             try:
                 yield
             except BaseException:
-                if self._loaded_model is not None:
+                if deployed_model is not None:
                     # A second failure of evaluate must not hide the first exception.
                     with suppress(Exception):
-                        self.load_model(self._loaded_model)
+                        self.load_model(deployed_model)
                 raise
 
-    def _list_torch_modules(self) -> list[Any]:
+    @contextmanager
+    def isolate_training(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            if "torch" in sys.modules:
+                from acfl._torch_state import snapshot_module
+                from acfl._torch_steps import isolate_optimizers
+
+                stack.enter_context(isolate_optimizers(self._list_attributes()))
+                # A module can have tensors that are not among the arrays, such as a personal head.
+                for module in self._list_torch_modules():
+                    stack.callback(snapshot_module(module))
+            yield
+
+    def _set_parameters(self, parameters: acfl.Parameters) -> None:
+        """Load a model into a client whose evaluation may not have done so."""
+
+    def _export_model(self) -> acfl.Parameters | None:
+        """Return the application's current model, or None if it offers none."""
+        return None
+
+    def _list_attributes(self) -> list[Any]:
+        """Return the attribute values of the application's client object."""
         return []
+
+    def _list_torch_modules(self) -> list[Any]:
+        torch = sys.modules.get("torch")
+        return [
+            item for item in self._list_attributes() if torch and isinstance(item, torch.nn.Module)
+        ]
 
 
 class FlowerLearner(_FlowerAdapter):
@@ -117,27 +151,41 @@ class FlowerLearner(_FlowerAdapter):
             base.__name__ == "Client" and base.__module__.startswith("flwr.")
             for base in type(numpy_client).__mro__
         )
-        self._numpy_client = _ClientAdapter(numpy_client) if is_client else numpy_client
+        self._numpy_client: Any = _ClientAdapter(numpy_client) if is_client else numpy_client
         # The result of NumPyClient.to_client holds the application's object in this attribute.
         self._module_owner = getattr(numpy_client, "numpy_client", numpy_client)
 
-    def _list_torch_modules(self) -> list[Any]:
-        torch = sys.modules.get("torch")
-        attributes = getattr(self._module_owner, "__dict__", {}).values()
-        return [value for value in attributes if torch and isinstance(value, torch.nn.Module)]
+    def _list_attributes(self) -> list[Any]:
+        return list(getattr(self._module_owner, "__dict__", {}).values())
+
+    def _export_model(self) -> acfl.Parameters | None:
+        # The method is optional, and can raise before a model's first training.
+        with suppress(Exception):
+            return _convert_to_parameters(self._numpy_client.get_parameters({}))
+        return None
+
+    def _set_parameters(self, parameters: acfl.Parameters) -> None:
+        # Flower does not define this method, but its examples give it to a NumPyClient.
+        set_parameters = getattr(self._module_owner, "set_parameters", None)
+        if callable(set_parameters) and len(inspect.signature(set_parameters).parameters) == 1:
+            set_parameters(_convert_to_arrays(parameters))
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         with _prepare_torch_optimizers():
             arrays, example_count, _ = self._numpy_client.fit(
-                _convert_to_arrays(parameters), config
+                _convert_to_arrays(parameters), copy.deepcopy(config)
             )
+        if example_count == 0:
+            return parameters, 0
         if len(arrays) != len(parameters):
             raise ValueError(f"fit returned {len(arrays)} arrays, expected {len(parameters)}")
         return _convert_to_parameters(arrays), example_count
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
         self._last_config = config
-        loss, example_count, _ = self._numpy_client.evaluate(_convert_to_arrays(parameters), config)
+        loss, example_count, _ = self._numpy_client.evaluate(
+            _convert_to_arrays(parameters), copy.deepcopy(config)
+        )
         return float(loss) if example_count > 0 else None
 
 
@@ -147,6 +195,10 @@ class _ClientAdapter:
     def __init__(self, client: Any) -> None:
         self._flower = importlib.import_module("flwr.common")
         self._client = client
+
+    def get_parameters(self, config: Any) -> list[Array]:
+        reply = self._client.get_parameters(self._flower.GetParametersIns(config))
+        return list(self._flower.parameters_to_ndarrays(reply.parameters))
 
     def fit(self, parameters: list[Array], config: Any) -> tuple[list[Array], int, Any]:
         flower = self._flower
@@ -223,7 +275,7 @@ class ClientAppLearner(_FlowerAdapter):
         )
         records = {
             arrays_key: flower.ArrayRecord(arrays),
-            config_key: flower.ConfigRecord({"server-round": 1, **config}),
+            config_key: flower.ConfigRecord({"server-round": 1, **copy.deepcopy(config)}),
         }
         # Without explicit metadata, Message reads its identifiers from Flower's own runtime.
         metadata = flower.Metadata(

@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.nn.modules.batchnorm import _BatchNorm
 
 import acfl
 from acfl._autocast import disable_autocast_cache
@@ -29,7 +28,9 @@ from acfl._torch_state import (
     get_tensors,
     import_parameters,
     preserve_module,
+    use_training_mode,
 )
+from acfl._torch_statistics import estimate_statistics, list_tracking_layers, update_spectral_norms
 
 __all__ = ["LossFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
 
@@ -46,33 +47,44 @@ def encode_task(
 ) -> bytes:
     """Return the task file for Cluster.create_task, with module as the initial model.
 
-    Tied weights are stored once. Buffers, and parameters without requires_grad, are frozen.
+    Tied weights are stored once. The cluster averages the running statistics of BatchNorm and
+    InstanceNorm. Other buffers, and parameters without requires_grad, are frozen.
 
     Args:
         module: The initial model. A pre-trained one separates groups better than a random one.
         loss_function: Required with public_batches.
         public_batches: Batches of the operator's own data, from which the signature scales are
             estimated. Each should be about as large as one device's data.
-        local_tensors: Glob patterns of parameters that stay on the device; see run_round.
+        local_tensors: Glob patterns of tensors that stay on the device; see run_round. A private
+            task needs its running statistics among them.
         signature_size: The number of elements in a signature. The default is the cluster's.
         client_config: Any JSON value. TorchLearner reads "learning_rate" and "epoch_count".
     """
-    state = get_tensors(module)
-    aliases = find_aliases(state)
-    frozen = {aliases.get(name, name) for name in match_names(state, local_tensors)}
-    frozen |= {name for name, tensor in state.items() if not tensor.requires_grad}
-    signature_scales = None
-    if public_batches is not None:
-        if loss_function is None:
-            raise ValueError("public_batches requires loss_function")
-        trainable = {name: state[name] for name in sorted(state.keys() - aliases.keys() - frozen)}
-        gradients = (
-            compute_mean_gradient(module, loss_function, [batch], trainable)
-            for batch in public_batches
-        )
-        signature_scales = acfl.compute_signature_scales(filter(None, gradients))
+    if public_batches is not None and loss_function is None:
+        raise ValueError("public_batches requires loss_function")
+    with use_training_mode(module):
+        state = get_tensors(module)
+        aliases = find_aliases(state)
+        statistics = {
+            buffer
+            for layer in list_tracking_layers(module)
+            for buffer in (layer.running_mean, layer.running_var)
+        }
+        frozen = {aliases.get(name, name) for name in match_names(state, local_tensors)}
+        buffers = {name for name, tensor in state.items() if not tensor.requires_grad}
+        frozen |= {name for name in buffers if state[name] not in statistics}
+        tensors = {name: export_task_tensor(state[name], name in frozen) for name in state}
+        signature_scales = None
+        if public_batches is not None and loss_function is not None:
+            names = sorted(state.keys() - aliases.keys() - frozen - buffers)
+            trainable = {name: state[name] for name in names}
+            gradients = (
+                compute_mean_gradient(module, loss_function, [batch], trainable)
+                for batch in public_batches
+            )
+            signature_scales = acfl.compute_signature_scales(filter(None, gradients))
     return acfl.encode_task(
-        {name: export_task_tensor(tensor, name in frozen) for name, tensor in state.items()},
+        tensors,
         frozen=frozen,
         aliases=aliases,
         signature_scales=signature_scales,
@@ -84,7 +96,7 @@ def encode_task(
 class TorchLearner(acfl.Learner):
     """Trains module on one device's data. After run_round, module holds the best model.
 
-    BatchNorm statistics are estimated from training_batches whenever a model is evaluated or
+    Running statistics are estimated from training_batches whenever a model is evaluated or
     loaded. Signatures use the reference model's statistics, which keeps them linear in the data.
 
     Args:
@@ -124,12 +136,13 @@ class TorchLearner(acfl.Learner):
 
         Unlike a digest of the batches, it also covers loss_function and any data that it loads.
         """
-        import_parameters(self._module, reference.create_probe_model())
-        with torch.no_grad(), use_evaluation_mode(self._module):
-            batch_losses = [
-                call_loss_function(self._module, self._loss_function, batch).flatten()
-                for batch in self._training_batches
-            ]
+        with use_training_mode(self._module):
+            import_parameters(self._module, reference.create_probe_model())
+            with torch.no_grad(), use_evaluation_mode(self._module):
+                batch_losses = [
+                    call_loss_function(self._module, self._loss_function, batch).flatten()
+                    for batch in self._training_batches
+                ]
         # A 16-bit loss has too few bits to identify an example.
         if not batch_losses or batch_losses[0].element_size() < 4:
             return None
@@ -138,12 +151,13 @@ class TorchLearner(acfl.Learner):
 
     @disable_autocast_cache()
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
-        import_parameters(self._module, reference.parameters)
-        tensors = get_tensors(self._module, reference.parameters)
-        trainable = {name: tensors[name] for name in reference.buckets}
-        gradient = compute_mean_gradient(
-            self._module, self._loss_function, self._training_batches, trainable
-        )
+        with use_training_mode(self._module):
+            import_parameters(self._module, reference.parameters)
+            tensors = get_tensors(self._module, reference.parameters)
+            trainable = {name: tensors[name] for name in reference.buckets}
+            gradient = compute_mean_gradient(
+                self._module, self._loss_function, self._training_batches, trainable
+            )
         return None if gradient is None else reference.compute_signature(gradient)
 
     @disable_autocast_cache()
@@ -153,7 +167,7 @@ class TorchLearner(acfl.Learner):
         optimizer = prepare_optimizer(
             self._create_optimizer(self._module.parameters(), lr=learning_rate)
         )
-        self._module.train()
+        update_spectral_norms(self._module)
         total_count = 0
         for _ in range(epoch_count):
             total_count = 0
@@ -164,6 +178,8 @@ class TorchLearner(acfl.Learner):
                 torch.autograd.backward(losses.float().sum() / example_count)
                 optimizer.step()
                 total_count += example_count
+        # After a few batches, the moving averages are still near the served statistics.
+        estimate_statistics(self._module, self._loss_function, self._training_batches)
         return export_trained_parameters(self._module, parameters), total_count
 
     @disable_autocast_cache()
@@ -183,8 +199,9 @@ class TorchLearner(acfl.Learner):
     @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
         import_parameters(self._module, parameters)
+        update_spectral_norms(self._module)
+        estimate_statistics(self._module, self._loss_function, self._training_batches)
         self._module.eval()
-        self._estimate_batch_statistics()
 
     def preserve_model(self) -> AbstractContextManager[None]:
         return preserve_module(self._module)
@@ -198,24 +215,3 @@ class TorchLearner(acfl.Learner):
         if not (isinstance(epoch_count, Real) and float(epoch_count) >= 1 and epoch_count % 1 == 0):
             raise ValueError(f"epoch_count is {epoch_count!r}, expected a positive integer")
         return float(learning_rate), int(float(epoch_count))
-
-    def _estimate_batch_statistics(self) -> None:
-        layers = [layer for layer in self._module.modules() if isinstance(layer, _BatchNorm)]
-        if not layers:
-            return
-        momenta = [layer.momentum for layer in layers]
-        try:
-            for layer in layers:
-                # Without momentum the statistics are a plain mean over batches. With the counter
-                # at zero, the first batch replaces the loaded values, and no batch leaves them.
-                layer.momentum = None
-                if layer.num_batches_tracked is not None:
-                    layer.num_batches_tracked.zero_()
-                layer.train()
-            with torch.no_grad():
-                for batch in self._training_batches:
-                    self._loss_function(self._module, batch)
-        finally:
-            for layer, momentum in zip(layers, momenta, strict=True):
-                layer.momentum = momentum
-                layer.eval()

@@ -1,0 +1,156 @@
+"""The signature of a Flower client that adds noise reveals only the result of its fit."""
+
+import numpy as np
+import pytest
+import torch
+
+import acfl
+from acfl.flower import FlowerLearner, encode_task
+from configurable_client import LEARNING_RATE, ConfigurableClient
+
+NOISE_DEVIATION = 1e-3
+
+
+class RecordingClient(ConfigurableClient):
+    """Keeps the last result of fit, and evaluates its training data without noise."""
+
+    def create_optimizer(self):
+        return torch.optim.SGD(self.module.parameters(), lr=LEARNING_RATE)
+
+    def perturb_result(self, initial, trained):
+        return trained
+
+    def fit(self, arrays, config):
+        trained, example_count, _ = super().fit(arrays, config)
+        self.result = self.perturb_result(arrays, trained)
+        return self.result, example_count, {}
+
+    def evaluate(self, arrays, config):
+        tensors = dict(zip(self.module.state_dict(), map(torch.tensor, arrays), strict=True))
+        inputs, labels = self.batches[0]
+        logits = torch.func.functional_call(self.module, tensors, inputs)
+        return torch.nn.functional.cross_entropy(logits, labels).item(), len(labels), {}
+
+
+class OutputNoiseClient(RecordingClient):
+    def perturb_result(self, initial, trained):
+        # The same noise in each call, as from a seed that is set for each round.
+        random = np.random.default_rng(0)
+        return [array + random.normal(0, NOISE_DEVIATION, array.shape) for array in trained]
+
+
+class ClippingClient(OutputNoiseClient):
+    def perturb_result(self, initial, trained):
+        changes = [end - start for start, end in zip(initial, trained, strict=True)]
+        factor = min(1, 0.01 / float(sum(np.sum(change**2) for change in changes)) ** 0.5)
+        clipped = [start + factor * change for start, change in zip(initial, changes, strict=True)]
+        return super().perturb_result(initial, clipped)
+
+
+class GradientNoiseClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        for weight in self.module.parameters():
+            weight.grad += NOISE_DEVIATION * torch.randn_like(weight)
+        optimizer.step()
+
+
+class WeightNoiseClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        super().take_step(optimizer, loss)
+        with torch.no_grad():
+            for weight in self.module.parameters():
+                weight += NOISE_DEVIATION * torch.randn_like(weight)
+
+
+class NoisyOptimizerClient(RecordingClient):
+    def create_optimizer(self):
+        class NoisyOptimizer(torch.optim.SGD):
+            def step(self):
+                super().step()
+                for weight in self.param_groups[0]["params"]:
+                    weight.data += NOISE_DEVIATION * torch.randn_like(weight)
+
+        return NoisyOptimizer(self.module.parameters(), lr=LEARNING_RATE)
+
+
+class OtherFrameworkClient(RecordingClient):
+    """Calls no backward, so its signature would be finite differences of evaluate."""
+
+    def take_step(self, optimizer, loss):
+        weights = list(self.module.parameters())
+        for weight, gradient in zip(weights, torch.autograd.grad(loss, weights), strict=True):
+            weight.data += 0.1 * torch.randn_like(weight) - LEARNING_RATE * gradient
+
+
+class DecayingClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        with torch.no_grad():
+            for weight in self.module.parameters():
+                weight -= LEARNING_RATE * (weight.grad + 0.1 * weight)
+
+
+class OwnMomentumClient(RecordingClient):
+    """Has momentum from an earlier training in an optimizer of its own, as Keras does."""
+
+    def __init__(self, noise_deviation=0.0):
+        super().__init__()
+        self.noise_deviation = noise_deviation
+        self.momenta = {
+            weight: 0.1 * torch.randn_like(weight) for weight in self.module.parameters()
+        }
+
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        with torch.no_grad():
+            for weight, momentum in self.momenta.items():
+                noise = self.noise_deviation * torch.randn_like(weight)
+                momentum.mul_(0.9).add_(weight.grad + noise)
+                weight -= LEARNING_RATE * (momentum + 0.1 * weight)
+
+
+class NoisyMomentumClient(OwnMomentumClient):
+    def __init__(self):
+        super().__init__(noise_deviation=0.01)
+
+
+class RegularizingClient(RecordingClient):
+    def create_optimizer(self):
+        return torch.optim.Adam(self.module.parameters(), lr=LEARNING_RATE, weight_decay=0.1)
+
+
+@pytest.fixture
+def reference(cluster):
+    cluster.create_task(encode_task(ConfigurableClient().initial_arrays))
+    return cluster.get_reference()
+
+
+def test_signature_is_function_of_noisy_result(reference):
+    for client_type in (
+        *(OutputNoiseClient, ClippingClient, GradientNoiseClient),
+        *(WeightNoiseClient, NoisyOptimizerClient, OtherFrameworkClient, NoisyMomentumClient),
+    ):
+        client = client_type()
+        signature = FlowerLearner(client).compute_signature(reference, {})
+        sketch = reference.compute_signature(
+            {name: reference.parameters[name] - client.result[int(name)] for name in "0123"}
+        )
+        expected = sketch / np.linalg.norm(sketch)
+        np.testing.assert_allclose(signature, expected, atol=1e-5, err_msg=client_type.__name__)
+
+
+@pytest.mark.parametrize("batch_count", [1, 240])
+def test_weight_decay_and_momentum_are_not_noise(reference, batch_count):
+    signatures = []
+    for client in (RecordingClient(), DecayingClient(), RegularizingClient(), OwnMomentumClient()):
+        client.batches = client.batches[:1] * batch_count
+        signatures.append(FlowerLearner(client).compute_signature(reference, {}))
+    np.testing.assert_allclose(signatures[1:], signatures[:1] * 3, atol=1e-6)
+
+
+def test_signature_that_0_3_0_stored_is_not_sent(cluster, reference):
+    learner, client = FlowerLearner(OutputNoiseClient()), acfl.Client(cluster, "device", None)
+    losses = [learner.evaluate(reference.create_probe_model(seed), {}) for seed in range(2)]
+    client.save_signature(repr(losses), np.ones(reference.signature_size))
+    assert client.load_signature(learner.compute_fingerprint(reference, {})) is None
