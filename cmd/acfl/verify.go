@@ -57,7 +57,7 @@ it injects none, so that faults can come from outside. verify creates its tasks,
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "duration of the load")
 	flags.Float64Var(&f.options.Rate, "rate", 100, "check-ins a second, open loop; each is followed by an upload")
 	flags.IntVar(&f.options.ParameterCount, "parameters", 10_000, "parameters of the model; also the limit on marked updates")
-	flags.StringVar((*string)(&f.options.Encoding), "encoding", string(api.EncodingF32), "encoding of signatures, deltas and served models: f32 or i8")
+	flags.StringVar((*string)(&f.options.Encoding), "encoding", string(api.EncodingF32), "encoding of signatures, deltas and served models: f32, i8 or packed")
 	flags.IntVar(&f.options.SignatureSize, "signature-size", task.DefaultSignatureSize, "element count of a signature")
 	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
 	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")

@@ -16,6 +16,8 @@ import (
 // lineage is an index of the events. It is not stored: a replica rebuilds it at a start and after a restore.
 type lineage struct {
 	successors map[uint64]uint64
+	// startSequences and endSequences have the events that created and ended each group.
+	startSequences, endSequences map[uint64]uint64
 	// endedGroups has the keys of successors, in the order of their events.
 	endedGroups []uint64
 	// restorations has, for each ended group, the last split or rollback that gave its clients a group again.
@@ -37,8 +39,13 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 	}
 	l.successors, l.renames, l.shortIDs = copyMap(l.successors), copyMap(l.renames), copyMap(l.shortIDs)
 	l.restorations, l.splits, l.endedGroups = copyMap(l.restorations), copyMap(l.splits), slices.Clip(l.endedGroups)
+	l.startSequences, l.endSequences = copyMap(l.startSequences), copyMap(l.endSequences)
 	for _, event := range events {
+		if event.Child != 0 {
+			l.startSequences[event.Child] = event.Sequence
+		}
 		if event.Successor != 0 {
+			l.endSequences[event.Group] = event.Sequence
 			l.successors[event.Group] = event.Successor
 			l.endedGroups = append(l.endedGroups, event.Group)
 		}
@@ -78,6 +85,12 @@ func decodeRestoredGroups(event *ledgerpb.Event) (restored, separated uint64) {
 		return 0, 0
 	}
 	return evidence.RestoredGroup, evidence.SeparatedGroup
+}
+
+// WasLive reports whether group was live at the event with that sequence number.
+func (v *View) WasLive(group, sequence uint64) bool {
+	end, hasEnded := v.endSequences[group]
+	return v.ResolveGroup(group) != nil && v.startSequences[group] < sequence && (!hasEnded || sequence < end)
 }
 
 // GetSplits returns the split that created each group.

@@ -86,7 +86,7 @@ func (c *Coordinator) readEvents(view *ledger.View, query api.EventQuery) (api.E
 	}
 	list, limit := api.EventList{Events: []api.Event{}}, min(cmp.Or(query.Limit, api.MaxEventsPerReply), api.MaxEventsPerReply)
 	err = view.ScanEvents(snapshot, query.After, func(record *ledgerpb.Event) bool {
-		if query.Group != 0 && !slices.Contains(listEventGroups(record), query.Group) && ledger.FindRestoredGroup(record) != query.Group {
+		if query.Group != 0 && !isEventOfGroup(view, record, query.Group) {
 			return true
 		}
 		if list.HasMore = uint64(len(list.Events)) == limit; !list.HasMore {
@@ -104,6 +104,14 @@ func (c *Coordinator) readEvent(view *ledger.View, sequence uint64) (api.Event, 
 		return api.Event{}, errors.Join(fmt.Errorf("cannot read event %d", sequence), err)
 	}
 	return list.Events[0], nil
+}
+
+// isEventOfGroup includes the pauses and resumptions of all groups while group was live.
+func isEventOfGroup(view *ledger.View, record *ledgerpb.Event, group uint64) bool {
+	if record.Group == 0 && (record.Type == string(api.EventPause) || record.Type == string(api.EventResume)) {
+		return view.WasLive(group, record.Sequence)
+	}
+	return slices.Contains(listEventGroups(record), group) || ledger.FindRestoredGroup(record) == group
 }
 
 func listEventGroups(record *ledgerpb.Event) []uint64 {

@@ -133,7 +133,7 @@ func TestPageShowsReleaseStatesAndLocales(t *testing.T) {
 	node := &fakeNode{groups: api.GroupList{Groups: []api.Group{
 		{ID: 3, Release: api.Release{State: api.ReleasePaused, Reason: "An operator paused it."}},
 		{ID: 4, Locales: locales, Release: api.Release{State: api.ReleaseEvaluating}},
-		{ID: 9, Locales: locales, Release: api.Release{State: api.ReleaseHeld, Reason: markup, LastTrial: trial}},
+		{ID: 9, Locales: locales, Release: api.Release{State: api.ReleaseHeld, Reason: markup, ResetCount: 1, LastTrial: trial}},
 	}}}
 	p := openPage(t, node.startServer(t))
 	p.waitForTexts("#alarms li:has(a)", "Releases are held in 1 of 3 groups: 9. "+markup, "Releases are paused in 1 of 3 groups: 3. An operator paused it.")

@@ -11,7 +11,6 @@ import (
 
 	"github.com/acfl/acfl/internal/serve/dashboard"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // Each case renders fixed data with the page's modules, and returns a text.
@@ -33,6 +32,22 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 				{id: 2, release: {state: "paused", approvable: true, reason: "a model awaits approval"}},
 			], (severity, ...parts) => alarm.append(...parts));
 			return alarm.textContent`, "paused in 2 of 2", "approval"},
+		"a held group that has not diverged is no error": {"release.js", `
+			let text;
+			module.addReleaseAlarms([{id: 1, release: {state: "held", reset_count: 0}}], (severity, title) => text = severity + title);
+			return text`, "held in 1 of 1", "warning"},
+		"a group without a step size or a release": {"group.js", `
+			const history = {group: {id: 1}, samples: [], releases: []};
+			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, support: 1, step_size: 0, unreleased_update_count: 9}]);
+			return document.querySelector("#group-tiles").textContent`, "Step size", "Step size–times the mean delta"},
+		"seeds at one position stay together": {"map.js", `
+			document.querySelector("#overview").hidden = document.querySelector("#group-panels").hidden = false;
+			const groups = Array.from({length: 40}, (_, index) => ({id: index + 1, support: index < 2 ? 100 : 0, map_position: index < 2 ? [1 - 2 * index, 1 - 2 * index] : [0, 0]}));
+			module.renderMap(groups);
+			const { clientWidth, clientHeight } = document.querySelector("#map");
+			const distances = [...document.querySelectorAll("#map circle")].slice(2).map(({ cx, cy, r }) =>
+				Math.hypot(cx.baseVal.value - clientWidth / 2, cy.baseVal.value - clientHeight / 2) / r.baseVal.value);
+			return "radii " + Math.max(...distances) + (Math.max(...distances) < 9 ? " together" : "")`, "radii", "together"},
 	} {
 		require.Value(chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(
 			`window.texts = []; import("./%s").then((module) => { %s }).catch(String).then((text) => texts.push(text)); true`, test.module, test.script))))
@@ -42,7 +57,7 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			return strings.Contains(text, test.renderedText)
 		})
 		t.Run(name, func(t *testing.T) {
-			require.True(xfail.Mark(t), strings.Contains(text, test.missingText), "the text is %q, expected it to contain %q", text, test.missingText)
+			require.True(t, strings.Contains(text, test.missingText), "the text is %q, expected it to contain %q", text, test.missingText)
 		})
 	}
 }

@@ -197,6 +197,10 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 			problem = api.NewProblem(api.CodeUnavailable, "the node could not read the cluster's state")
 		}
 		if e.isOperator {
+			// A node that stops serving cancels its requests.
+			if errors.Is(err, context.Canceled) {
+				err = cmp.Or(s.tasks.CheckReady(), err)
+			}
 			problem.Detail += ": " + err.Error()
 		}
 	}

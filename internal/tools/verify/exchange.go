@@ -197,7 +197,7 @@ func (r *Run) chooseReadyEndpoint() int {
 func (r *Run) startAttempt(endpointIndex int, attempt func()) bool {
 	count := &r.endpoints[endpointIndex].attemptCount
 	limit := int32(maxAttemptsPerEndpoint)
-	if r.options.Encoding == api.EncodingI8 {
+	if r.options.Encoding != api.EncodingF32 {
 		limit *= smallBodyFactor
 	}
 	if count.Add(1) > limit {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -63,7 +64,7 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 	models := groupModels{map[uint64][]float32{}, map[uint64][]float32{}}
 	var modelsMutex sync.Mutex
 	// Until the first update no model changes, so the many groups of a new task may take several epochs to download.
-	var hasUpdates bool
+	var hasUpdates, hasOtherVersion bool
 	r.recordHistory(func(history *History) { hasUpdates = len(history.Updates) > 0 })
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelReads)
@@ -78,17 +79,33 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 				if err != nil {
 					return err
 				}
-				if hasUpdates && read.Version != list.Version {
-					return fmt.Errorf("version changed from %d to %d between reads", list.Version, read.Version)
-				}
 				modelsMutex.Lock()
 				defer modelsMutex.Unlock()
+				hasOtherVersion = hasOtherVersion || read.Version != list.Version
 				target[group.ID], err = r.workload.decodeModel(body)
 				return err
 			})
 		}
 	}
-	return models, reads.Wait()
+	if err := reads.Wait(); err != nil || !hasUpdates || !hasOtherVersion {
+		return models, err
+	}
+	return models, r.checkGroupsUnchanged(ctx, endpointIndex, list)
+}
+
+// checkGroupsUnchanged returns nil if no version after that of list has changed a model, as in a task without traffic.
+func (r *Run) checkGroupsUnchanged(ctx context.Context, endpointIndex int, list api.GroupList) error {
+	var later api.GroupList
+	if _, err := r.sendJSON(ctx, endpointIndex, "/v1/groups", nil, &later); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(list.Groups, later.Groups, func(a, b api.Group) bool {
+		return a.ID == b.ID && a.AppliedUpdateCount == b.AppliedUpdateCount && a.UnreleasedUpdateCount == b.UnreleasedUpdateCount &&
+			a.ReleasedVersion == b.ReleasedVersion && a.Release.State == b.Release.State && a.Release.ResetVersion == b.Release.ResetVersion
+	}) {
+		return fmt.Errorf("the groups changed from version %d to %d between reads", list.Version, later.Version)
+	}
+	return nil
 }
 
 // addModels records list and the changes since previous, and returns the next previous. Only summaries are kept, which bounds memory.

@@ -32,7 +32,7 @@ type Options struct {
 	Rate                          float64
 	Duration                      time.Duration
 	ParameterCount, SignatureSize int
-	// Encoding is that of the deltas and the served models: f32 or i8.
+	// Encoding is that of the deltas and the served models: f32, i8 or packed.
 	Encoding api.Encoding
 	// OperationInterval is the mean time between the operator's merges and splits; 0 disables them.
 	OperationInterval time.Duration
@@ -54,8 +54,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("parameter count is %d, expected 2 to %d", o.ParameterCount, maxParameterCount)
 	case o.SignatureSize < 1 || o.SignatureSize > maxParameterCount:
 		return fmt.Errorf("signature size is %d, expected 1 to %d", o.SignatureSize, maxParameterCount)
-	case o.Encoding != api.EncodingF32 && o.Encoding != api.EncodingI8:
-		return fmt.Errorf("encoding is %q, expected %s or %s", o.Encoding, api.EncodingF32, api.EncodingI8)
+	case o.Encoding != api.EncodingF32 && o.Encoding != api.EncodingI8 && o.Encoding != api.EncodingPacked:
+		return fmt.Errorf("encoding is %q, expected %s, %s or %s", o.Encoding, api.EncodingF32, api.EncodingI8, api.EncodingPacked)
 	case o.OperationInterval < 0 || o.RecoveryTimeout <= 0 || o.LostNodeCount < 0:
 		return fmt.Errorf("operation interval %v, recovery timeout %v or lost node count %d is out of range",
 			o.OperationInterval, o.RecoveryTimeout, o.LostNodeCount)

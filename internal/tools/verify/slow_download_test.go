@@ -11,7 +11,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // The cluster is correct: it publishes an empty epoch during each download.
@@ -35,5 +34,5 @@ func TestModelsAreReadFromClusterThatPublishesBetweenReads(t *testing.T) {
 	require.Value(r.readAllModels(t.Context(), 0))
 	epochsPerRead.Store(1)
 	_, err := r.readAllModels(t.Context(), 0)
-	require.NoError(xfail.Mark(t), err)
+	require.NoError(t, err)
 }

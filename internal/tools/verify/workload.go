@@ -107,7 +107,7 @@ func (w *workload) acquireClient(random *rand.Rand) *simulatedClient {
 func (w *workload) encodeSignature(client *simulatedClient) []byte {
 	signature := slices.Clone(w.centers[client.community])
 	tensor.Axpy(signatureNoise, drawVector(rand.New(rand.NewPCG(w.seed, uint64(client.index))), len(signature)), signature)
-	if w.encoding == api.EncodingF32 {
+	if w.encoding != api.EncodingI8 {
 		return tensor.EncodeFloats(signature)
 	}
 	scale := tensor.Measure(signature).MaxMagnitude / math.MaxInt8
@@ -121,7 +121,7 @@ func (w *workload) encodeSignature(client *simulatedClient) []byte {
 // formatEntries returns the header entries of a vector in w.encoding, whose data has size bytes.
 // The data of an I8 vector starts with its one scale.
 func (w *workload) formatEntries(name string, offset, size int) string {
-	if w.encoding == api.EncodingF32 {
+	if w.encoding != api.EncodingI8 {
 		return formatTensorEntry(name, offset, size)
 	}
 	return fmt.Sprintf(`%s,%q:{"dtype":"I8","shape":[%d],"data_offsets":[%d,%d]}`,
@@ -156,6 +156,9 @@ func (w *workload) encodeCheckIn(signature []byte) requestBody {
 
 // encodeUpdate returns an update whose delta is 1 at index mark, and 0 elsewhere.
 func (w *workload) encodeUpdate(signature []byte, mark int) requestBody {
+	if w.encoding == api.EncodingPacked {
+		return w.encodePackedUpdate(signature, mark)
+	}
 	signatureEntry, one := w.formatEntries(api.SignatureTensor, 0, len(signature)), tensor.EncodeFloats([]float32{1})
 	if w.encoding == api.EncodingF32 {
 		header := encodeHeader(signatureEntry + "," + formatTensorEntry(weightsTensor, len(signature), len(w.zeroWeights)))
@@ -165,6 +168,22 @@ func (w *workload) encodeUpdate(signature []byte, mark int) requestBody {
 	count := len(w.zeroWeights) / floatSize
 	header := encodeHeader(signatureEntry + "," + w.formatEntries(weightsTensor, len(signature), floatSize+count))
 	return requestBody{header, signature, one, w.zeroWeights[:mark], {1}, w.zeroWeights[mark+1 : count]}
+}
+
+func (w *workload) encodePackedUpdate(signature []byte, mark int) requestBody {
+	const maxBlockLength = 1024
+	count := len(w.zeroWeights) / floatSize
+	blockCount := (count + maxBlockLength - 1) / maxBlockLength
+	integers := make([]int8, count)
+	integers[mark] = 1
+	var blocks []tensor.Block
+	for block := range slices.Chunk(integers, (count+blockCount-1)/blockCount) {
+		blocks = append(blocks, tensor.Block{Scale: 1, Integers: block})
+	}
+	var builder tensor.Builder
+	builder.AddTensor(tensor.Tensor{Name: api.SignatureTensor, DType: tensor.F32, Shape: []int{w.signatureSize}, Data: signature})
+	builder.AddPacked(weightsTensor, blocks)
+	return requestBody{builder.Encode()}
 }
 
 // decodeModel returns the parameters of a model, which are the data of its only tensor.

@@ -21,7 +21,7 @@ export function renderGroupPage(selection, groups) {
 
   setChildren("group-title", [`Group ${formatGroupId(history.group)} `, createHtml("bdi", {}, history.group.name ?? "")]);
   getElement("remove-name").hidden = !history.group.name;
-  if (live) setChildren("group-tiles", createTiles(live, history.releases.at(-1)));
+  if (live) setChildren("group-tiles", createTiles(live));
   renderLossChart(history.samples, selection.events);
   renderEvents("group-events", selection.events);
   setChildren("releases", history.releases.toReversed().map(createReleaseRow));
@@ -42,16 +42,16 @@ function describeState({ id, history, events }, group) {
   ];
 }
 
-function createTiles({ group, share }, lastRelease) {
+function createTiles({ group, share }) {
   return [
     createTile("Size", formatPercent(share), "of active clients"),
     createTile("Updates", formatNumber(group.applied_update_count), `idle for ${formatDuration(group.idle_s)}`),
     createTile("Served loss", formatLoss(group.served_loss), `local training ${formatLoss(group.local_loss)}`),
     createTile("Worse off", formatPercent(group.worse_than_local_share), "than with local training"),
     createTile("Staleness", formatDuration(group.mean_staleness_s), "from check-in to upload"),
-    createTile("Step size", formatStatistic(group.step_size), "times the mean delta"),
+    createTile("Step size", formatStatistic(group.step_size || null), "times the mean delta"),
     createTile("Clipped", formatPercent(group.clipped_share), `${formatPercent(group.excluded_share)} excluded`),
-    createTile("Unreleased", formatNumber(group.unreleased_update_count), lastRelease ? `updates since ${formatTime(lastRelease.time)}` : "updates; no release is recorded"),
+    createTile("Buffered", formatNumber(group.unreleased_update_count), "updates that no candidate has yet"),
   ];
 }
 

@@ -54,12 +54,14 @@ export function renderLineage(events, groups) {
   const labelWidth = Math.max(CHART.left, ...groups.map(({ id }) => measureLabel(formatLabel(id, CHART.maxLabelLength))));
   const right = chart.clientWidth - labelWidth - 2 * CHART.labelMargin;
   const startTime = events[0]?.sequence > 1 ? events[0].task_time_s : 0;
-  const endTime = startTime + Math.max(1, ((changes.at(-1)?.task_time_s ?? 0) - startTime) * 1.08);
+  // The scale ends at the last change. The margin after it stands for the time since then.
+  const lastTime = Math.max(startTime + 1, changes.at(-1)?.task_time_s ?? 0);
+  const endTime = startTime + (lastTime - startTime) * 1.2;
   const toX = createScale([startTime, endTime], CHART.left, right);
 
-  const ticks = changes.length > 0 ? listTicks(startTime, endTime, Math.max(1, Math.floor(right / CHART.tickSpacing))) : [];
+  const ticks = changes.length > 0 ? listTicks(startTime, lastTime, Math.max(1, Math.floor(toX(lastTime) / CHART.tickSpacing))) : [];
   setChildren("lineage-axis", changes.length > 0
-    ? ticks.map((time) => createSvg("text", { x: toX(time), y: "50%" }, formatDuration(time)))
+    ? [...ticks.map((time) => createSvg("text", { x: toX(time), y: "50%" }, formatDuration(time))), createSvg("text", { x: right, y: "50%" }, "… now")]
     : [createSvg("text", { x: "50%", y: "50%" }, "No merge, split or retirement is among the listed events.")]);
   const grid = ticks.map((time) => createSvg("line", { class: "grid", x1: toX(time), x2: toX(time), y1: 0, y2: height }));
   const rows = lifetimes.map(({ id, fate, start = startTime, end = endTime }) => createSvg("a", { href: getGroupUrl(id) },

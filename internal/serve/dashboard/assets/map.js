@@ -70,6 +70,9 @@ function separateCircles(circles, width, height) {
         x += offsetX / distance * step;
         y += offsetY / distance * step;
       }
+      // The steps from many circles at one position would add up to the width of the map.
+      const scale = Math.min(1, circle.radius / 2 / Math.hypot(x - circle.x, y - circle.y));
+      [x, y] = [circle.x + scale * (x - circle.x), circle.y + scale * (y - circle.y)];
       return { x: clamp(x, circle.radius + 1, width - circle.radius - 1), y: clamp(y, circle.radius + 1, height - circle.radius - 1) };
     });
     circles.forEach((circle, index) => Object.assign(circle, positions[index]));

@@ -12,9 +12,12 @@ export function getReleaseState(group) {
 
 export function addReleaseAlarms(groups, addAlarm) {
   const groupsByState = Map.groupBy(groups, getReleaseState);
-  for (const [state, severity] of [["held", "error"], ["paused", "warning"]]) {
-    const members = groupsByState.get(state);
+  for (const state of ["held", "paused"]) {
+    // A group whose candidate diverged, or awaits approval, comes first.
+    const needsOperator = ({ release }) => state === "held" ? release.reset_count > 0 : Boolean(release.approvable);
+    const members = groupsByState.get(state)?.toSorted((a, b) => needsOperator(b) - needsOperator(a));
     if (!members) continue;
+    const severity = state === "held" && needsOperator(members[0]) ? "error" : "warning";
     const links = members.slice(0, MAX_LINK_COUNT).flatMap((group) => [", ", createGroupLink(group)]).slice(1);
     addAlarm(severity, `Releases are ${state} in ${members.length} of ${groups.length} groups:`,
       ...links, members.length > MAX_LINK_COUNT ? " and others" : "", members.length > 1 ? ". In the first: " : ". ", members[0].release.reason);

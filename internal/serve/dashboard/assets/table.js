@@ -43,7 +43,8 @@ export function renderTable(groups, endedMatches) {
 
 function createGroupCell(label) {
   const state = getReleaseState(label);
-  const note = ["held", "paused"].includes(state) ? state : label.pinned ? "pinned" : label.transition ? "in transition" : label.locales?.[0].locale ?? "";
+  const tags = [["held", "paused"].includes(state) && state, label.pinned && "pinned", label.transition && "in transition"].filter(Boolean);
+  const note = tags.join(", ") || (label.locales?.[0].locale ?? "");
   return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", { class: state === "held" ? "bad" : "" }, note)));
 }
 

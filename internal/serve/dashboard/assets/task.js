@@ -11,7 +11,7 @@ export const taskLabel = taskName === DEFAULT_TASK_NAME ? undefined : taskName;
 
 export function renderTaskSelector(tasks) {
   const names = [...new Set([...tasks.map((task) => task.name), taskName])];
-  getElement("task").hidden = names.length < 2;
+  getElement("task").hidden = names.length < 2 && taskName === DEFAULT_TASK_NAME;
   setChildren("task", names.map((name) => createHtml("option", name === taskName ? { selected: "" } : {}, name)));
 }
 

@@ -15,9 +15,9 @@ export function renderTiles(readings) {
     ["Groups", "groupCount", formatNumber, `${formatNumber(status.event_count)} events`],
     ["Clients", "clientCount", formatNumber, "have uploaded an update"],
     ["Throughput", "throughput", formatRate, `${formatNumber(status.applied_update_count)} updates applied`],
-    ["Upload latency, p99", "tailLatency", formatDuration, `median ${formatDuration(series.at(-1).medianLatency)}, this node`],
+    ["Upload latency, p99", "tailLatency", formatDuration, `median ${formatDuration(series.at(-1).medianLatency)}, this node, all tasks`],
     ["Backlog", "backlog", formatNumber, `publication delay ${formatDuration(metrics.publicationDelay)}`],
-    ["Refused clients", "refusalRate", formatRate, "429 and 503, this node"],
+    ["Refused clients", "refusalRate", formatRate, "429 and 503, this node, all tasks"],
   ].map(([label, key, format, note]) =>
     createTile(label, format(series.at(-1)[key]), note, createSparkline(series.map((figures) => figures[key]).filter(Number.isFinite))));
   setChildren("tiles", status.privacy ? [...tiles, createPrivacyTile(status.privacy)] : tiles);
