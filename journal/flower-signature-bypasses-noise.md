@@ -19,4 +19,4 @@ that is not weight decay or momentum is noise. Without PyTorch's `backward`, two
 
 **Left.** Noise that is proportional to the gradient vanishes in a recording. Without `backward`, seeded or weak noise looks like a deterministic or shuffled training. Opacus, Keras and Flower's own mods were not run.
 
-**Tests.** `test_flower_noise.py`, with seven kinds of noise.
+**Tests.** `test_flower_noise.py`, with seven kinds of noise. `test_undetected_noise_is_not_bypassed` is the expected failure of what is left.

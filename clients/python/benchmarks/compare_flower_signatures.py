@@ -38,10 +38,13 @@ def compute_signatures(reference, numpy_client):
     recorded_gradient = learner.compute_signature(reference, CONFIG)
     relative_derivatives = compute_finite_differences(numpy_client, reference)
     loss = learner.evaluate(reference.parameters, CONFIG)
+    direction = delta / np.linalg.norm(delta)
     return {
         "delta of fit": delta,
         "delta per example": delta / example_count,
-        "delta of unit length": delta / np.linalg.norm(delta),
+        "delta of unit length": direction,
+        "delta per square root of examples": delta / example_count**0.5,
+        "direction times held-out slope": direction * (direction @ relative_derivatives),
         "finite differences of the loss": relative_derivatives * loss,
         "finite differences of its logarithm": relative_derivatives,
         "gradient recorded during fit": recorded_gradient,

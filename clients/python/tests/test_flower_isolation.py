@@ -9,6 +9,7 @@ import torch
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from known_issue import expect_failure
 
 
 class MomentumClient(ConfigurableClient):
@@ -67,3 +68,21 @@ def test_round_leaves_state_of_one_fit(cluster, client_type):
         acfl.fine_tune(FlowerLearner(actual), result.parameters)
         expected.fit(expected.initial_arrays, {})
         torch.testing.assert_close(actual.export_state(), expected.export_state())
+
+
+@expect_failure("^the momentum is")
+def test_round_leaves_own_momentum_of_one_fit(cluster):
+    class ArrayClient:
+        momentum = 0.0
+
+        def fit(self, arrays, config):
+            self.momentum = 0.5 * self.momentum + 1
+            return [arrays[0] - self.momentum], 1, {}
+
+        def evaluate(self, arrays, config):
+            return 0.0, 0, {}
+
+    cluster.create_task(encode_task([np.zeros((4, 16))]))
+    app = ArrayClient()
+    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
+    assert app.momentum == 1, f"the momentum is {app.momentum}"

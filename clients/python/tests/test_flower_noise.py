@@ -7,6 +7,7 @@ import torch
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from known_issue import expect_failure
 
 NOISE_DEVIATION = 1e-3
 
@@ -126,18 +127,42 @@ def reference(cluster):
     return cluster.get_reference()
 
 
+def assert_signature_of_result(reference, client):
+    signature = FlowerLearner(client).compute_signature(reference, {})
+    sketch = reference.compute_signature(
+        {name: reference.parameters[name] - client.result[int(name)] for name in "0123"}
+    )
+    assert np.allclose(signature, sketch / np.linalg.norm(sketch), rtol=0, atol=1e-5), (
+        f"the signature bypasses the noise of {type(client).__name__}"
+    )
+
+
 def test_signature_is_function_of_noisy_result(reference):
     for client_type in (
         *(OutputNoiseClient, ClippingClient, GradientNoiseClient),
         *(WeightNoiseClient, NoisyOptimizerClient, OtherFrameworkClient, NoisyMomentumClient),
     ):
-        client = client_type()
-        signature = FlowerLearner(client).compute_signature(reference, {})
-        sketch = reference.compute_signature(
-            {name: reference.parameters[name] - client.result[int(name)] for name in "0123"}
-        )
-        expected = sketch / np.linalg.norm(sketch)
-        np.testing.assert_allclose(signature, expected, atol=1e-5, err_msg=client_type.__name__)
+        assert_signature_of_result(reference, client_type())
+
+
+class ProportionalNoiseClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        for weight in self.module.parameters():
+            weight.grad += weight.grad.norm() * torch.randn_like(weight)
+        optimizer.step()
+
+
+class SeededNoiseClient(OtherFrameworkClient):
+    def fit(self, arrays, config):
+        torch.manual_seed(0)
+        return super().fit(arrays, config)
+
+
+@expect_failure("^the signature bypasses")
+@pytest.mark.parametrize("client_type", [ProportionalNoiseClient, SeededNoiseClient])
+def test_undetected_noise_is_not_bypassed(reference, client_type):
+    assert_signature_of_result(reference, client_type())
 
 
 @pytest.mark.parametrize("batch_count", [1, 240])

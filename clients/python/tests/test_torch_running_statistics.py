@@ -6,6 +6,7 @@ from torch import nn
 
 import acfl
 from acfl.torch import TorchLearner, encode_task
+from known_issue import expect_failure
 
 INPUT_MEAN = 5
 
@@ -14,10 +15,7 @@ def compute_losses(module, inputs):
     return (module(inputs) - 1).square().flatten()
 
 
-@pytest.mark.parametrize(
-    ("layer_type", "batch_count"), [(nn.BatchNorm1d, 0), (nn.InstanceNorm1d, 40)]
-)
-def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_count):
+def assert_trained_statistics(cluster, layer_type, batch_count, local_tensors=()):
     torch.manual_seed(0)
     batches = list(INPUT_MEAN + torch.randn(40, 8, 1, 4))
 
@@ -31,7 +29,7 @@ def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_c
         return module
 
     initial = create_module()
-    cluster.create_task(encode_task(initial))
+    cluster.create_task(encode_task(initial, local_tensors=local_tensors))
     for index in range(8):
         run_device(f"device-{index}", batches)
     cluster.flush()
@@ -39,6 +37,22 @@ def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_c
     assert not torch.equal(deployed[1].bias, initial[1].bias)
     mean = deployed[0].running_mean.item()
     assert mean > INPUT_MEAN / 2, f"the deployed running mean is {mean}, expected {INPUT_MEAN}"
+
+
+@pytest.mark.parametrize(
+    ("layer_type", "batch_count"), [(nn.BatchNorm1d, 0), (nn.InstanceNorm1d, 40)]
+)
+def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_count):
+    assert_trained_statistics(cluster, layer_type, batch_count)
+
+
+def test_device_estimates_frozen_instance_norm_statistics(cluster):
+    assert_trained_statistics(cluster, nn.InstanceNorm1d, 1, ["*.running_*"])
+
+
+@expect_failure("^the deployed running mean")
+def test_device_without_data_gets_usable_frozen_statistics(cluster):
+    assert_trained_statistics(cluster, nn.BatchNorm1d, 0, ["*.running_*"])
 
 
 def export_parameters(module):
