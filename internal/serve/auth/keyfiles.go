@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto"
 	"encoding/json"
 	"errors"
@@ -121,7 +122,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 // readKeyFile reads a PEM file, a JSON Web Key Set, or a JSON object from kid to PEM text, as Firebase publishes.
 func readKeyFile(path string) (entries []keyEntry, _ error) {
 	content, err := textfile.Read(path)
-	if err != nil {
+	if err != nil || len(bytes.TrimSpace(content)) == 0 {
 		return nil, err
 	}
 	if keyID, isPEM := strings.CutSuffix(filepath.Base(path), ".pem"); isPEM {

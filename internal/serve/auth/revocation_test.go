@@ -66,3 +66,11 @@ func TestInvalidEntryKeepsNoDeletedCredential(t *testing.T) {
 	requireIdentity(t, verifier, adminToken, Identity{})
 	requireIdentity(t, verifier, viewerToken, Identity{Role: RoleViewer})
 }
+
+func TestEmptiedKeyFileRevokesItsKey(t *testing.T) {
+	settings, signer, _ := createSettings(t)
+	verifier := require.Value(NewVerifier(settings, discardLogger))
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "")
+	require.ErrorContains(t, verifier.Reload(), "has no entry")
+	requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), Identity{})
+}

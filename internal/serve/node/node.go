@@ -117,6 +117,8 @@ type Node struct {
 	reconciling *semaphore.Weighted
 	// deletedTaskNumbers keeps a ledger that lags from opening a removed task again. reconciling guards it.
 	deletedTaskNumbers map[uint64]bool
+	// repaired is closed by repairAfterStart.
+	repaired chan struct{}
 }
 
 // Start opens the data directory and joins the cluster in the background.
@@ -125,7 +127,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}}
+	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{})}
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
@@ -173,7 +175,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.followTaskList, n.followPeerTaskLists)
+	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart)
 	return nil
 }
 

@@ -73,5 +73,5 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
 		return nil, err
 	}
-	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), nil
+	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.checkRepaired()
 }

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"encoding/binary"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -82,4 +85,19 @@ func TestUnreadRepliesOfHTTPLibraryAreBounded(t *testing.T) {
 	require.Value(authenticated.Write(encodeHTTP2Frame(8, 0, 1, "\x00\x01\x00\x00")))
 	_, err := authenticated.reader.ReadByte()
 	require.NoError(t, err)
+}
+
+func TestSlowSendersOfRefusedBodiesAreNoUnreadReplies(t *testing.T) {
+	verifier, _ := createTokens(t)
+	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+		var connections []net.Conn
+		for range maxAnonymousReplyCount + 1 {
+			connection := listener.startRequest(t, "PUT /v1/clients/alice/updates/1", "Content-Length: 1\r\n")
+			require.Value(readReply(http.ReadResponse(bufio.NewReader(connection), nil))) //nolint:bodyclose // readReply closes it.
+			connections = append(connections, connection)
+		}
+		for _, connection := range connections {
+			require.Value(connection.Write([]byte{0}))
+		}
+	})
 }

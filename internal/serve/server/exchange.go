@@ -39,6 +39,7 @@ type exchange struct {
 	isOperator      bool
 	isCohortMember  bool
 	body            bodyState
+	mustDiscardBody bool
 	// replyDeadline, if set, bounds all writes of a body of known length together.
 	replyDeadline time.Time
 	// isReplyUnbounded lets the caller read at any speed.

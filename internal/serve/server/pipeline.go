@@ -63,6 +63,13 @@ func (s *Server) newHandler(r route) http.Handler {
 
 // serveRoute runs the route and writes its refusal, within the bound on anonymous replies.
 func (s *Server) serveRoute(r route, e *exchange) {
+	defer func() {
+		// The reply has left, so a slow sender does not count as an unread reply. Its parsed headers can be large.
+		if e.mustDiscardBody {
+			e.request.Header = http.Header{}
+			e.discardBody()
+		}
+	}()
 	if r.roles == nil {
 		s.anonymous.sendReply(e, e.request, func() {
 			if err := s.runRoute(r, e); err != nil {
@@ -222,9 +229,7 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		e.Header().Set("Connection", "close")
 	}
 	mustDiscard := e.prepareEarlyReply()
-	if e.writeDocument(problem.Status, "application/problem+json", problem) == nil && mustDiscard {
-		e.discardBody()
-	}
+	e.mustDiscardBody = e.writeDocument(problem.Status, "application/problem+json", problem) == nil && mustDiscard
 }
 
 // isReadOnly reports whether the request changes no state, even if it succeeds.

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/storage/blob"
+)
+
+const repairRetryInterval = 250 * time.Millisecond
+
+// repairAfterStart closes n.repaired once the cluster depends on nothing that this disk may have lost before the start.
+// An older image that no peer contradicts looks like an intact disk that has missed some writes.
+func (n *Node) repairAfterStart(ctx context.Context) {
+	for n.IsJoining() || n.runOnAllTasks(ctx, (*runningTask).waitForAcceptedUpdates) != nil || n.ensureBlobs(ctx, blob.GoalOwnShare) != nil {
+		if !syncutil.Sleep(ctx, repairRetryInterval) {
+			return
+		}
+	}
+	close(n.repaired)
+}
+
+// waitForAcceptedUpdates returns once every update that was accepted before the call is published or discarded. It seals no epoch.
+func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
+	first, err := t.ledger.ReadView(ctx)
+	if err == nil {
+		_, err = t.ledger.WaitForView(ctx, func(view *ledger.View) bool {
+			return view.Counters.Applied+view.Counters.Discarded >= first.Counters.Accepted
+		})
+	}
+	return err
+}
+
+func (n *Node) checkRepaired() error {
+	select {
+	case <-n.repaired:
+		return nil
+	case <-time.After(memberProbeTimeout / 2):
+		return errors.New("it has restarted, and the earlier updates are not published or its blobs not restored yet")
+	}
+}

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		getReason := func() string {
+			time.Sleep(startupDuration)
+			members := c.getCoordinator(1).GetStatus().Members
+			c.nodes[1].ProbeMembers(c.ctx, members)
+			return members[1].UnavailableReason
+		}
+		c.contributeUpdate(1, 0, 0)
+		c.stopNode(2)
+		require.NoError(c, c.options[2].FS.RemoveAll("/data/"+payloadDirectory))
+		c.startNode(2)
+		reason := getReason()
+		require.True(c, strings.Contains(reason, "not published"), "the reason is %q, expected the unpublished update", reason)
+		require.NoError(c, c.nodes[2].CheckReady())
+		c.flushEpoch(1)
+		reason = getReason()
+		require.True(c, reason == "", "the reason is %q after the publication, expected none", reason)
+	})
+}

@@ -1,0 +1,20 @@
+# A node on an older image passed as healthy without its data
+
+**Found by** the independent tester `tester-history` (a model). It is the rollback half of K13, and for blobs a new case.
+
+**Symptom.** Node 2 started on an older image that no peer contradicted, and `acfl cluster status` succeeded. Node 1 then lost its disk within 2 s,
+and with it 10 acknowledged updates, or a published model.
+
+**Cause.** Only a node with an empty disk waited for the open epochs and its blobs.
+
+**Fix.** After every start a node waits until the updates accepted so far are published, and restores its share of the blobs. Until then it is an
+unavailable member, so `acfl cluster status`, on which the procedures wait, fails.
+
+**What remains.** The node's own state is `serving` meanwhile, and an unplanned second loss in that time still loses the data. Refusing clients until
+the repair would cost every restart an epoch, and a restart of all nodes could not publish that epoch.
+
+**Cost.** After a restart, `acfl cluster status` succeeds about one epoch later.
+
+**Test.** `TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished`.
+
+**Rerun.** The finder's script passed for blobs. For payloads it ends in its set-up, because it expects `acfl cluster status` to succeed before the publication.
