@@ -426,7 +426,7 @@ paths:
     delete:
       operationId: erase_client
       tags: [operators]
-      summary: Delete what the cluster holds about a client, except what deduplication needs
+      summary: Delete what the cluster holds about a client, except what deduplication needs and what its updates added to the models
       security: [admin: []]
       parameters: [$ref: "#/components/parameters/ClientID"]
       responses: *emptyResponses
