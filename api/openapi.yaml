@@ -509,7 +509,7 @@ components:
     Group: {description: "The model's group; in a check-in, the client's", schema: {type: integer}}
     Version: {description: The catalog version; it compares across groups and never falls, schema: {type: integer}}
     ModelURL: {description: The path and query of the same bytes; absent if they include frozen tensors, schema: {type: string}}
-    ETag: {description: Identifies the bytes of the body, schema: {type: string}}
+    ETag: {description: "Identifies the bytes of the body. That of the reference and of the frozen tensors starts with the task_id, and a model's with its first 16 digits", schema: {type: string}}
   requestBodies:
     Binary:
       required: true

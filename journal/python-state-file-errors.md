@@ -8,4 +8,4 @@
 
 **Cost.** One more file is written for each upload, without a sync. After the fallback the update's bytes stay in free pages until they are reused. Another process can take the reserved space first; the update then stays in the outbox, and is resent as a duplicate.
 
-**Tests.** `test_state_file.py`.
+**Tests.** `test_state_file.py`. On a tmpfs with no free block, outboxes of 300 bytes, 1.4 MB and 20 MB were emptied, and none was before the fix. Later writes there still fail, with an error that names the file.

@@ -11,3 +11,5 @@
 **Cost.** A round that falls back reports no losses, and trains from the served model, as a client that is not sampled does.
 
 **Tests.** The conformance scenarios `expired_training_url` and `training_url_always_expires`.
+
+**Measured** with the finder's script, in all three libraries. At 32 KiB/s the round took 40 s and 1.25 MB. At 8,500 bytes a second, with only the script's own time limit raised, it took 177 s for 486,400 parameters in `i8`, and 128 s for 1.4 million in `packed` (one run each).
