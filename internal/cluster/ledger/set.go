@@ -123,7 +123,7 @@ func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	case 1+len(s.list.Tasks) >= MaxTaskCount:
 		return newRejection("the cluster has its limit of %d tasks, the default task included; delete one first", MaxTaskCount)
 	}
-	s.replaceList(store, &ledgerpb.TaskList{Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number})
+	s.replaceList(store, &ledgerpb.TaskList{Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number, MaxDeletedCounter: s.list.MaxDeletedCounter})
 	s.named[task.Number] = New()
 	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
 }
@@ -137,7 +137,11 @@ func (s *Set) deleteTask(store kv.Store, deletion *ledgerpb.DeleteTask) error {
 		return newRejection("task %d is not empty", deletion.Number)
 	}
 	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *ledgerpb.NamedTask) bool { return task.Number == deletion.Number })
-	s.replaceList(store, &ledgerpb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber})
+	list := &ledgerpb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter}
+	if deleted.view.IsFormatActive(Format4) {
+		list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
+	}
+	s.replaceList(store, list)
 	delete(s.named, deletion.Number)
 	store.DeleteRange(GetKeyPrefix(deletion.Number).GetRange())
 	return nil

@@ -24,3 +24,20 @@ func TestTwoRestoresWithinASecondShareNoVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreWithEarlierClockContinuesAboveDeletedTask(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		var backup bytes.Buffer
+		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
+		options := c.options[2]
+		options.Now = func() time.Time { return time.Now().Add(time.Hour) }
+		c.options[2] = options
+		c.stopNode(2)
+		c.startNode(2)
+		time.Sleep(startupDuration)
+		first := require.Value(c.nodes[2].RestoreTask(c.ctx, "copy", bytes.NewReader(backup.Bytes()))).Version
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "copy"))
+		second := require.Value(c.nodes[1].RestoreTask(c.ctx, "copy", &backup)).Version
+		require.True(c, second > first, "the restored versions are %d and then %d, expected a rise", first, second)
+	})
+}

@@ -74,6 +74,9 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 		evidence = fmt.Appendf(nil, `{"backup_version":%d,"removed_update_count":%d}`, restored.Version, removedCount)
 	}
 	firstNumber := uint64(now.Unix())*numbersPerSecond + uint64(now.Nanosecond())*numbersPerSecond/uint64(time.Second)
+	// An earlier restore in this cluster may have used a clock that is ahead of this node's.
+	list, _ := replica.GetTaskList()
+	firstNumber = max(firstNumber, list.GetMaxDeletedCounter()+numbersPerSecond)
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version

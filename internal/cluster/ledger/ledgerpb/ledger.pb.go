@@ -324,9 +324,11 @@ type TaskList struct {
 	// In increasing order of number.
 	Tasks []*NamedTask `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Numbers are never reused, so a task is deleted if its number is at most this one and not in tasks.
-	LastNumber    uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastNumber uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// From format 4: the highest version or next seed ID of a deleted task. A restore continues above it.
+	MaxDeletedCounter uint64 `protobuf:"varint,3,opt,name=max_deleted_counter,json=maxDeletedCounter,proto3" json:"max_deleted_counter,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskList) Reset() {
@@ -369,6 +371,13 @@ func (x *TaskList) GetTasks() []*NamedTask {
 func (x *TaskList) GetLastNumber() uint64 {
 	if x != nil {
 		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *TaskList) GetMaxDeletedCounter() uint64 {
+	if x != nil {
+		return x.MaxDeletedCounter
 	}
 	return 0
 }
@@ -3106,11 +3115,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"deleteTask\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\x04kind\"\x89\x01\n" +
 	"\bTaskList\x12,\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.acfl.ledger.NamedTaskR\x05tasks\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
-	"lastNumber\"7\n" +
+	"lastNumber\x12.\n" +
+	"\x13max_deleted_counter\x18\x03 \x01(\x04R\x11maxDeletedCounter\"7\n" +
 	"\tNamedTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"H\n" +
