@@ -25,7 +25,7 @@ func (h *harness) downloadBackup(body []byte) ([]byte, error) {
 
 func TestBackupFailsUnlessItsStreamIsComplete(t *testing.T) {
 	var file bytes.Buffer
-	writer := require.Value(backupframe.NewWriter(&file))
+	writer := require.Value(backupframe.NewWriter(&file, backupframe.LatestVersion))
 	require.NoError(t, writer.WriteFrame([]byte("\x0a\x04blob")))
 	require.NoError(t, writer.WriteFrame([]byte("\x1a\x00")))
 	runWithHarness(t, Options{}, func(h *harness) {

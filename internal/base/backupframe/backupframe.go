@@ -1,6 +1,6 @@
 // Package backupframe reads and writes the frames of a backup, without decoding their records.
 //
-// A backup is fileHeader followed by frames. Integers are little-endian.
+// A backup is a line with its version, followed by frames. Integers are little-endian.
 //
 //	length (4) | checksum (8) | backuppb.Record (length)
 //
@@ -19,16 +19,24 @@ import (
 )
 
 const (
-	// The version in fileHeader is the earliest ledger format that can hold the records.
-	fileHeader = "acfl backup 3\n"
+	// LatestVersion is the highest version that is read. The version of a backup is the earliest ledger format that can hold its records.
+	LatestVersion = 4
+	// firstSeededVersion is the first version that seeds the first checksum, which detects a damaged version digit.
+	firstSeededVersion = 3
 	// maxRecordBytes fits the largest blob, which is a task that release 0.1.x stored in one part.
 	maxRecordBytes = 129 << 20
 	// lastRecordTag is the first byte of the last record: the protobuf tag of Record.state.
 	lastRecordTag = 3<<3 | 2
 )
 
-// checksumSeeds holds the seed of the first checksum for each readable header. From version 3 it detects a damaged version digit.
-var checksumSeeds = map[string]uint64{"acfl backup 1\n": 0, "acfl backup 2\n": 0, fileHeader: 3}
+func formatHeader(version uint32) string { return fmt.Sprintf("acfl backup %d\n", version) }
+
+func getChecksumSeed(version uint32) uint64 {
+	if version < firstSeededVersion {
+		return 0
+	}
+	return uint64(version)
+}
 
 // ErrInvalid is wrapped by the errors that a damaged or foreign file causes.
 var ErrInvalid = errors.New("invalid backup")
@@ -45,9 +53,9 @@ type Writer struct {
 }
 
 // NewWriter writes the header of the file.
-func NewWriter(writer io.Writer) (*Writer, error) {
-	_, err := io.WriteString(writer, fileHeader)
-	return &Writer{writer: writer, checksum: checksumSeeds[fileHeader]}, err
+func NewWriter(writer io.Writer, version uint32) (*Writer, error) {
+	_, err := io.WriteString(writer, formatHeader(version))
+	return &Writer{writer: writer, checksum: getChecksumSeed(version)}, err
 }
 
 // WriteFrame writes one encoded record.
@@ -70,15 +78,17 @@ type Reader struct {
 
 // NewReader reads the header of the file.
 func NewReader(reader io.Reader) (*Reader, error) {
-	buffered, header := bufio.NewReader(reader), make([]byte, len(fileHeader))
+	buffered, header := bufio.NewReader(reader), make([]byte, len(formatHeader(LatestVersion)))
 	_, err := io.ReadFull(buffered, header)
-	if seed, isReadable := checksumSeeds[string(header)]; isReadable {
-		return &Reader{reader: buffered, checksum: seed}, nil
+	for version := uint32(1); version <= LatestVersion; version++ {
+		if string(header) == formatHeader(version) {
+			return &Reader{reader: buffered, checksum: getChecksumSeed(version)}, nil
+		}
 	}
 	if err != nil && !isEndOfFile(err) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return nil, fmt.Errorf("%w: the file does not start with %q or an earlier version", ErrInvalid, fileHeader)
+	return nil, fmt.Errorf("%w: the file does not start with %q or an earlier version", ErrInvalid, formatHeader(LatestVersion))
 }
 
 // VerifyStream reads reader to its end, and fails unless that is one whole, undamaged backup.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/acfl/acfl/internal/base/backupframe"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
@@ -19,7 +20,7 @@ func AddSyntheticClients(input io.Reader, output io.Writer, keys iter.Seq[[]byte
 	if err != nil {
 		return err
 	}
-	writer, err := newFrameWriter(output)
+	writer, err := newFrameWriter(output, backupframe.LatestVersion)
 	if err != nil {
 		return err
 	}

@@ -14,8 +14,8 @@ var ErrInvalid = backupframe.ErrInvalid
 
 type frameWriter struct{ frames *backupframe.Writer }
 
-func newFrameWriter(writer io.Writer) (*frameWriter, error) {
-	frames, err := backupframe.NewWriter(writer)
+func newFrameWriter(writer io.Writer, version uint32) (*frameWriter, error) {
+	frames, err := backupframe.NewWriter(writer, version)
 	return &frameWriter{frames}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/internal/base/backupframe"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -15,7 +16,7 @@ import (
 // buildFile returns a backup of two blobs, and the offset after each frame.
 func buildFile(t testing.TB) ([]byte, []int) {
 	var file bytes.Buffer
-	writer, err := newFrameWriter(&file)
+	writer, err := newFrameWriter(&file, backupframe.LatestVersion)
 	var offsets []int
 	for _, record := range []*backuppb.Record{
 		{Kind: &backuppb.Record_Blob{Blob: []byte("first")}},

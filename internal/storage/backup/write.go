@@ -57,7 +57,8 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	}
 	counters.Applied, counters.Discarded = view.Counters.Applied, view.Counters.Discarded
 
-	writer, err := newFrameWriter(output)
+	// An earlier release must refuse the fields of a later format: it would store them, and its replicas would diverge at the next upgrade.
+	writer, err := newFrameWriter(output, max(view.Control.FormatVersion, ledger.Format3))
 	if err != nil {
 		return err
 	}
