@@ -38,8 +38,7 @@ type Batch interface {
 	IsContributor(index int) bool
 	// IsReleasable reports whether the buffer is releasable once every update is committed.
 	IsReleasable() bool
-	// NeedsPrediction reports whether the batch has updates, the buffer then lacks clients, and the group has released
-	// no update. Other groups' models would replace a released one.
+	// NeedsPrediction reports whether the batch has updates, and the buffer then lacks clients.
 	NeedsPrediction() bool
 	AddDelta(sums Sums, index int, delta Delta)
 	// Commit adds sums to the buffer's vectors, and returns the next state. Only the updates that are in sums count.

@@ -205,7 +205,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	if successor.Vectors, err = foldVectors(ctx, successor, folded, weight); err != nil {
 		return err
 	}
-	if err := e.foldBuffers(ctx, successor, state.Aggregator, change, weight); err != nil {
+	if err := e.foldBuffers(ctx, successor, state.Aggregator, change, limitBufferWeight(previous, change, weight)); err != nil {
 		return err
 	}
 	if isUsed {
@@ -216,6 +216,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		// The fold has just cloned the successor's seed, so nothing else refers to its state.
 		seed := e.state.Pool.GetSeed(change.Successor)
 		successor.replaceCandidate(seed.GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
+		seed.GetState().Optimizer.Displaced = true
 		successor.beginLag(e.state.Version, seed.GetReleasedMass())
 		successor.submitCandidate(e.state.isChecked(successor), seed.GetReleasedMass(), e.state.Version, e.state.TaskTime)
 		delete(successor.Vectors, statisticsSum)

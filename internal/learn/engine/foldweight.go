@@ -46,3 +46,14 @@ func (e *Editor) computeCandidateWeight(ctx context.Context, previous *grouping.
 	}
 	return float32(weight), nil
 }
+
+// limitBufferWeight returns the weight of the folded buffer: candidateWeight, unless its coefficients would then exceed those of the successor's
+// fresh updates. A damped successor would otherwise need hundreds of updates before no folded client dominates its buffer.
+func limitBufferWeight(previous *grouping.Pool, change grouping.Change, candidateWeight float32) float32 {
+	buffer := previous.GetSeed(change.Group).GetState().Aggregator.Buffer
+	if buffer.CoefficientSum == 0 {
+		return candidateWeight
+	}
+	freshDivisor := previous.GetSeed(change.Successor).GetState().Optimizer.GetFreshDivisor(previous.GetConfig().GetOptimizerSettings())
+	return min(candidateWeight, float32(buffer.Mass/buffer.CoefficientSum/freshDivisor))
+}

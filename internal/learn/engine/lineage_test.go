@@ -120,3 +120,16 @@ func TestRollbackKeepsTheRetainedModelsOfOtherMerges(t *testing.T) {
 	c.expectVector(1, retainedCoveragePrefix+"2", 10, 0, 0.1, 0)
 	c.expectVector(1, retainedModelPrefix+"3")
 }
+
+func TestRollbackAddsNoGroupForClientsThatAThirdGroupHasSplitOff(t *testing.T) {
+	c, undoMerge := newMergedTask(t)
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 3}, testCentroids[2], testCentroids[1])[0].Child
+	if c.applyOperation(undoMerge); len(c.Groups) != 3 {
+		t.Errorf("there are %d groups, expected 3", len(c.Groups))
+	}
+	for index, id := range []uint64{1, child, 3} {
+		if c.expectVector(id, ServedModel, float32(index+1)); c.Pool.Compete(testCentroids[index]).SquaredDistance > 1 {
+			t.Errorf("group %d has the centroid %v, expected %v", id, c.Pool.GetSeed(id).GetCentroid(), testCentroids[index])
+		}
+	}
+}

@@ -61,6 +61,11 @@ func (e *Epoch) followPrediction(ctx context.Context, seed *grouping.Seed, group
 	if reader.err == nil && release.Prior.Share > 0 && release.FollowPrediction(e.previous.Pool.GetConfig().GetOptimizerSettings()) &&
 		e.previous.Layout.areStatisticsSupported(reader, group, release.Served) {
 		group.replaceCandidate(seed.GetState().Optimizer, Values(release.Served), e.version, e.taskTime)
+		seed.GetState().Optimizer.Displaced = true
+		// Until the group's first release, its candidate stands for the prior's model.
+		if group.Vectors[priorModel] != nil {
+			group.Vectors[priorModel] = Values(release.Prior.Model)
+		}
 	}
 	return reader.err
 }

@@ -178,5 +178,6 @@ func TestPredictionDoesNotReplaceReleasedUpdates(t *testing.T) {
 	for range 20 {
 		c.runEpoch(c.newMarkedUpdate(0, 1))
 	}
-	c.expectVector(tiny, ServedModel, expected...)
+	// The one client supports the other group's release, which is added to the group's own.
+	c.expectVector(tiny, ServedModel, c.readVector(large, ServedModel)[0], expected[1])
 }

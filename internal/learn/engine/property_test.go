@@ -56,6 +56,10 @@ type mark struct {
 func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
 	// These once broke the dominance limit by orthogonal deltas, by momentum and by rounding, and the isolation by an inflated step size.
 	randomSeeds := []uint64{63, 90, 113, 68, 416}
+	// These once broke the isolation by a buffer from before a fold, and by a prediction that an inflated step size accepted.
+	randomSeeds = append(randomSeeds, 212, 682, 163, 596)
+	// In this one, a folded buffer once blocked the releases of a damped successor.
+	randomSeeds = append(randomSeeds, 184)
 	for randomSeed := range *historyCount {
 		randomSeeds = append(randomSeeds, randomSeed)
 	}

@@ -18,7 +18,7 @@ import (
 //   - If a later split left them in this group and moved its original clients out, the two models are exchanged.
 //   - Otherwise the folded seed returns under a new ID, pinned so that the reviewer does not merge it again.
 //
-// Only a recorded split of this group or its descendants counts, so no other group changes.
+// A split of an unrelated group counts only if its child cannot be another community, so no other group changes.
 type rollback struct {
 	*Editor
 	group  uint64
@@ -111,7 +111,12 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 			return nil
 		}
 	}
-	r.restoreGroup(folded, fold.ServedModel)
+	// The folded clients can have left for a third group, from which the reviewer has split them.
+	if foldedGroup != nil && foldedGroup.ID != r.group && r.previous.Groups[foldedGroup.ID].CreatedVersion >= version && r.previous.Pool.IsSameCommunity(folded, foldedGroup) {
+		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)
+	} else {
+		r.restoreGroup(folded, fold.ServedModel)
+	}
 	return nil
 }
 

@@ -6,6 +6,9 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
+// LossPerSquaredShift converts a squared distance between two centroids, relative to that of their clients, to nats an example.
+const LossPerSquaredShift = 2
+
 // Split records that a group was split off from Parent at Version.
 type Split struct{ Parent, Version uint64 }
 
@@ -60,6 +63,13 @@ func (p *Pool) FindCoincidentGroup(saved, otherSide *Seed) *Seed {
 		return nil
 	}
 	return nearest
+}
+
+// IsSameCommunity reports whether the centroid of other is too near to that of saved for the reviewer to keep a group for each.
+func (p *Pool) IsSameCommunity(saved, other *Seed) bool {
+	limit := p.config.GroupCost / LossPerSquaredShift * saved.state.SquaredRadius.GetValue()
+	// The noise of a running mean is underrated if its clients report repeatedly.
+	return estimateSquaredDistance(saved, other) <= limit+saved.state.CentroidNoise+other.state.CentroidNoise
 }
 
 // estimateSquaredDistance returns the squared distance between two centroids, without their estimation noise.

@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -57,5 +58,21 @@ func TestDiscardedSignaturesDoNotShrinkCentroid(t *testing.T) {
 	for _, pool := range []*Pool{newTestPool([]float32{3, 4}), NewPool(DefaultConfig(), []*Seed{newRandomSeed(1, 2, 1, 0)})} {
 		pool, _ = advancePool(pool, newFreshUpdates(pool, 100), [][]float32{{3, 4}}, 0)
 		expectCentroidNear(t, pool.GetSeed(1), 3, 4)
+	}
+}
+
+func TestRepeatedOutlierOfOneClientDoesNotDisplaceCentroid(t *testing.T) {
+	for epochCount, updateCount := range map[int]int{1: 300, 300: 5} {
+		pool, signatures := newTestPool([]float32{1, 1}), slices.Repeat([][]float32{{65536, 0}}, updateCount)
+		pool.GetSeed(1).state.SquaredRadius = &RunningMedian{Value: 1, Count: 12}
+		for epoch := range epochCount {
+			updates := newFreshUpdates(pool, updateCount)
+			for index := range updates {
+				updates[index].Client, updates[index].Outcome = ClientKey{1}, pool.Compete(signatures[index])
+				updates[index].Balance = ComputeBalance(1, 40, epoch+index == 0)
+			}
+			pool, _ = advancePool(pool, updates, signatures, 0)
+		}
+		expectCentroidNear(t, pool.GetSeed(1), 1, 1)
 	}
 }

@@ -133,11 +133,7 @@ func (p *Plan) planPull(seed *seedPlan) {
 	}
 	seed.next.inferMainClient()
 	state := seed.next.state
-	distances := make([]float64, len(seed.won))
-	for position, index := range seed.won {
-		distances[position] = clampStatistic(p.updates[index].SquaredDistance, minDivisor)
-	}
-	state.SquaredRadius = state.SquaredRadius.addValues(distances)
+	state.SquaredRadius = state.SquaredRadius.addBatch(measureMedianDistance(p.updates, seed.won))
 	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }
 	if state.Composite {
 		// A small cluster can be at any multiple of the median radius, so only the norm of the signatures sets the limit.
@@ -152,10 +148,10 @@ func (p *Plan) planPull(seed *seedPlan) {
 	}
 	seed.retention = state.CentroidMass / mass
 	noise := seed.retention * seed.retention * state.CentroidNoise
-	for position, index := range seed.won {
+	for _, index := range seed.won {
 		share := computeWeight(&p.updates[index]) / mass
 		p.Steps[index].Pull = float32(share)
-		noise += share * share * max(distances[position]-state.CentroidNoise, 0)
+		noise += share * share * max(clampStatistic(p.updates[index].SquaredDistance, minDivisor)-state.CentroidNoise, 0)
 	}
 	state.CentroidMass, state.CentroidNoise = min(mass, p.config.CentroidMemory), noise
 }

@@ -56,14 +56,10 @@ func (m *RunningMean) getEstimate() *float64 {
 	return new(m.Value)
 }
 
-// addValues returns the median after a batch of positive values. The receiver may be nil.
+// addBatch returns the median after a batch of count positive values with that median. The receiver may be nil.
 // The estimate moves towards the batch's median on a logarithmic scale. A batch that is smaller
 // than the remembered count is first limited to a factor of 2, which bounds an outlier's effect.
-func (m *RunningMedian) addValues(values []float64) *RunningMedian {
-	if len(values) == 0 {
-		return m
-	}
-	median, count := ComputeMedian(values), float64(len(values))
+func (m *RunningMedian) addBatch(median, count float64) *RunningMedian {
 	if count > m.GetCount() {
 		return &RunningMedian{Value: median, Count: min(count+m.GetCount(), runningMemory)}
 	}

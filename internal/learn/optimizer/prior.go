@@ -65,6 +65,27 @@ func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32,
 	return prior.Model, plausibility * prior.Share * prior.Precision, movement
 }
 
+// measureProjection returns the multiple of direction that is nearest to step in the metric of the moments, or 0 if direction is zero.
+func (r *Release) measureProjection(step, direction []float32) float64 {
+	var product, squaredDirection float64
+	for index, row := range r.Geometry.ListRows() {
+		product += r.getCurvature(index) * row.ComputeDot(step, direction)
+		squaredDirection += r.getCurvature(index) * row.ComputeDot(direction, direction)
+	}
+	if projection := product / squaredDirection; !math.IsNaN(projection) && !math.IsInf(projection, 0) {
+		return projection
+	}
+	return 0
+}
+
+// limitPriorMovement shortens movement to what step supports, which is within the trust region. While that region
+// clips the steps, the step size can be many times too large, and so can the target that advancePrior has projected.
+func (r *Release) limitPriorMovement(step, movement []float32) {
+	if !r.Prior.IsChecked {
+		tensor.Scale(float32(min(max(maxProjectionMultiple*r.measureProjection(step, movement), 0), 1)), movement)
+	}
+}
+
 // projectTarget returns the multiples of direction that take origin, and Base, nearest to the clients' mean target,
 // in the metric of the moments. Each is less the part that chance explains, and at least 0.
 // The target is within the row limit, like the step: while that limit applies, nothing keeps the step size from growing far too large.
@@ -103,20 +124,23 @@ func (r *Release) projectStep(stepSize, maxRowScale float64, direction []float32
 	return min(fromServed, fromBase)
 }
 
-// FollowPrediction moves Served toward the prior's prediction, for a group that has too few clients to release, and reports whether it did.
-// The result is a mix of models that were already released. The updates select only its share, a power of 2.
+// FollowPrediction moves the prior's model toward its prediction, for a group that has too few clients to release, and reports whether it did.
+// Served copies that movement, so it keeps the group's own releases. The result is a combination of models that were already released.
+// The updates select only its share, a power of 2.
 func (r *Release) FollowPrediction(settings Settings) bool {
 	if NewState().updateMoments(r) == 0 {
 		return false
 	}
 	movement := slices.Clone(r.Prior.Prediction)
-	tensor.Axpy(-1, r.Served, movement)
+	tensor.Axpy(-1, r.Prior.Model, movement)
 	// The other groups apply their step size at a gain of about a half.
 	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), r.computeMaxRowScale(1), movement), 1)
 	if math.IsNaN(share) || share < minPredictionShare {
 		return false
 	}
-	tensor.Axpy(float32(math.Exp2(math.Floor(math.Log2(share)))), movement, r.Served)
+	for _, model := range [][]float32{r.Served, r.Prior.Model} {
+		tensor.Axpy(float32(math.Exp2(math.Floor(math.Log2(share)))), movement, model)
+	}
 	return true
 }
 

@@ -29,7 +29,7 @@ func TestFollowPredictionGoesOnlyAsFarAsTheUpdateSupports(t *testing.T) {
 		geometry.AddTensor(0, []int{1, test.length}, delta)
 		release := &Release{
 			Aggregate: &aggregator.Aggregate{DeltaSum: delta, SquareSums: []float32{tensor.Dot(delta, delta)}, Mass: 1, CoefficientSum: 1},
-			Geometry:  geometry, Base: newVector(test.base), Served: newVector(), Moments: []float32{0}, Prior: &Prior{Prediction: newVector(1)},
+			Geometry:  geometry, Base: newVector(test.base), Served: newVector(), Moments: []float32{0}, Prior: &Prior{Model: newVector(), Prediction: newVector(1)},
 		}
 		if isMoved := release.FollowPrediction(Settings{InitialStepSize: 1}); release.Served[0] != test.expected || isMoved != (test.expected > 0) {
 			t.Errorf("%s: the model moved by %v (reported: %t), expected %v", name, release.Served[0], isMoved, test.expected)

@@ -19,7 +19,7 @@ const (
 	maxDominancePassCount, dominanceTolerance = 4, 0.005
 )
 
-// Release holds the inputs of a step. State.Release modifies Served, Trailing and Moments in place.
+// Release holds the inputs of a step. State.Release modifies Base, Served, Trailing and Moments in place.
 type Release struct {
 	*aggregator.Aggregate
 	Geometry *tensor.Geometry
@@ -68,7 +68,11 @@ func (s *State) Release(settings Settings, r *Release) {
 		anchor, priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
 		step := r.computeStep(stepSize, anchor, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass, s.Expansion)
+		r.limitPriorMovement(step, priorMovement)
 		tensor.Scale(s.getBackoffFactor(), step)
+		if s.Displaced {
+			r.advanceBase(step)
+		}
 		// A lowered row can cancel with the momentum more than before, so the change is measured again.
 		for range maxDominancePassCount {
 			if !r.restoreDominanceLimit(step, priorMovement, float32(gain)) {
@@ -80,7 +84,18 @@ func (s *State) Release(settings Settings, r *Release) {
 		r.restartMomentum(cosine, r.Mass/staleness)
 		s.adaptToCosine(settings, r, cosine, staleness)
 	}
-	s.ReleasedMass, s.LastReleaseMass = s.ReleasedMass+r.Mass, r.Mass
+	s.ReleasedMass, s.LastReleaseMass, s.Displaced = s.ReleasedMass+r.Mass, r.Mass, false
+}
+
+// advanceBase moves Base toward a displaced Served until the target no longer lies behind it. The buffered updates can be of any age.
+// Their step falls short of a model that others have trained for much longer, which is no evidence against that model. It also restarts the momentum.
+func (r *Release) advanceBase(step []float32) {
+	displacement := slices.Clone(r.Served)
+	tensor.Axpy(-1, r.Base, displacement)
+	if projection := r.measureProjection(step, displacement); projection > 0 && projection < 1 {
+		tensor.Axpy(float32(1-projection), displacement, r.Base)
+	}
+	copy(r.Trailing, r.Base)
 }
 
 // restoreDominanceLimit lowers the rows of step in which one client would dominate the change of Served. The other rows

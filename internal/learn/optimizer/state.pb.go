@@ -40,6 +40,8 @@ type State struct {
 	RoundMass float64 `protobuf:"fixed64,13,opt,name=round_mass,json=roundMass,proto3" json:"round_mass,omitempty"`
 	// The mass in the running mean of the second moments.
 	MomentMass float64 `protobuf:"fixed64,10,opt,name=moment_mass,json=momentMass,proto3" json:"moment_mass,omitempty"`
+	// Set if a fold or a prediction has moved the candidate since the last release. The staleness of the buffered updates does not count that.
+	Displaced bool `protobuf:"varint,17,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// The former served models that the group keeps, oldest first.
 	Snapshots     []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -139,6 +141,13 @@ func (x *State) GetMomentMass() float64 {
 	return 0
 }
 
+func (x *State) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
 func (x *State) GetSnapshots() []*Snapshot {
 	if x != nil {
 		return x.Snapshots
@@ -212,7 +221,7 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\x91\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xaf\x03\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
@@ -225,7 +234,8 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"round_mass\x18\r \x01(\x01R\troundMass\x12\x1f\n" +
 	"\vmoment_mass\x18\n" +
 	" \x01(\x01R\n" +
-	"momentMass\x126\n" +
+	"momentMass\x12\x1c\n" +
+	"\tdisplaced\x18\x11 \x01(\bR\tdisplaced\x126\n" +
 	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshotsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\b\x10\tJ\x04\b\x0e\x10\x0f\"s\n" +
 	"\bSnapshot\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +

@@ -121,6 +121,9 @@ func (r *round) measurePair(inside, outside []*member, isBroad bool, required re
 		if e := p.measureEvidence(required); e.meetsRequirement() {
 			return candidate{p, e}
 		}
+		if found, isFound := c.measureGap(start, required); isFound {
+			return found
+		}
 	}
 	return result
 }

@@ -55,6 +55,11 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
 	}
 	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
+	if len(candidates) == 0 {
+		if found, isFound := c.searchGap(required); isFound && found.supportsSplit(minClientCount) {
+			return []candidate{found}
+		}
+	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.computeTotalGain(), a.computeTotalGain()) })
 	return candidates
 }
@@ -126,6 +131,11 @@ func coverClients(isCovered []bool, indexes []int) (newCount int) {
 // sortByComponent returns the clients' indexes in descending order of the component that
 // iterations steps of power iteration reach from the client at index start.
 func (c *cohort) sortByComponent(start, iterations int) []int {
+	return sortIndexes(c.computeComponent(start, iterations))
+}
+
+// computeComponent returns the negated component of sortByComponent.
+func (c *cohort) computeComponent(start, iterations int) []float64 {
 	component := make([]float64, len(c.members))
 	component[start] = -1
 	for range iterations {
@@ -138,5 +148,5 @@ func (c *cohort) sortByComponent(start, iterations int) []int {
 			component[index] = float64(value)
 		}
 	}
-	return sortIndexes(component)
+	return component
 }

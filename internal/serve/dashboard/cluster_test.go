@@ -106,11 +106,13 @@ func testNodeFailures(t *testing.T, executable string) {
 
 	require.NoError(t, c.Kill(leader))
 	c.publishUpdate("bob")
+	c.publishUpdate("carol")
 	p.runActions(chromedp.Reload())
 	p.waitForTexts("#alarms b", fmt.Sprintf("Node %d is unreachable.", leader), paused)
-	p.waitForMatch("#releases tr", `^2 [^|]* 2 2\.500\|1 [^|]* 1 2\.500$`)
+	// The history omits a loss that is one client's own.
+	p.waitForMatch("#releases tr", `^3 [^|]* 3 2\.500\|2 [^|]* 2 2\.500\|1 [^|]* 1 –$`)
 	p.waitForMatch("#loss-chart .series circle", `^(local loss 3\.000 at [^|]*\|){2,}(served loss 2\.500 at [^|]*\|?){2,}$`)
-	p.waitForMatch("#group-tiles strong", `^100%\|2\|2\.500\|0%\|[\d.]+ m?s\|[\d.]+\|0%\|0$`)
+	p.waitForMatch("#group-tiles strong", `^100%\|3\|2\.500\|0%\|[\d.]+ m?s\|[\d.]+\|0%\|0$`)
 	p.runActions(chromedp.SendKeys("#name", markup), chromedp.Click("#save-name"))
 	p.waitForTexts("#group-title", fmt.Sprint("Group ", group, " ", markup))
 	p.waitForTexts("#group-events p", fmt.Sprintf(`An operator gave group %d the name "%s".`, group, markup))

@@ -41,13 +41,13 @@ func runWithEachSeed(t *testing.T, test func(t *testing.T, seed uint64, nodeCoun
 	}
 }
 
-func TestSchedule(t *testing.T) { runSchedules(t, *loadDuration, 0) }
+func TestSchedule(t *testing.T) { runSchedules(t, 0) }
 
-func TestPrivateSchedule(t *testing.T) { runSchedules(t, *loadDuration/2, 10) }
+func TestPrivateSchedule(t *testing.T) { runSchedules(t, 10) }
 
-func runSchedules(t *testing.T, duration time.Duration, privacyWindowSeconds uint64) {
+func runSchedules(t *testing.T, privacyWindowSeconds uint64) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: duration, OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds})
+		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds})
 		c.injector.InjectFaults(c.listFaults())
 		if report := c.checkHistory(t); len(report.Faults) == 0 {
 			t.Errorf("no fault matches -faults=%q", *faultNames)

@@ -76,6 +76,9 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 				}
 			}
 		}
+		if len(passedVersions) < minPassedTrialCount {
+			t.Errorf("trials passed at %d versions after the splits, expected %d", len(passedVersions), minPassedTrialCount)
+		}
 		if c.checkHistory(t); splitCount < expectedSplitCount {
 			t.Errorf("%d children released while their parents had buffered updates, expected %d", splitCount, expectedSplitCount)
 		}

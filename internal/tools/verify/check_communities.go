@@ -13,8 +13,10 @@ const (
 	communityWindowSize = 50 * communityCount
 	// minCommunityUpdates is the fewest updates in a window from which a community is judged.
 	minCommunityUpdates = 8
-	// minSplitClients is the default min_group_clients. A community with fewer clients can neither keep a group nor take one from another.
+	// minSplitClients is the default min_group_clients. A community with fewer clients cannot take a group from another.
 	minSplitClients = 8
+	// minCommunityClients can keep a group that has passed a review. The reviewer retires a group with fewer.
+	minCommunityClients = 4
 	// A community gains a group once ownedShare of its updates go to groups in which it has ownedShare.
 	// It has lost it once at most lostShare of them go to groups in which it has keptShare. The lower
 	// threshold absorbs sampling noise, and the smaller of any two merged communities still falls below it.
@@ -89,6 +91,11 @@ func (w window) describeGroups(community int) string {
 	return fmt.Sprintf("%v in epochs %d to %d", groups, w.firstEpoch, w.lastEpoch)
 }
 
+// followsReview reports whether the reviewer has caused an event before the window.
+func (w window) followsReview(events []api.Event) bool {
+	return slices.ContainsFunc(events, func(event api.Event) bool { return event.Source != operatorSource && event.Version < w.firstEpoch })
+}
+
 // windowPair is a window and its predecessor, as one community sees them.
 type windowPair struct {
 	previous, current window
@@ -119,9 +126,7 @@ func (p windowPair) isForeignMerge(event api.Event) bool {
 // Until its first event, an initial seed has no boundaries, and can hold a dialect with a few of the parent's clients.
 // One busy client among those moves the dialect's share from ownedShare to below keptShare, without any reassignment.
 func (p windowPair) isUnreviewedMixture(events []api.Event) bool {
-	if slices.ContainsFunc(events, func(event api.Event) bool {
-		return event.Source != operatorSource && event.Version < p.current.firstEpoch
-	}) {
+	if p.current.followsReview(events) {
 		return false
 	}
 	_, totalCount := p.current.countUpdates(p.community, 0)
@@ -166,7 +171,9 @@ func checkCommunities(history *History, result *CheckResult) {
 				ownedSince[community] = 0
 			case totalCount < minCommunityUpdates:
 			case ownedSince[community] == 0:
-				if ownCount >= ownedShare*totalCount && clientCounts[community] >= minSplitClients {
+				// The first review can find too little evidence in fewer than minSplitClients clients.
+				canKeepGroup := clientCounts[community] >= minSplitClients || clientCounts[community] >= minCommunityClients && current.followsReview(history.Events)
+				if ownCount >= ownedShare*totalCount && canKeepGroup {
 					ownedSince[community] = current.firstEpoch
 				}
 			case keptCount > lostShare*totalCount:

@@ -203,15 +203,17 @@ func TestDilutedGroupIsLostIfAReviewCouldSeparateIt(t *testing.T) {
 func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 	const community, group = communityCount - 1, communityCount
 	for _, test := range []struct {
-		name                  string
-		firstSharedEpoch      uint64
-		clientCount           int
-		isMerged, isViolation bool
+		name                              string
+		firstSharedEpoch                  uint64
+		clientCount                       int
+		isReviewed, isMerged, isViolation bool
 	}{
-		{"a settled community moves", testEpochCount, minSplitClients, false, true},
-		{"a community too small for a group moves", testEpochCount, minSplitClients - 1, false, false},
-		{"an unsettled community moves", 3, minSplitClients, false, false},
-		{"an unsettled community is merged away", 3, minSplitClients, true, true},
+		{"a settled community moves", testEpochCount, minSplitClients, false, false, true},
+		{"a small community moves before the first review", testEpochCount, minSplitClients - 1, false, false, false},
+		{"a small community moves after the first review", testEpochCount, minCommunityClients, true, false, true},
+		{"a community too small for a group moves", testEpochCount, minCommunityClients - 1, true, false, false},
+		{"an unsettled community moves", 3, minSplitClients, false, false, false},
+		{"an unsettled community is merged away", 3, minSplitClients, false, true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			builder := newHistoryBuilder()
@@ -226,6 +228,9 @@ func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 				if update.Community == community {
 					update.Client %= communityCount * test.clientCount
 				}
+			}
+			if test.isReviewed {
+				history.Events = append(history.Events, api.Event{Type: api.EventRetire, Group: 99, Successor: 1})
 			}
 			if test.isMerged {
 				history.Events = append(history.Events, api.Event{Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1})

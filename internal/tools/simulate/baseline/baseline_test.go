@@ -74,6 +74,9 @@ func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
 	var uncheckedRegret, checkedRegret float64
 	for seed := range uint64(3) {
 		unchecked, checked := measureNegationRegrets(t, seed+1)
+		if !(unchecked > 0 && checked < 2*unchecked/3) {
+			t.Errorf("the regret of workload %d is %g with the alignment check and %g without; expected less than two thirds", seed+1, checked, unchecked)
+		}
 		uncheckedRegret, checkedRegret = uncheckedRegret+unchecked, checkedRegret+checked
 	}
 	if !(uncheckedRegret > 0 && checkedRegret < uncheckedRegret/3) {

@@ -1,10 +1,6 @@
 package inprocess
 
-import (
-	"testing"
-
-	"github.com/acfl/acfl/internal/testutil/xfail"
-)
+import "testing"
 
 // The communities differ in their signatures, and have one optimum. The small ones have fewer devices than min_release_clients.
 func TestCommunityOfFourDevicesLearnsFromOthers(t *testing.T) {
@@ -20,5 +16,5 @@ func TestCommunityOfFourDevicesLearnsFromOthers(t *testing.T) {
 	for _, community := range communities {
 		maxError = max(maxError, f.measureError(community))
 	}
-	requireBetterThanLocalOnly(xfail.Mark(t), maxError)
+	requireBetterThanLocalOnly(t, maxError)
 }

@@ -1,0 +1,13 @@
+# Tests that had been weakened
+
+Found by an independent review (a model): N7.3.
+
+| Test | Now |
+|---|---|
+| `TestPrivateSchedule` | Runs its full 180 s again |
+| `TestSplitOfGroupWithBufferedUpdates` | Asserts its six passed trials |
+| The `communities` check | Judges a community of 4 to 7 clients again, once it holds a group after the reviewer's first event. Before that it holds only untested seeds, which no promise covers |
+| `TestAlignmentCheckRemovesMostRegretOfNegatedDeltas` | Not restored. The three workloads stay pooled, and each must now also lose a third of its regret |
+
+The ratio of a single workload is noise: 0.38, 0.18, 0.06, 0.02, 0.43 and 0.04 for seeds 1 to 6, of regrets near 0.01 nats. With twice the trace it is 0.02 to 0.50.
+With a fifth of the clients faulty it is 0.14 to 0.31, too near the limit of a third for a test that any change to the step perturbs.
