@@ -24,9 +24,8 @@
 **What still stalls.**
 
 - A blob that is needed even to buffer or to plan is lost: a buffer, a centroid, the task. That takes the loss of a majority of the disks.
-- The release of a private window still fails when the next window ends. Adding two windows would break the privacy bound.
+- The release of a private window still fails when `flush --advance` ends the next window (private-window-stalls-epochs.md).
 - The ledger refuses the counts of a `Publish` without edits. That is its guard against a bug.
-- A `Publish` without edits exceeds the 16 MiB of a command.
 
 A group whose release keeps failing keeps its share of the epoch's release budget. With the largest models that budget is one release, so the other groups wait until the operator rolls it back.
 

@@ -30,6 +30,9 @@ const (
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
+	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
+	minUploadBytesPerSecond = 4 << 20
+	maxUploadDuration       = 2500 * time.Millisecond
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
 	stalledAttemptCount = 5
 )
@@ -79,6 +82,16 @@ func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
 	return delay, view.HasTask() && delay > timeout
 }
 
+// GetMinEpochDuration returns how long an epoch stays open although a flush or an operation waits. An upload
+// fails if it outlasts the epoch after that of its stamp, and an empty epoch takes no time to publish, whatever the model's size.
+func (r *Runner) GetMinEpochDuration() time.Duration {
+	state := r.Catalog.GetLoaded()
+	if state == nil {
+		return 0
+	}
+	return min(time.Duration(4*state.Task.ParameterCount)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
+}
+
 func (r *Runner) leadEpochs(ctx context.Context) {
 	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
 		return
@@ -109,6 +122,11 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
 	})
+	if delay := d.Ledger.CountSealDelay(); delay > 0 {
+		delayContext, cancel := context.WithTimeout(waitContext, delay)
+		defer cancel()
+		_, _ = d.Ledger.WaitForView(delayContext, func(view *ledger.View) bool { return view.Control.Sealed != nil })
+	}
 	view := d.Ledger.GetView()
 	if view.Control.Sealed != nil {
 		return nil
@@ -116,8 +134,14 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	d.links.beginEpoch(d.getInitialTimeout())
 	now := time.Now()
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(now.Sub(d.lastSealTime).Milliseconds())}
-	if view.IsPrivate() && view.IsFormatActive(ledger.Format4) {
-		seal.CountedUnixMilliseconds = now.UnixMilli()
+	if view.IsPrivate() {
+		state, err := d.Catalog.Load(ctx, view)
+		if err != nil {
+			return err
+		}
+		if seal.ElapsedMilliseconds = state.LimitElapsedMilliseconds(seal.ElapsedMilliseconds); view.IsFormatActive(ledger.Format4) {
+			seal.CountedUnixMilliseconds = now.UnixMilli()
+		}
 	}
 	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
 	if errors.Is(err, ledger.ErrRejected) {
@@ -219,7 +243,6 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if err := d.proposePublish(ctx, edits, control.Voters); err != nil {
 		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
 		d.reviewer.intents = nil
-		attempts.edits.recordCause(err, edits.groupOperations...)
 		return err
 	}
 	for _, event := range edits.publish.Events {
@@ -236,12 +259,14 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 // proposePublish carries out the pending edits, and proposes the result.
 func (d *driver) proposePublish(ctx context.Context, edits *editor, voters []uint64) error {
 	if err := d.editCatalog(ctx, edits, voters); err != nil {
+		edits.failures.recordCause(err, edits.groupOperations...)
 		return err
 	}
 	if err := edits.sealed.addHistory(edits.publish, time.Now()); err != nil {
 		return err
 	}
 	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: edits.publish}}); err != nil {
+		edits.recordProposalFailure(err, d.Ledger.GetView().Control.Generation)
 		return fmt.Errorf("propose Publish: %w", err)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -75,6 +76,14 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 		return err
 	}
 	return d.Catalog.Replicate(ctx, batch, sealed.number, voters)
+}
+
+// recordProposalFailure blames the operations only if the ledger has refused the content of the Publish command.
+// Neither a timeout nor a change to the membership generation is their fault.
+func (e *editor) recordProposalFailure(cause error, generation uint64) {
+	if errors.Is(cause, ledger.ErrRejected) && generation == e.publish.Generation {
+		e.failures.recordCause(cause, e.groupOperations...)
+	}
 }
 
 // computeEdit returns the result of edit, which it rejects if the catalog cannot store it. e.state is unchanged.

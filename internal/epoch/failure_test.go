@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"math"
@@ -132,4 +133,24 @@ func TestOperationIsRejectedOnceItsPublicationFailsPersistently(t *testing.T) {
 			time.Sleep(persistentFailureDuration)
 		}
 	})
+}
+
+func TestOperationIsRejectedOnlyIfLedgerRefusesContentOfPublish(t *testing.T) {
+	for _, test := range []struct {
+		cause               error
+		generation          uint64
+		isRejectionExpected bool
+	}{{context.DeadlineExceeded, 0, false}, {ledger.ErrRejected, 1, false}, {ledger.ErrRejected, 0, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			failures, rejection := &editFailures{}, ""
+			for range 3 {
+				e := newFailingEditor(t, failures)
+				require.NoError(t, e.applyOperation(t.Context(), encodeMerge(3, 4)))
+				rejection = e.publish.Outcomes[0].Rejection
+				e.recordProposalFailure(test.cause, test.generation)
+				time.Sleep(persistentFailureDuration)
+			}
+			require.True(t, (rejection != "") == test.isRejectionExpected, "%+v: the rejection is %q", test, rejection)
+		})
+	}
 }

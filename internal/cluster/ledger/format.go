@@ -46,7 +46,7 @@ func checkFormatVersion(subject string, version uint32) error {
 // EncodeCommand returns the Raft entry of command, without the abbreviation of View.EncodeCommand.
 func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 	command.FormatVersion = Format1
-	if command.GetCreateTask() != nil || command.GetPublish() != nil || command.GetAddTask() != nil {
+	if command.GetCreateTask() != nil || command.GetPublish() != nil || command.GetAddTask() != nil || command.GetPart() != nil {
 		command.FormatVersion = latestFormat
 	}
 	return proto.Marshal(command)

@@ -115,6 +115,11 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.publishEpoch(store, kind.Publish, command.FormatVersion)
 	case *ledgerpb.Command_CreateTask:
 		err = l.createTask(store, kind.CreateTask, command.FormatVersion)
+	case *ledgerpb.Command_Part:
+		if kind.Part.Last {
+			return l.applyParts(store, kind.Part)
+		}
+		writeRecord(store, buildPartKey(kind.Part.Index), kind.Part)
 	case *ledgerpb.Command_Import:
 		err = l.importRecords(store, kind.Import)
 	case *ledgerpb.Command_AbortImport:

@@ -36,6 +36,9 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatV
 	if err := l.assignUpdateCounts(publish, formatVersion); err != nil {
 		return err
 	}
+	if err := deleteParts(store); err != nil {
+		return err
+	}
 	catalog := &ledgerpb.Catalog{
 		Version:              publish.Epoch,
 		Seeds:                publish.Seeds,

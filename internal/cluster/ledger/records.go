@@ -20,6 +20,7 @@ import (
 //	"u" | index of the last update (8)     UpdateBatch
 //	"r" | epoch (8) | client key (16)      Report
 //	"o" | operation ID (16)                Outcome
+//	"p" | index (8)                        Part
 //	"c" | namespace (4) | client key (16)  Client
 //	"e" | namespace (4) | sequence (8)     Event
 //	"h" | namespace (4) | group (8) | slot (4)  GroupSample
@@ -36,6 +37,7 @@ const (
 	updateBatchPrefix = 'u'
 	reportPrefix      = 'r'
 	outcomePrefix     = 'o'
+	partPrefix        = 'p'
 	clientPrefix      = 'c'
 	eventPrefix       = 'e'
 	historyPrefix     = 'h'

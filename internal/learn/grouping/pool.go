@@ -20,6 +20,7 @@ type Pool struct {
 	boundaries [][]boundarySides
 	// getQuantizedCentroids is lazy, since most pools of an epoch never compete.
 	getQuantizedCentroids func() *tensor.QuantizedMatrix
+	getMapPositions       func() map[uint64][2]float64
 }
 
 // boundarySides is a boundary with the indexes of the seed that stores it, and of its neighbor.
@@ -37,7 +38,7 @@ func NewPool(c Config, seeds []*Seed) *Pool {
 		config: c, seeds: sorted,
 		squaredNorms: make([]float64, len(sorted)), boundaries: make([][]boundarySides, len(sorted)),
 	}
-	p.getQuantizedCentroids = sync.OnceValue(p.quantizeCentroids)
+	p.getQuantizedCentroids, p.getMapPositions = sync.OnceValue(p.quantizeCentroids), sync.OnceValue(p.projectCentroids)
 	for index, seed := range sorted {
 		p.squaredNorms[index] = computeSquaredNorm(seed.GetCentroid())
 		if p.IsAnchored(seed) {

@@ -2,52 +2,70 @@ package grouping
 
 import (
 	"math"
+	"math/rand/v2"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/mat"
-
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// ComputeMapPositions projects the groups' centroids on their two leading principal components,
-// by classical multidimensional scaling. Its cost is cubic in the group count.
-func (p *Pool) ComputeMapPositions() map[uint64][2]float64 {
+// The subspace iteration has projectionRank vectors. Its error falls with the ratio of the next eigenvalue to the second, in each iteration.
+const projectionRank, projectionIterationCount = 8, 8
+
+// ComputeMapPositions projects the groups' centroids on their two leading principal components.
+// Its cost is linear in the group count, and only the first call pays it. The caller must not modify the result.
+func (p *Pool) ComputeMapPositions() map[uint64][2]float64 { return p.getMapPositions() }
+
+func (p *Pool) projectCentroids() map[uint64][2]float64 {
 	groups := p.ListGroups()
-	count := len(groups)
-	gram := mat.NewSymDense(count, nil)
-	rowMeans := make([]float64, count)
-	grandMean := 0.0
-	for row := range count {
-		for column := range row {
-			value := -clampStatistic(tensor.SquaredDistance(groups[row].GetCentroid(), groups[column].GetCentroid()), 0) / 2
-			gram.SetSym(row, column, value)
-			rowMeans[row] += value / float64(count)
-			rowMeans[column] += value / float64(count)
-			grandMean += 2 * value / float64(count*count)
-		}
-	}
-	positions := make(map[uint64][2]float64, count)
+	rank, positions := min(projectionRank, len(groups)), make(map[uint64][2]float64, len(groups))
+	basis, mean := mat.NewDense(len(groups), rank, nil), make([]float64, len(groups[0].GetCentroid()))
 	for row, group := range groups {
-		positions[group.ID] = [2]float64{}
-		for column := range row + 1 {
-			gram.SetSym(row, column, gram.At(row, column)-rowMeans[row]-rowMeans[column]+grandMean)
+		// A group starts from the same values in every version, so the map moves only with the centroids.
+		random := rand.New(rand.NewPCG(group.ID, 0))
+		for column := range rank {
+			basis.Set(row, column, random.NormFloat64())
+		}
+		for index, value := range group.GetCentroid() {
+			mean[index] += float64(value) / float64(len(groups))
 		}
 	}
-	var eigen mat.EigenSym
-	if !eigen.Factorize(gram, true) {
-		return positions
+	var factors mat.SVD
+	for range projectionIterationCount {
+		if !factors.Factorize(multiplyByGramMatrix(groups, mean, basis), mat.SVDThinU) {
+			return positions
+		}
+		factors.UTo(basis)
 	}
-	var vectors mat.Dense
-	eigen.VectorsTo(&vectors)
-	values := eigen.Values(nil)
-	for axis := range min(2, count) {
-		column := count - 1 - axis
+	eigenvalues := factors.Values(nil)
+	for axis := range min(2, rank) {
 		// An eigenvector's sign is arbitrary; fixing the oldest group's keeps the map from flipping.
-		scale := math.Copysign(math.Sqrt(max(values[column], 0)), vectors.At(0, column))
+		scale := math.Copysign(math.Sqrt(eigenvalues[axis]), basis.At(0, axis))
 		for row, group := range groups {
 			position := positions[group.ID]
-			position[axis] = scale * vectors.At(row, column)
+			position[axis] = scale * basis.At(row, axis)
 			positions[group.ID] = position
 		}
 	}
 	return positions
+}
+
+// multiplyByGramMatrix returns C * C^T * basis, where the rows of C are the centroids of groups minus mean.
+func multiplyByGramMatrix(groups []*Seed, mean []float64, basis *mat.Dense) *mat.Dense {
+	_, rank := basis.Dims()
+	directions, product, centered := mat.NewDense(rank, len(mean), nil), mat.NewDense(len(groups), rank, nil), make([]float64, len(mean))
+	visitElements := func(visit func(row, column int)) {
+		for row, group := range groups {
+			for index, value := range group.GetCentroid() {
+				centered[index] = float64(value) - mean[index]
+			}
+			for column := range rank {
+				visit(row, column)
+			}
+		}
+	}
+	visitElements(func(row, column int) {
+		floats.AddScaled(directions.RawRowView(column), basis.At(row, column), centered)
+	})
+	visitElements(func(row, column int) { product.Set(row, column, floats.Dot(directions.RawRowView(column), centered)) })
+	return product
 }

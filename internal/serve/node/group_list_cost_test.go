@@ -7,10 +7,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The map positions take memory that is quadratic in the group count, and cubic time.
+// Exact map positions would take memory that is quadratic in the group count, and cubic time.
 func TestRepeatedGroupListAllocatesNoMatrix(t *testing.T) {
 	const groupCount = 384
 	runWithPrivateCluster(t, groupCount, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
@@ -23,6 +22,6 @@ func TestRepeatedGroupListAllocatesNoMatrix(t *testing.T) {
 			require.True(c, len(list.Groups) == groupCount, "there are %d groups, expected %d", len(list.Groups), groupCount)
 			minBytes = min(minBytes, after.TotalAlloc-before.TotalAlloc)
 		}
-		require.True(xfail.Mark(c), minBytes < 8*groupCount*groupCount, "each list of one version allocates %d bytes", minBytes)
+		require.True(c, minBytes < 8*groupCount*groupCount, "each list of one version allocates %d bytes", minBytes)
 	})
 }

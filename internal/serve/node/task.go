@@ -98,6 +98,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
 		Capacity: monitor, Transport: peers, DefaultTransport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
+	t.ledger.GetMinEpochDuration = epochs.GetMinEpochDuration
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,

@@ -3,10 +3,12 @@ package node
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -65,6 +67,26 @@ func TestUnreadableBlobOfOneGroupStopsNoEpoch(t *testing.T) {
 		expectCounts(damaged, 0, 2*clientCount)
 		if model := c.readWorkingModel(damaged); slices.Contains(model[:2*clientCount], 0) {
 			c.Errorf("the working model %v lacks one of its first %d parameters' updates", model, 2*clientCount)
+		}
+	})
+}
+
+func TestUnreadableCheckpointFailsNoAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		var group uint64
+		for range 3 {
+			group = c.releaseModel()
+		}
+		c.collectGarbage()
+		getCheckpoints := func() []*ledgerpb.Checkpoint { return c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints }
+		index := slices.IndexFunc(getCheckpoints()[1:], func(checkpoint *ledgerpb.Checkpoint) bool { return checkpoint.OriginalModel == nil }) + 1
+		require.True(c, index > 0, "every checkpoint is already archived")
+		c.deleteLiveBlob(getCheckpoints()[index].ServedModel)
+		for range 2 * engine.EpochsPerArchivedCheckpoint {
+			startTime := time.Now()
+			c.flushEpoch(1)
+			require.True(c, time.Since(startTime) < 5*time.Second, "an epoch took %v of simulated time", time.Since(startTime))
 		}
 	})
 }

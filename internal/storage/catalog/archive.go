@@ -28,7 +28,8 @@ func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, id uint64
 	if err := b.archiveVectors(ctx, state, state.Groups[id], &archived); err != nil || !isCheckpointArchivalDue(state, id) {
 		return &archived, err
 	}
-	return &archived, b.archiveCheckpoint(ctx, archived.Checkpoints)
+	b.archiveCheckpoint(ctx, archived.Checkpoints)
+	return &archived, nil
 }
 
 // archiveVectors replaces the vectors of group that clients could download in previous, and that only the owner will read from now on.
@@ -70,8 +71,9 @@ func isCheckpointArchivalDue(state *State, id uint64) bool {
 	return (uint64(index)+state.GetVersion())%engine.EpochsPerArchivedCheckpoint == 0
 }
 
-// archiveCheckpoint replaces at most one of checkpoints.
-func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Checkpoint) (err error) {
+// archiveCheckpoint replaces at most one of checkpoints. It skips one that cannot be read, which a later epoch tries again.
+func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Checkpoint) {
+	var err error
 	for index, checkpoint := range checkpoints {
 		if stored, isStored := checkpoint.ServedModel.(blobVector); !isStored || stored.originalDigest != nil {
 			continue
@@ -81,10 +83,11 @@ func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Che
 			archived.Fold = new(*archived.Fold)
 			archived.Fold.ServedModel, err = b.archiveModel(ctx, archived.Fold.ServedModel)
 		}
-		checkpoints[index] = &archived
-		return err
+		if err == nil {
+			checkpoints[index] = &archived
+			return
+		}
 	}
-	return nil
 }
 
 // archiveModel returns an exact copy of a stored model, of which no node stores more than a fragment.

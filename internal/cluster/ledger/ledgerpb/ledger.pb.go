@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -88,6 +88,7 @@ type Command struct {
 	//	*Command_Import
 	//	*Command_AbortImport
 	//	*Command_Report
+	//	*Command_Part
 	//	*Command_AddTask
 	//	*Command_DeleteTask
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
@@ -222,6 +223,15 @@ func (x *Command) GetReport() *Report {
 	return nil
 }
 
+func (x *Command) GetPart() *Part {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Part); ok {
+			return x.Part
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddTask() *NamedTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddTask); ok {
@@ -287,6 +297,10 @@ type Command_Report struct {
 	Report *Report `protobuf:"bytes,70,opt,name=report,proto3,oneof"`
 }
 
+type Command_Part struct {
+	Part *Part `protobuf:"bytes,21,opt,name=part,proto3,oneof"`
+}
+
 type Command_AddTask struct {
 	// The number must follow TaskList.last_number.
 	AddTask *NamedTask `protobuf:"bytes,90,opt,name=add_task,json=addTask,proto3,oneof"`
@@ -314,9 +328,80 @@ func (*Command_AbortImport) isCommand_Kind() {}
 
 func (*Command_Report) isCommand_Kind() {}
 
+func (*Command_Part) isCommand_Kind() {}
+
 func (*Command_AddTask) isCommand_Kind() {}
 
 func (*Command_DeleteTask) isCommand_Kind() {}
+
+// Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command. From format 4.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommandId     []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Part) GetCommandId() []byte {
+	if x != nil {
+		return x.CommandId
+	}
+	return nil
+}
+
+func (x *Part) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Part) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *Part) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
 
 // TaskList holds the tasks other than the default one.
 type TaskList struct {
@@ -333,7 +418,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +430,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +443,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TaskList) GetTasks() []*NamedTask {
@@ -393,7 +478,7 @@ type NamedTask struct {
 
 func (x *NamedTask) Reset() {
 	*x = NamedTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +490,7 @@ func (x *NamedTask) String() string {
 func (*NamedTask) ProtoMessage() {}
 
 func (x *NamedTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +503,7 @@ func (x *NamedTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTask.ProtoReflect.Descriptor instead.
 func (*NamedTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NamedTask) GetNumber() uint64 {
@@ -447,7 +532,7 @@ type DeleteTask struct {
 
 func (x *DeleteTask) Reset() {
 	*x = DeleteTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +544,7 @@ func (x *DeleteTask) String() string {
 func (*DeleteTask) ProtoMessage() {}
 
 func (x *DeleteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +557,7 @@ func (x *DeleteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTask.ProtoReflect.Descriptor instead.
 func (*DeleteTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteTask) GetNumber() uint64 {
@@ -504,7 +589,7 @@ type CreateTask struct {
 
 func (x *CreateTask) Reset() {
 	*x = CreateTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +601,7 @@ func (x *CreateTask) String() string {
 func (*CreateTask) ProtoMessage() {}
 
 func (x *CreateTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +614,7 @@ func (x *CreateTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTask.ProtoReflect.Descriptor instead.
 func (*CreateTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTask) GetGeneration() uint64 {
@@ -592,7 +677,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +689,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +702,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetId() string {
@@ -703,7 +788,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +800,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +813,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -768,7 +853,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +865,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +878,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -840,7 +925,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +937,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +950,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -896,7 +981,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +993,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1006,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -985,7 +1070,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1082,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1095,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1062,7 +1147,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1159,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1172,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Update) GetClient() []byte {
@@ -1213,7 +1298,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1310,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1323,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -1277,7 +1362,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1374,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1387,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetClient() []byte {
@@ -1411,7 +1496,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1508,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1521,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -1488,7 +1573,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1585,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1598,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -1593,7 +1678,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1690,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1703,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1665,7 +1750,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1762,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1775,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1733,7 +1818,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1830,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1843,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1793,7 +1878,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1890,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1903,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -1855,7 +1940,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1952,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1965,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -1921,7 +2006,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2018,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2031,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -1966,7 +2051,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2063,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2076,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -2034,7 +2119,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2131,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2144,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -2157,7 +2242,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2254,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2267,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -2221,7 +2306,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2318,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2331,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -2330,7 +2415,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2427,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2440,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -2439,7 +2524,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2536,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2549,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -2548,7 +2633,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2645,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2658,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -2699,7 +2784,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2796,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2809,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NamedVector) GetName() string {
@@ -2760,7 +2845,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2857,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2870,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -2861,7 +2946,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2958,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2971,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -2988,7 +3073,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3085,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3098,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -3097,7 +3182,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xc4\x05\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xed\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -3109,13 +3194,20 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
 	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImport\x12-\n" +
-	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x123\n" +
+	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x12'\n" +
+	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x123\n" +
 	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
 	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
 	"deleteTask\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
-	"\x04kind\"\x89\x01\n" +
+	"\x04kind\"c\n" +
+	"\x04Part\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x89\x01\n" +
 	"\bTaskList\x12,\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.acfl.ledger.NamedTaskR\x05tasks\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -3402,92 +3494,94 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
-	(*TaskList)(nil),         // 2: acfl.ledger.TaskList
-	(*NamedTask)(nil),        // 3: acfl.ledger.NamedTask
-	(*DeleteTask)(nil),       // 4: acfl.ledger.DeleteTask
-	(*CreateTask)(nil),       // 5: acfl.ledger.CreateTask
-	(*Task)(nil),             // 6: acfl.ledger.Task
-	(*Restore)(nil),          // 7: acfl.ledger.Restore
-	(*Windows)(nil),          // 8: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 9: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 10: acfl.ledger.Accept
-	(*Observation)(nil),      // 11: acfl.ledger.Observation
-	(*Update)(nil),           // 12: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 13: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 14: acfl.ledger.Report
-	(*Seal)(nil),             // 15: acfl.ledger.Seal
-	(*Publish)(nil),          // 16: acfl.ledger.Publish
-	(*Tally)(nil),            // 17: acfl.ledger.Tally
-	(*Operation)(nil),        // 18: acfl.ledger.Operation
-	(*Outcome)(nil),          // 19: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 20: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 21: acfl.ledger.Import
-	(*AbortImport)(nil),      // 22: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 23: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 24: acfl.ledger.Client
-	(*Erasure)(nil),          // 25: acfl.ledger.Erasure
-	(*Control)(nil),          // 26: acfl.ledger.Control
-	(*Counters)(nil),         // 27: acfl.ledger.Counters
-	(*Catalog)(nil),          // 28: acfl.ledger.Catalog
-	(*Seed)(nil),             // 29: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 30: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 31: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 32: acfl.ledger.Event
-	(*GroupSample)(nil),      // 33: acfl.ledger.GroupSample
+	(*Part)(nil),             // 2: acfl.ledger.Part
+	(*TaskList)(nil),         // 3: acfl.ledger.TaskList
+	(*NamedTask)(nil),        // 4: acfl.ledger.NamedTask
+	(*DeleteTask)(nil),       // 5: acfl.ledger.DeleteTask
+	(*CreateTask)(nil),       // 6: acfl.ledger.CreateTask
+	(*Task)(nil),             // 7: acfl.ledger.Task
+	(*Restore)(nil),          // 8: acfl.ledger.Restore
+	(*Windows)(nil),          // 9: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 10: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 11: acfl.ledger.Accept
+	(*Observation)(nil),      // 12: acfl.ledger.Observation
+	(*Update)(nil),           // 13: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 14: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 15: acfl.ledger.Report
+	(*Seal)(nil),             // 16: acfl.ledger.Seal
+	(*Publish)(nil),          // 17: acfl.ledger.Publish
+	(*Tally)(nil),            // 18: acfl.ledger.Tally
+	(*Operation)(nil),        // 19: acfl.ledger.Operation
+	(*Outcome)(nil),          // 20: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 21: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 22: acfl.ledger.Import
+	(*AbortImport)(nil),      // 23: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 24: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 25: acfl.ledger.Client
+	(*Erasure)(nil),          // 26: acfl.ledger.Erasure
+	(*Control)(nil),          // 27: acfl.ledger.Control
+	(*Counters)(nil),         // 28: acfl.ledger.Counters
+	(*Catalog)(nil),          // 29: acfl.ledger.Catalog
+	(*Seed)(nil),             // 30: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 31: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 32: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 33: acfl.ledger.Event
+	(*GroupSample)(nil),      // 34: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	5,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	9,  // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	15, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	16, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	18, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	20, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	21, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	22, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	14, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
-	3,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	4,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
-	3,  // 11: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	6,  // 12: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	28, // 13: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	27, // 14: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	32, // 15: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	8,  // 16: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	7,  // 17: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	10, // 18: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	12, // 19: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	11, // 20: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	24, // 21: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	12, // 22: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	29, // 23: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	17, // 24: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	32, // 25: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	19, // 26: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	33, // 27: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 28: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	23, // 29: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	32, // 30: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	33, // 31: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	24, // 32: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	6,  // 33: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	15, // 34: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	18, // 35: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	25, // 36: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	18, // 37: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	29, // 38: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	31, // 39: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	30, // 40: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	29, // 41: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	29, // 42: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	6,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
+	10, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	16, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	17, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	19, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	21, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	22, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	23, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	15, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	2,  // 9: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
+	4,  // 10: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	5,  // 11: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	4,  // 12: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	7,  // 13: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	29, // 14: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	28, // 15: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	33, // 16: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	9,  // 17: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	8,  // 18: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	11, // 19: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	13, // 20: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	12, // 21: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	25, // 22: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	13, // 23: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	30, // 24: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	18, // 25: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	33, // 26: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	20, // 27: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	34, // 28: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 29: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	24, // 30: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	33, // 31: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	34, // 32: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	25, // 33: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	7,  // 34: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	16, // 35: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	19, // 36: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	26, // 37: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	19, // 38: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	30, // 39: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	32, // 40: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	31, // 41: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	30, // 42: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	30, // 43: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3505,19 +3599,20 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_Import)(nil),
 		(*Command_AbortImport)(nil),
 		(*Command_Report)(nil),
+		(*Command_Part)(nil),
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -14,7 +15,10 @@ import (
 
 // Ledger is one node's access to the replicated ledger of one task.
 type Ledger struct {
-	Replica    *Replica
+	Replica *Replica
+	// GetMinEpochDuration, if set before the first call, returns how long an epoch stays open although a caller asks for its seal.
+	GetMinEpochDuration func() time.Duration
+
 	machine    *stateMachine
 	taskNumber uint64
 }
@@ -144,6 +148,9 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 	if err != nil {
 		return ledger.Result{}, err
 	}
+	if len(encoded) > consensus.MaxCommandBytes && (command.GetPublish() != nil || command.GetCreateTask() != nil) {
+		return l.proposeParts(ctx, encoded, membershipIndex)
+	}
 	applied, err := l.Replica.ProposeInMembership(ctx, encoded, membershipIndex)
 	if errors.Is(err, consensus.ErrMembershipChanged) {
 		return ledger.Result{}, fmt.Errorf("%w: %w", ledger.ErrRejected, err)
@@ -152,6 +159,38 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 	}
 	result := applied.(ledger.Result)
 	return result, result.Rejection
+}
+
+// proposeParts commits an encoded command that exceeds a Raft entry. Nothing bounds the size of a catalog.
+func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipIndex uint64) (result ledger.Result, err error) {
+	for _, part := range ledger.SplitCommand(encoded, consensus.MaxCommandBytes/4) {
+		if result, err = l.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Part{Part: part}}, membershipIndex); err != nil {
+			break
+		}
+	}
+	return result, err
+}
+
+// waitToSeal returns a view without a sealed epoch, once the open one has lasted GetMinEpochDuration.
+func (l *Ledger) waitToSeal(ctx context.Context) (*ledger.View, error) {
+	for {
+		view, err := l.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil })
+		delay := l.CountSealDelay()
+		if err != nil || delay <= 0 {
+			return view, err
+		}
+		if !syncutil.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// CountSealDelay returns the time until the open epoch has lasted GetMinEpochDuration. It is negative afterwards.
+func (l *Ledger) CountSealDelay() time.Duration {
+	if l.GetMinEpochDuration == nil {
+		return 0
+	}
+	return l.GetMinEpochDuration() - time.Since(l.getLatest().sealTime)
 }
 
 // SealEpoch seals the open epoch once the previous one is published, adding elapsed to the task time.
@@ -168,7 +207,7 @@ func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapsho
 // proposeSeal sets seal.Epoch.
 func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal) (uint64, consensus.Snapshot, error) {
 	for {
-		view, err := l.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil })
+		view, err := l.waitToSeal(ctx)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -202,7 +241,7 @@ func (l *Ledger) PublishOpenEpoch(ctx context.Context, sealDelay time.Duration) 
 	if _, err := l.WaitForVersion(ctx, epoch-1); err != nil {
 		return nil, err
 	}
-	delayContext, cancel := context.WithTimeout(ctx, sealDelay)
+	delayContext, cancel := context.WithTimeout(ctx, max(sealDelay, l.CountSealDelay()))
 	defer cancel()
 	if _, err := l.WaitForView(delayContext, func(view *ledger.View) bool { return view.GetOpenEpoch() > epoch }); err != nil {
 		_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: epoch}}})

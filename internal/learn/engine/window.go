@@ -1,0 +1,16 @@
+package engine
+
+import "math"
+
+// LimitElapsedMilliseconds returns how much of elapsedMilliseconds the next epoch of a private task may add to the task time.
+//
+// A window stays open until the sums of the previous one are released. Two windows cannot share a sum, so the
+// epoch that closes it would have to release them all, beyond its budget, and would stall if one of them failed.
+func (s *State) LimitElapsedMilliseconds(elapsedMilliseconds uint64) uint64 {
+	for id := range s.Groups {
+		if s.getClosedWindow(id) != nil {
+			return min(elapsedMilliseconds, s.Privacy.CountRemainingMilliseconds(uint64(math.Round(1000*s.TaskTime)))-1)
+		}
+	}
+	return elapsedMilliseconds
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/serve/coordinator"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// startClusterWithSlowPayloads has a task of largeParameterCount, whose payloads take writeDuration to store.
+func startClusterWithSlowPayloads(t *testing.T, writeDuration time.Duration) *testCluster {
+	c := newCluster(t, testNodeCount)
+	for id, options := range c.options {
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, payloadDirectory) {
+				time.Sleep(writeDuration)
+			}
+			return nil
+		}))
+		c.options[id] = options
+	}
+	c.formatNodes()
+	c.startNodes()
+	var err error
+	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, encodePrivateTask(largeParameterCount, nil))
+	require.NoError(t, err)
+	c.network.SetDelay(time.Millisecond, time.Millisecond)
+	return c
+}
+
+func TestLoopOfOperatorCommandsFencesNoLargeUpload(t *testing.T) {
+	newFlush := func(advanceSeconds float64) func(context.Context, *coordinator.Coordinator) error {
+		return func(ctx context.Context, node *coordinator.Coordinator) error {
+			_, err := node.Flush(ctx, api.FlushRequest{AdvanceSeconds: advanceSeconds})
+			return err
+		}
+	}
+	for name, sendCommand := range map[string]func(context.Context, *coordinator.Coordinator) error{
+		"flush": newFlush(0), "advance": newFlush(1),
+		"operation": func(ctx context.Context, node *coordinator.Coordinator) error {
+			_, err := node.Operate(ctx, api.Operation{Type: api.EventSettings, Settings: []byte(`{}`)})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startClusterWithSlowPayloads(t, 100*time.Millisecond)
+				request := c.prepareUpload(1, 0, 0)
+				request.Body = drawPackedBody(0)
+				ctx, cancel := context.WithCancel(c.ctx)
+				var loop sync.WaitGroup
+				loop.Go(func() {
+					for ctx.Err() == nil {
+						if err := sendCommand(ctx, c.getCoordinator(2)); err != nil && ctx.Err() == nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+				time.Sleep(300 * time.Millisecond)
+				_, err := c.getCoordinator(1).Upload(c.ctx, request)
+				cancel()
+				loop.Wait()
+				require.NoError(t, err)
+			})
+		})
+	}
+}

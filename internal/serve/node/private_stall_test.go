@@ -1,0 +1,40 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// A task without disk space for a release fails in the same way.
+func TestPrivateWindowStaysOpenWhileReleaseFails(t *testing.T) {
+	const windowSeconds = 10
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		private := c.selectTask(privateTaskName)
+		var err error
+		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1, WindowSeconds: windowSeconds}))
+		require.NoError(c, err)
+		group := private.contributeUpdate(1, 0, 0).Group
+		private.closeWindows(1)
+		runEpoch := func() (window, releasedCount uint64) {
+			time.Sleep(windowSeconds * time.Second)
+			private.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+			view := private.getCoordinator(1).Ledger.GetView()
+			return view.GetOpenWindow(), view.FindSeed(group).ReleasedUpdateCount
+		}
+		setBlobsFailing := func(isFailing bool) {
+			for id := range c.nodes {
+				c.areBlobsFailing[id].Store(isFailing)
+			}
+		}
+		setBlobsFailing(true)
+		window, releasedCount := runEpoch()
+		require.True(c, window == 2 && releasedCount == 0, "window %d is open and %d updates are released, expected 2 and 0", window, releasedCount)
+		setBlobsFailing(false)
+		runEpoch()
+		window, releasedCount = runEpoch()
+		require.True(c, window > 2 && releasedCount == 1, "window %d is open and %d updates are released, expected a later one and 1", window, releasedCount)
+	})
+}

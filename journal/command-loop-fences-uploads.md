@@ -1,0 +1,13 @@
+# A loop of flushes or operations failed large uploads (the rest of N3.7)
+
+**Found by** the independent tester `storage` (a model) for erasures; flushes and operations had the same cause.
+
+**Cause.** Each command seals an epoch at once, and an empty epoch is published in milliseconds. An upload that outlasts the epoch after its stamp is fenced.
+
+**Fix.** A seal on request waits until the epoch has been open for a second for each 4 MiB of model, up to half of a request's timeout. Latency slows an epoch as much as an upload, so only the size needs an allowance.
+
+**Rejected.** A retry with a later stamp would keep its payload beyond the two epochs that an erasure and a rejoining node wait for.
+
+**Cost.** Consecutive flushes, operations and backups are up to 2.5 s apart: 48 ms at 50,000 parameters and 1.3 s at 1.4 million. A rejoining node needs two or three such flushes.
+
+**Test.** `TestLoopOfOperatorCommandsFencesNoLargeUpload`: without the fix, the upload failed under each of its three loops.
