@@ -123,7 +123,7 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	case *ledgerpb.Command_Import:
 		err = l.importRecords(store, kind.Import)
 	case *ledgerpb.Command_AbortImport:
-		err = l.abortImport(store, kind.AbortImport.Namespace)
+		err = l.abortImport(store, kind.AbortImport.Namespace, command.FormatVersion)
 	case *ledgerpb.Command_SubmitOperation:
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:

@@ -44,6 +44,9 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 	if err := l.checkGeneration(create.Generation); err != nil {
 		return err
 	}
+	if create.AbortCount != l.view.Control.AbortCount {
+		return newRejection("another restore of this task failed meanwhile, which deleted the blobs of both; repeat the command")
+	}
 	if formatVersion >= Format3 {
 		if err := l.copyBlocks(store, namespace, formatVersion); err != nil {
 			return err
@@ -99,11 +102,14 @@ func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
 	return nil
 }
 
-func (l *Ledger) abortImport(store kv.Store, namespace uint32) error {
+func (l *Ledger) abortImport(store kv.Store, namespace, formatVersion uint32) error {
 	if err := l.checkNamespaceOpen(store, namespace); err != nil {
 		return err
 	}
 	recordOperation(store, formatAbortID(namespace))
+	if formatVersion >= Format4 {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.AbortCount++ })
+	}
 	for _, prefix := range namespacedPrefixes {
 		store.DeleteRange(getNamespaceRange(prefix, namespace))
 	}

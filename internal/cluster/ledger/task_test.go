@@ -57,6 +57,15 @@ func TestAbortDeletesAndClosesOnlyItsNamespace(t *testing.T) {
 	}
 }
 
+// The nodes delete the blobs of every restore that began before an abort.
+func TestAbortRejectsConcurrentCreation(t *testing.T) {
+	h, create := newEmptyHarness(t), buildCreateTask(6)
+	h.expectApplied(buildAbort(7))
+	h.expectRejected(create)
+	create.GetCreateTask().AbortCount = h.GetView().Control.AbortCount
+	h.expectApplied(create)
+}
+
 func TestCreateTaskKeepsOnlyItsNamespace(t *testing.T) {
 	namespaces := []uint32{0, 6, 7, 8, math.MaxUint32}
 	for _, created := range namespaces {

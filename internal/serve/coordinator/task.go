@@ -140,6 +140,7 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 	}
 	create := &ledgerpb.CreateTask{
 		Generation: view.Control.Generation,
+		AbortCount: view.Control.AbortCount,
 		Task:       batch.AddTask(definition.ID, body),
 		Catalog:    initial,
 	}
@@ -153,7 +154,7 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 func (c *Coordinator) commitCreateTask(ctx context.Context, view *ledger.View, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
 	// A node that rejoins before the task exists does not fetch its blobs.
 	membershipIndex := c.Ledger.Replica.GetMembershipIndex()
-	if err := c.Catalog.Replicate(ctx, batch, create.Catalog.Version, view.Control.Voters); err != nil {
+	if err := c.Catalog.Replicate(ctx, batch, max(create.Catalog.Version, create.AbortCount), view.Control.Voters); err != nil {
 		return err
 	}
 	_, err := c.Ledger.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}}, membershipIndex)

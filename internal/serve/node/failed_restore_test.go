@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
@@ -26,12 +26,22 @@ func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
 		source.stopNodes()
 
 		c := startCluster(t)
-		backup.Truncate(backup.Len() - 1)
-		_, err = c.nodes[1].RestoreTask(c.ctx, c.taskName, &backup)
+		_, err = c.nodes[1].RestoreTask(c.ctx, c.taskName, bytes.NewReader(backup.Bytes()[:backup.Len()-1]))
 		require.ErrorContains(t, err, "truncated")
-		time.Sleep(3 * time.Minute)
+		time.Sleep(30 * time.Second)
 		options := c.options[1]
 		blobBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
-		require.True(xfail.Mark(t), blobBytes < 4*parameterCount, "node 1 has %d bytes of blobs, expected less than one model", blobBytes)
+		require.True(t, blobBytes < 4*parameterCount, "node 1 has %d bytes of blobs, expected less than one model", blobBytes)
+
+		// The collection continues during a slow restore, and deletes none of its blobs.
+		reader, writer := io.Pipe()
+		go func() {
+			_, _ = writer.Write(backup.Next(backup.Len() - 1))
+			time.Sleep(30 * time.Second)
+			_, err := backup.WriteTo(writer)
+			writer.CloseWithError(err)
+		}()
+		require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, reader))
+		require.NoError(t, c.getCoordinator(2).WriteBackup(c.ctx, io.Discard))
 	})
 }

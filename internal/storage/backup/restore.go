@@ -29,7 +29,7 @@ const (
 )
 
 // Restore loads a backup into a ledger that has no task. Until its last step it has no visible effect.
-// After a failure it deletes the imported records. If it cannot, the creation of the next task does.
+// After a failure it deletes the imported records and blobs. If it cannot, the creation of the next task does.
 //
 // The original cluster may have issued versions and seed IDs after the backup, and the same backup may be
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
@@ -51,11 +51,11 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 		if entries := record.GetEntries(); entries != nil {
 			return proposeImport(ctx, replica, namespace, entries)
 		}
-		// No node collects blobs before there is a task, and from then on these are in the catalog.
+		// No node collects these blobs before an abort or a task, and from then on they are in the catalog.
 		// Each node then fetches those that it needs whole.
 		var batch catalog.Batch
 		batch.AddArchived(record.GetBlob())
-		return store.Replicate(ctx, &batch, 0, control.Voters)
+		return store.Replicate(ctx, &batch, control.AbortCount, control.Voters)
 	})
 	if err != nil {
 		return 0, err
@@ -82,7 +82,7 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored.SettingsVersion = restored.Version
 	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
-	state.Generation, state.Task.Namespace = control.Generation, namespace
+	state.Generation, state.AbortCount, state.Task.Namespace = control.Generation, control.AbortCount, namespace
 	catalog.BindTask(state.Task, taskName)
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
 	_, err = replica.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}}, membershipIndex)

@@ -247,6 +247,19 @@ func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	s.cache.DeleteFunc(func(d Digest) bool { return !isLive[digestPrefix(d[:])] && !s.records.Retain(segment.Key(d), 0) })
 }
 
+// CollectConfirmed deletes the blobs that were stored before the call and whose stamp is at most
+// throughStamp, if isGarbage then returns true. It does not call isGarbage if the store is empty.
+func (s *Store) CollectConfirmed(throughStamp uint64, isGarbage func() bool) {
+	wasStored := map[segment.Key]bool{}
+	for _, key := range s.records.ListKeys() {
+		wasStored[key] = true
+	}
+	if len(wasStored) > 0 && isGarbage() {
+		s.records.CollectFunc(throughStamp, func(key segment.Key) bool { return wasStored[key] })
+		s.cache.DeleteFunc(func(d Digest) bool { return !s.records.Retain(segment.Key(d), 0) })
+	}
+}
+
 // Scrub reads every stored blob. Ensure later repairs those that are corrupt or unreadable.
 func (s *Store) Scrub(ctx context.Context) error {
 	for _, key := range s.records.ListKeys() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -16,11 +17,28 @@ const (
 	// The dispersed blobs that a version replaces are most of what an epoch writes, and only a request in progress
 	// can still read them. They are kept for dispersedRetention, or until the next version if that is sooner.
 	dispersedRetention = 5 * time.Second
+	// abortedBlobInterval is the time between two collections while a restore has failed and there is no task.
+	abortedBlobInterval = 5 * time.Second
 )
 
 // GetPayloadKey returns the key under which the body of update is stored.
 func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 	return payload.Key{Stamp: update.Stamp, Attempt: [16]byte(update.Attempt)}
+}
+
+// collectAbortedBlobs deletes the blobs of failed restores until there is a task. It repeats, since a write can outlast its restore.
+func (s *Store) collectAbortedBlobs(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, abortedBlobInterval) {
+		view, err := s.ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() || view.Control.AbortCount > 0 })
+		if err != nil || view.HasTask() {
+			return
+		}
+		// The first epochs of a task also have low stamps, and this node's view may lag behind them.
+		s.blobs.CollectConfirmed(view.Control.AbortCount-1, func() bool {
+			current, err := s.ledger.ReadView(ctx)
+			return err == nil && !current.HasTask()
+		})
+	}
 }
 
 // collectAfterPublications runs until ctx ends. It does no I/O, so that no slow disk or peer delays the freeing of space.

@@ -581,8 +581,10 @@ type CreateTask struct {
 	Task       *Task                  `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
 	Catalog    *Catalog               `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// The remaining fields are set by a restore only.
-	Counters      *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
-	Events        []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	Counters *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
+	Events   []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	// Control.abort_count before the first blob was stored. No other one accepts the command.
+	AbortCount    uint64 `protobuf:"varint,6,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *CreateTask) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *CreateTask) GetAbortCount() uint64 {
+	if x != nil {
+		return x.AbortCount
+	}
+	return 0
 }
 
 type Task struct {
@@ -2300,8 +2309,10 @@ type Control struct {
 	DeferredOperations []*Operation `protobuf:"bytes,40,rep,name=deferred_operations,json=deferredOperations,proto3" json:"deferred_operations,omitempty"`
 	// The last version that changed the settings or had an exclusive operation. From format 4.
 	MinValidatedVersion uint64 `protobuf:"varint,41,opt,name=min_validated_version,json=minValidatedVersion,proto3" json:"min_validated_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of aborted imports, from format 4. While there is no task, the blobs with a lower stamp are garbage.
+	AbortCount    uint64 `protobuf:"varint,20,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -2393,6 +2404,13 @@ func (x *Control) GetDeferredOperations() []*Operation {
 func (x *Control) GetMinValidatedVersion() uint64 {
 	if x != nil {
 		return x.MinValidatedVersion
+	}
+	return 0
+}
+
+func (x *Control) GetAbortCount() uint64 {
+	if x != nil {
+		return x.AbortCount
 	}
 	return 0
 }
@@ -3219,7 +3237,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DeleteTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xe2\x01\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\x83\x02\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
@@ -3228,7 +3246,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\"\xfc\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x1f\n" +
+	"\vabort_count\x18\x06 \x01(\x04R\n" +
+	"abortCount\"\xfc\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -3384,7 +3404,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\funblockCount\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbf\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe0\x03\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -3396,7 +3416,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\x12?\n" +
 	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\x12G\n" +
 	"\x13deferred_operations\x18( \x03(\v2\x16.acfl.ledger.OperationR\x12deferredOperations\x122\n" +
-	"\x15min_validated_version\x18) \x01(\x04R\x13minValidatedVersion\"\xbd\x03\n" +
+	"\x15min_validated_version\x18) \x01(\x04R\x13minValidatedVersion\x12\x1f\n" +
+	"\vabort_count\x18\x14 \x01(\x04R\n" +
+	"abortCount\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
