@@ -31,8 +31,9 @@ type CheckInRequest struct {
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
 type CheckInReply struct {
 	Model
-	// ModelGroup is the value of HeaderModelGroup.
+	// ModelGroup is the value of HeaderModelGroup, and ModelVersion that of HeaderModelVersion or 0.
 	ModelGroup      uint64
+	ModelVersion    uint64
 	Ticket          string
 	LastSequence    uint64
 	SettingsVersion uint64

@@ -147,6 +147,7 @@ paths:
             Acfl-Evaluation-Urls: {description: "The paths of up to 8 models to evaluate, separated by spaces", schema: {type: string}}
             Acfl-Training-Url: {description: "The path of the model to train from, if that is not the served one", schema: {type: string}}
             Acfl-Model-Group: {description: "Present if the model is not that of Acfl-Group: the group that released it, or 0 for the initial model", schema: {type: integer}}
+            Acfl-Model-Version: {description: "Present if the group of Acfl-Model-Group has since released another model: a version at which it served this one", schema: {type: integer}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
             Acfl-Next-Upload: {description: "Present if a private task has the client's update of this window: the seconds until its next round", schema: {type: integer, minimum: 1}}

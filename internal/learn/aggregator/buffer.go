@@ -122,6 +122,27 @@ func (b *Buffer) claimSlot(index int, client uint64) {
 	}
 }
 
+// markErasure sets WasErased if the slot is that of client, and wasErased is set.
+func (s *Slot) markErasure(client uint64, wasErased bool) {
+	s.WasErased = s.WasErased || wasErased && s.Client == client
+}
+
+// claimErasedSlots continues the largest erased slots with the largest clients of other that were ever erased.
+func (b *Buffer) claimErasedSlots(other *Buffer) {
+	for _, slot := range slices.Backward(slices.SortedStableFunc(slices.Values(other.Slots), compareSlots)) {
+		if slot.WasErased && slot.Client != erasedClient {
+			b.claimSlot(b.findErasedSlot(slot.Client), slot.Client)
+		}
+	}
+}
+
+// RemoveContributors keeps the contributions, but lets none of their clients count toward a release.
+func (b *Buffer) RemoveContributors() {
+	for _, slot := range b.Slots {
+		slot.Client, slot.WasErased = erasedClient, false
+	}
+}
+
 // addContribution returns the growth of the squared norm of the slot at index.
 func (b *Buffer) addContribution(index int, client uint64, norm float64) float64 {
 	for len(b.Slots) <= index {

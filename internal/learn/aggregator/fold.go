@@ -17,6 +17,8 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 	successor.setRecentUpdates(slices.Concat(folded.RecentUpdates, successor.RecentUpdates))
 	successor.TypicalNorm, successor.NormCeiling = cmp.Or(successor.TypicalNorm, folded.TypicalNorm), cmp.Or(successor.NormCeiling, folded.NormCeiling)
 
+	successor.Buffer.claimErasedSlots(folded.Buffer)
+	folded.Buffer.claimErasedSlots(successor.Buffer)
 	mix := bufferMix{Robust: r, typicalNorm: successor.TypicalNorm, buffer: &Buffer{}, vectors: Sums{}, remainder: Sums{}}
 	mix.buffer.setScale(mix.typicalNorm)
 	mix.addBuffer(successor.Buffer, successorVectors, 1-foldWeight)
@@ -72,6 +74,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 		}
 		segment, target, others := index%maxSegmentCount, m.selectSlot(m.buffer, slot.Client), weight*weight*slot.OtherSquaredNorms
 		growth := m.buffer.addContribution(target, slot.Client, weight*slot.Norm) + others
+		m.buffer.Slots[target].markErasure(slot.Client, slot.WasErased)
 		m.buffer.Slots[target].OtherSquaredNorms += others
 		m.buffer.Slots[target].ParallelSquaredNorm += weight * weight * slot.ParallelSquaredNorm
 		offset, slotSums, ownGrowth := target%maxSegmentCount*rowCount, vectors[SlotSums][segment*rowCount:][:rowCount], weight*weight*slot.getSquaredNorm()

@@ -152,7 +152,9 @@ func (b *Buffer) addUpdate(update plannedUpdate) (slotGrowth float64) {
 	b.CoefficientSum += update.coefficient
 	b.MaxNorm = max(b.MaxNorm, norm)
 	b.Bases = append(b.Bases, &Base{Version: update.BaseVersion, Weight: update.coefficient, Lagging: update.IsBaseLagging, Initial: update.IsBaseInitial})
-	return b.addContribution(update.slotIndex, update.Client, update.coefficient*norm)
+	slotGrowth = b.addContribution(update.slotIndex, update.Client, update.coefficient*norm)
+	b.Slots[update.slotIndex].markErasure(update.Client, update.WasErased)
+	return slotGrowth
 }
 
 func (b *robustBatch) IsContributor(index int) bool { return b.updates[index].isContributor() }

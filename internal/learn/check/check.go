@@ -72,7 +72,7 @@ func (s *State) AddReport(report Report, releasedMass, now float64) {
 	if s.recordReporter(report, now); len(report.Losses) != report.CountModels() {
 		return
 	}
-	s.recordMember(report)
+	s.RecordMember(report.Client, report.Route.IsForeign, now)
 	report = s.recordGains(report, releasedMass)
 	if open.Trial != 0 && report.Trial == open.Trial {
 		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0
@@ -122,6 +122,7 @@ func clampLoss(loss float32) float32 {
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.removeMember(client)
+	s.Pin.eraseClient(client)
 	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
@@ -158,7 +159,7 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
 	child.Lag, child.LaggingSnapshots, child.RepresentedAt = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots), nil
-	child.Reporters, child.ReportersSince, child.Members = nil, 0, nil
+	child.Reporters, child.ReportersSince, child.Members, child.DriftedAt = nil, 0, nil, nil
 	if child.limitEvaluatorMemory(); child.Lag != nil {
 		// The parent still holds those updates, and counts them.
 		child.Lag.UnservedUpdateCount, child.Lag.PassedUpdateCount = 0, 0
@@ -172,7 +173,7 @@ func (s *State) Restart(version uint64) *State {
 	return proto.CloneOf(&State{
 		CandidateVersion: version, Paused: s.Paused, UpdatesPerSecond: s.UpdatesPerSecond, PeakTaskUpdatesPerSecond: s.PeakTaskUpdatesPerSecond,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
-		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt, Reporters: s.Reporters, ReportersSince: s.ReportersSince, Members: s.Members,
+		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt, Reporters: s.Reporters, ReportersSince: s.ReportersSince, Members: s.Members, DriftedAt: s.DriftedAt,
 		ConfirmedShare: s.ConfirmedShare, ConfirmedWeight: s.ConfirmedWeight, UnansweredCount: s.UnansweredCount,
 	})
 }

@@ -23,6 +23,9 @@ func (s *State) recordGains(report Report, releasedMass float64) Report {
 	for index, source := range sources {
 		losses[source] = clampLoss(report.Losses[offset+index])
 	}
+	if s.recordPinReport(report, losses); route.Deployed == PinnedSource {
+		losses[SubstituteSource] = losses[PinnedSource]
+	}
 	if route.Substitute != 0 {
 		value := losses[SubstituteSource] - losses[OwnSource]
 		if route.Position == Uncovered {

@@ -10,6 +10,8 @@ const (
 	// SubstituteSource is the nearest model of another group that covers the client.
 	SubstituteSource
 	InitialSource
+	// PinnedSource is the substitute in the version of State.Pin. It is only deployed, and SubstituteSource is then the pending version.
+	PinnedSource
 	SourceCount
 )
 

@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -130,10 +130,15 @@ type State struct {
 	Trailing bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
 	// The last time at which at most half of a trial's voters were foreign.
 	RepresentedAt *float64 `protobuf:"fixed64,36,opt,name=represented_at,json=representedAt,proto3,oneof" json:"represented_at,omitempty"`
-	// The latest clients that have reported while they were not foreign, oldest first.
-	Members       []*Member `protobuf:"bytes,42,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest clients that were not foreign, oldest first, and the last time at which most of them had drifted.
+	Members   []*Member `protobuf:"bytes,42,rep,name=members,proto3" json:"members,omitempty"`
+	DriftedAt *float64  `protobuf:"fixed64,44,opt,name=drifted_at,json=driftedAt,proto3,oneof" json:"drifted_at,omitempty"`
+	// Absent unless most reporters get the same substitute.
+	Pin *Pin `protobuf:"bytes,45,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Before the group's first release: its updates that were trained from another model than its own, less the others.
+	RoutedUpdateExcess int64 `protobuf:"zigzag64,46,opt,name=routed_update_excess,json=routedUpdateExcess,proto3" json:"routed_update_excess,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -397,10 +402,128 @@ func (x *State) GetMembers() []*Member {
 	return nil
 }
 
+func (x *State) GetDriftedAt() float64 {
+	if x != nil && x.DriftedAt != nil {
+		return *x.DriftedAt
+	}
+	return 0
+}
+
+func (x *State) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+func (x *State) GetRoutedUpdateExcess() int64 {
+	if x != nil {
+		return x.RoutedUpdateExcess
+	}
+	return 0
+}
+
+// Pin describes the version of a substitute that the group's clients get, until they have accepted a later one.
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// A version at which that group served the pinned model.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The same for the model that the clients evaluate against it, or 0, and the time since when they do.
+	PendingVersion uint64  `protobuf:"varint,3,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
+	PendingSince   float64 `protobuf:"fixed64,4,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
+	// Each has one difference: the loss under the pending model, minus that under the pinned one.
+	Votes []*Vote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The recent reporters that got this substitute, less those that got another model, and the time of the last of the former.
+	Support       uint32  `protobuf:"varint,6,opt,name=support,proto3" json:"support,omitempty"`
+	UsedAt        float64 `protobuf:"fixed64,7,opt,name=used_at,json=usedAt,proto3" json:"used_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pin) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Pin) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Pin) GetPendingVersion() uint64 {
+	if x != nil {
+		return x.PendingVersion
+	}
+	return 0
+}
+
+func (x *Pin) GetPendingSince() float64 {
+	if x != nil {
+		return x.PendingSince
+	}
+	return 0
+}
+
+func (x *Pin) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *Pin) GetSupport() uint32 {
+	if x != nil {
+		return x.Support
+	}
+	return 0
+}
+
+func (x *Pin) GetUsedAt() float64 {
+	if x != nil {
+		return x.UsedAt
+	}
+	return 0
+}
+
 type Member struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	// Set if the client has since reported as a foreign one.
+	// Set if the client has since returned as a foreign one.
 	Drifted       bool `protobuf:"varint,2,opt,name=drifted,proto3" json:"drifted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -408,7 +531,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +543,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +556,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetClient() uint64 {
@@ -469,7 +592,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +604,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +617,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gain) GetClient() uint64 {
@@ -559,7 +682,7 @@ type RetainedModel struct {
 
 func (x *RetainedModel) Reset() {
 	*x = RetainedModel{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +694,7 @@ func (x *RetainedModel) String() string {
 func (*RetainedModel) ProtoMessage() {}
 
 func (x *RetainedModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +707,7 @@ func (x *RetainedModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
 func (*RetainedModel) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetainedModel) GetGroup() uint64 {
@@ -627,7 +750,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +762,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +775,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -696,7 +819,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +831,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +844,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -785,7 +908,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +920,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +933,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -876,7 +999,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1011,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1024,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -978,7 +1101,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1113,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1126,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1072,7 +1195,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1207,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1220,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1168,7 +1291,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x8e\f\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x96\r\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1209,10 +1332,23 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
 	"\btrailing\x18# \x01(\bR\btrailing\x12*\n" +
 	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01\x12,\n" +
-	"\amembers\x18* \x03(\v2\x12.acfl.check.MemberR\amembersB\x0e\n" +
+	"\amembers\x18* \x03(\v2\x12.acfl.check.MemberR\amembers\x12\"\n" +
+	"\n" +
+	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12!\n" +
+	"\x03pin\x18- \x01(\v2\x0f.acfl.check.PinR\x03pin\x120\n" +
+	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcessB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
-	"\x0f_represented_at\":\n" +
+	"\x0f_represented_atB\r\n" +
+	"\v_drifted_at\"\xde\x01\n" +
+	"\x03Pin\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x0fpending_version\x18\x03 \x01(\x04R\x0ependingVersion\x12#\n" +
+	"\rpending_since\x18\x04 \x01(\x01R\fpendingSince\x12&\n" +
+	"\x05votes\x18\x05 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
+	"\asupport\x18\x06 \x01(\rR\asupport\x12\x17\n" +
+	"\aused_at\x18\a \x01(\x01R\x06usedAt\":\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x18\n" +
 	"\adrifted\x18\x02 \x01(\bR\adrifted\"\xc5\x01\n" +
@@ -1304,40 +1440,43 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Member)(nil),             // 2: acfl.check.Member
-	(*Gain)(nil),               // 3: acfl.check.Gain
-	(*RetainedModel)(nil),      // 4: acfl.check.RetainedModel
-	(*Reporter)(nil),           // 5: acfl.check.Reporter
-	(*Lag)(nil),                // 6: acfl.check.Lag
-	(*Trial)(nil),              // 7: acfl.check.Trial
-	(*Comparison)(nil),         // 8: acfl.check.Comparison
-	(*Vote)(nil),               // 9: acfl.check.Vote
-	(*Result)(nil),             // 10: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 11: acfl.optimizer.Snapshot
+	(*Pin)(nil),                // 2: acfl.check.Pin
+	(*Member)(nil),             // 3: acfl.check.Member
+	(*Gain)(nil),               // 4: acfl.check.Gain
+	(*RetainedModel)(nil),      // 5: acfl.check.RetainedModel
+	(*Reporter)(nil),           // 6: acfl.check.Reporter
+	(*Lag)(nil),                // 7: acfl.check.Lag
+	(*Trial)(nil),              // 8: acfl.check.Trial
+	(*Comparison)(nil),         // 9: acfl.check.Comparison
+	(*Vote)(nil),               // 10: acfl.check.Vote
+	(*Result)(nil),             // 11: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 12: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	6,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	11, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	7,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	10, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	5,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	8,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	3,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
-	3,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
-	4,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
-	2,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
-	9,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	9,  // 11: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0,  // 12: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	12, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	8,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	11, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	6,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	9,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	4,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
+	4,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
+	5,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
+	3,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
+	2,  // 10: acfl.check.State.pin:type_name -> acfl.check.Pin
+	10, // 11: acfl.check.Pin.votes:type_name -> acfl.check.Vote
+	10, // 12: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	10, // 13: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0,  // 14: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1346,14 +1485,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

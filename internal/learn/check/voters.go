@@ -5,13 +5,16 @@ import "slices"
 // maxMemberCount bounds State.Members.
 const maxMemberCount = 32
 
-// recordMember updates State.Members from the position of the report's client.
-func (s *State) recordMember(report Report) {
-	if !report.Route.IsForeign {
-		s.removeMember(report.Client)
-		s.Members = append(s.Members[max(len(s.Members)-maxMemberCount+1, 0):], &Member{Client: report.Client})
-	} else if index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.Client == report.Client }); index >= 0 {
+// RecordMember updates State.Members from a client's position at task time now.
+func (s *State) RecordMember(client uint64, isForeign bool, now float64) {
+	if !isForeign {
+		s.removeMember(client)
+		s.Members = append(s.Members[max(len(s.Members)-maxMemberCount+1, 0):], &Member{Client: client})
+	} else if index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.Client == client }); index >= 0 {
 		s.Members[index].Drifted = true
+		if stayed := slices.DeleteFunc(slices.Clone(s.Members), (*Member).GetDrifted); len(s.Members)-len(stayed) >= max(len(stayed)+1, minClientCount) {
+			s.Members, s.DriftedAt = stayed, &now
+		}
 	}
 }
 
@@ -19,15 +22,17 @@ func (s *State) removeMember(client uint64) {
 	s.Members = slices.DeleteFunc(s.Members, func(member *Member) bool { return member.Client == client })
 }
 
+// HasDrifted reports whether most of the group's own clients became foreign within the day before now. The centroid follows them only slowly.
+func (s *State) HasDrifted(now float64) bool {
+	return s.DriftedAt != nil && now-*s.DriftedAt <= reporterMemorySeconds
+}
+
 // checkVoters reports whether votes may decide a trial. While a group's own clients sleep, a community without a group can cast
-// all votes, and would release its model to them. So a foreign majority decides only once they have been absent for a day,
-// or once most of them have become foreign themselves.
+// all votes, and would release its model to them. So a foreign majority decides only once they have been absent for a day, or have drifted.
 func (s *State) checkVoters(votes []*Vote, now float64) bool {
-	stayedMembers := slices.DeleteFunc(slices.Clone(s.Members), (*Member).GetDrifted)
-	hasDrifted := 2*len(stayedMembers) < len(s.Members)
 	if 2*len(slices.DeleteFunc(slices.Clone(votes), (*Vote).GetForeign)) >= len(votes) {
-		s.RepresentedAt, s.Members = &now, stayedMembers
+		s.RepresentedAt = &now
 		return true
 	}
-	return hasDrifted || s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
+	return s.HasDrifted(now) || s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
 }

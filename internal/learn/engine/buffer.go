@@ -48,10 +48,16 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 	if update.BaseGroup == seed.ID && update.BaseMass > 0 {
 		staleness = max(staleness-update.BaseMass, 0)
 	}
+	// A later split may have given those clients this group. A maximal staleness would slow the optimizer's adaptation for the others.
+	isUnrelated := update.BaseMass == unrelatedMass && e.previous.Groups[seed.ID].CreatedVersion <= update.BaseVersion
+	if isUnrelated {
+		staleness = 0
+	}
+	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging) || update.BaseMass == unrelatedMass && update.BaseGroup == 0
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
-		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
-		IsBaseInitial: update.BaseGroup != seed.ID && update.BaseMass == initialModelMass,
+		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: isUnrelated || e.plan.IsMisaligned(update),
+		IsBaseInitial: isBaseInitial,
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,
 		WasErased:  update.WasErased,
@@ -131,6 +137,8 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	folded.Buffer.Bases = []*aggregator.Base{{Version: e.state.Version, Weight: folded.Buffer.CoefficientSum}}
 	if change.Type == api.EventRetire {
 		folded.RecentUpdates = nil // They would count toward the successor's typical norm.
+		// Their contributions are negligible by design, but can still exceed a thousandth of a stale one of the successor.
+		folded.Buffer.RemoveContributors()
 	}
 	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)

@@ -29,6 +29,7 @@ type Epoch struct {
 	getHierarchy    func() *grouping.Hierarchy
 	getTaskStepSize func() float64
 	trunk           atomic.Pointer[[]float32]
+	router          atomic.Pointer[Router]
 }
 
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.

@@ -5,6 +5,9 @@ import "github.com/acfl/acfl/internal/learn/grouping"
 // initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
 const initialModelMass = -1
 
+// unrelatedMass is the Base.Mass of a client that is unrelated to its group, whatever it trains from. Its update has little weight there.
+const unrelatedMass = -2
+
 // IsInitialMass reports whether a Base with that Mass is the initial model.
 func IsInitialMass(mass float64) bool { return mass == initialModelMass }
 

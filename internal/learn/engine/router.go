@@ -4,12 +4,15 @@ import (
 	"context"
 
 	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 const (
 	// Similarities are noisy if the squared norm of a centroid is below maxNoisyNormShare of its clients' squared distance from it.
 	maxNoisyNormShare = 0.03
+	// A client is unrelated to its group below this projection on the centroid. No report corrects it, so it is half of check.DefaultThreshold.
+	minRelatedSimilarity = 0.25
 	// trailingScoreShare multiplies the score of a trailing model.
 	trailingScoreShare = 0.25
 	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
@@ -29,13 +32,17 @@ const (
 //  2. The substitute, which is the nearest other model that covers the client, unless the reports reject it. A folded group's model still counts.
 //  3. The initial model.
 //
-// A model that was released without a check has no coverage, and all clients of its group get it.
+// A model that was released without a check has no coverage. All clients of its group get it, but those that are unrelated to the centroid.
 type Router struct {
 	state   *State
 	traffic check.Traffic
 	models  []*routedModel
 	// servedModels has the elements of models that live groups serve.
 	servedModels map[uint64]*routedModel
+	// squaredNorms has that of each group's current centroid, without its estimation noise, if that can show a client as unrelated.
+	squaredNorms map[uint64]float64
+	// hasPin is set for the groups whose check.Pin is valid.
+	hasPin map[uint64]bool
 	// centroids has a row for each of models. It excludes most of them as substitutes at a quarter of the cost of their scores.
 	centroids *tensor.QuantizedMatrix
 }
@@ -52,9 +59,11 @@ type routedModel struct {
 
 // NewRouter reads the coverage of the served and the retained models.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
-	router, reader := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}}, &vectorReader{ctx: ctx}
+	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, squaredNorms: map[uint64]float64{}, hasPin: map[uint64]bool{}}
+	reader := &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
+		router.squaredNorms[seed.ID], router.hasPin[seed.ID] = s.measureReliableNorm(seed), s.isPinValid(group.Check.Pin)
 		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
 			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
 			model := &routedModel{
@@ -82,13 +91,34 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	return router, nil
 }
 
+// measureReliableNorm returns the squared norm of the centroid without its estimation noise, or 0 if the centroid does not locate the group's clients.
+func (s *State) measureReliableNorm(seed *grouping.Seed) float64 {
+	state := seed.GetState()
+	if s.Privacy != nil || state.CentroidMass == 0 || state.Composite || seed.HasDominantClient() || s.Pool.IsAnchored(seed) || s.Groups[seed.ID].Check.HasDrifted(s.TaskTime) {
+		return 0
+	}
+	squaredNorm := float64(tensor.Dot(seed.GetCentroid(), seed.GetCentroid())) - state.CentroidNoise
+	if squaredNorm < max(maxNoisyNormShare*state.SquaredRadius.GetValue(), state.CentroidNoise) {
+		return 0
+	}
+	return squaredNorm
+}
+
+func (r *Router) isUnrelated(id uint64, signature []float32) bool {
+	squaredNorm := r.squaredNorms[id]
+	return squaredNorm > 0 && float64(tensor.Dot(signature, r.state.Pool.GetSeed(id).GetCentroid())) < minRelatedSimilarity*squaredNorm
+}
+
 // Deployment is the model that a check-in returns to a client of Group.
 type Deployment struct {
 	Group uint64
 	// Base describes that model. Its Group is 0 for the initial model, and is not live for a retained one.
-	Base   Base
-	route  check.Route
-	models [check.SourceCount]Vector
+	Base Base
+	// PinnedVersion is a version at which Base.Group served the model, if it has since released another, and otherwise 0.
+	PinnedVersion uint64
+	isUnrelated   bool
+	route         check.Route
+	models        [check.SourceCount]Vector
 }
 
 // GetModel returns the model to deploy.
@@ -99,12 +129,16 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	group, own := r.state.Groups[id], r.servedModels[id]
 	deployment := Deployment{Group: id, Base: r.state.GetBase(id)}
 	deployment.models[check.OwnSource], deployment.models[check.InitialSource] = group.Vectors[ServedModel], r.state.InitialModel
-	if signature == nil || own == nil && group.ReleasedVersion > 0 {
+	isUnchecked := own == nil && group.ReleasedVersion > 0
+	if signature == nil || isUnchecked && !group.hasForeignModel() && !r.isUnrelated(id, signature) {
 		return deployment
 	}
 	// ownScore stays 0 for a client that the group's model does not cover.
 	route, ownScore := &deployment.route, 0.0
-	if own != nil {
+	if isUnchecked {
+		deployment.isUnrelated = r.isUnrelated(id, signature)
+		route.Position, route.Deployed, route.IsForeign = check.Uncovered, check.InitialSource, deployment.isUnrelated
+	} else if own != nil {
 		similarity := own.measureSimilarity(signature)
 		route.Similarity, ownScore = float32(similarity), own.computeScore(signature, check.DefaultThreshold)
 		if seed := r.state.Pool.GetSeed(id); !seed.GetState().Composite {
@@ -113,6 +147,7 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 		switch {
 		case similarity < own.threshold:
 			route.Position, route.Deployed, ownScore = check.Uncovered, check.InitialSource, 0
+			deployment.isUnrelated = route.IsForeign && r.isUnrelated(id, signature)
 		case ownScore <= 0:
 			route.Position = check.Remote
 		case similarity < check.TypicalSimilarity:
@@ -129,10 +164,29 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	switch route.Deployed {
 	case check.SubstituteSource:
 		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version}
+		if r.hasPin[id] && group.Check.IsPinned(*route) {
+			r.applyPin(group, &deployment)
+		}
 	case check.InitialSource:
 		deployment.Base = Base{Version: r.state.Version, Mass: initialModelMass}
 	}
+	if deployment.isUnrelated {
+		deployment.Base.Mass = unrelatedMass
+	}
 	return deployment
+}
+
+// applyPin replaces the deployed substitute with the version that the group's clients have accepted.
+func (r *Router) applyPin(group *Group, deployment *Deployment) {
+	pin := group.Check.Pin
+	if r.state.Groups[pin.Group].ReleasedVersion <= pin.Version {
+		return
+	}
+	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedModel]
+	if pin.PendingVersion != 0 {
+		deployment.route.Deployed = check.PinnedSource
+		deployment.models[check.PinnedSource], deployment.models[check.SubstituteSource] = group.Vectors[pinnedModel], group.Vectors[pendingModel]
+	}
 }
 
 // computeScore is positive if the projection of signature on the centroid exceeds threshold. At check.DefaultThreshold,

@@ -73,7 +73,7 @@ func (e *Epoch) addStatistics(sums Sums, updateIndex int, delta Delta) {
 }
 
 // stepStatistics follows the step of the other parameters, and overwrites whatever that has done to the served statistics.
-func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *Group, sums Sums) error {
+func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *Group, sums Sums, isAdopted bool) error {
 	layout, round, isNewRound := e.previous.Layout, e.statistics.rounds[seed.ID], e.statistics.isNewRound[seed.ID]
 	if round == nil {
 		return nil
@@ -83,7 +83,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		delete(group.Vectors, format2StatisticsSum)
 	}
 	// A mix of other groups' models needs the same mix of their statistics.
-	if group.Check.CandidateVersion == e.version && e.batches[seed.ID].NeedsPrediction() {
+	if isAdopted || group.Check.CandidateVersion == e.version && e.batches[seed.ID].NeedsPrediction() {
 		delete(group.Vectors, statisticsSum)
 		return nil
 	}

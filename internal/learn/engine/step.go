@@ -17,6 +17,10 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err != nil {
 		return nil, nil, err
 	}
+	isAdopted, err := e.adoptSubstitute(ctx, seed, group)
+	if err != nil {
+		return nil, nil, err
+	}
 	stepModel := e.stepModel
 	if e.previous.Privacy != nil {
 		stepModel = e.stepPrivateModel
@@ -24,7 +28,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err := stepModel(ctx, seed, group, sums); err != nil {
 		return nil, nil, err
 	}
-	if err := e.stepStatistics(ctx, seed, group, sums); err != nil {
+	if err := e.stepStatistics(ctx, seed, group, sums, isAdopted); err != nil {
 		return nil, nil, err
 	}
 	return seed, group, e.stepCheck(ctx, seed, group)

@@ -33,6 +33,8 @@ const (
 	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
 	// passedModel awaits an operator's approval.
 	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
+	// pinnedModel and pendingModel are the versions of a substitute that check.Pin describes.
+	pinnedModel, pendingModel = "pinned", "pending"
 	// servedCoverage is the coverage of ServedModel. Only a checked group has it.
 	servedCoverage = "coverage"
 	// The ID of a folded group follows these, in the names of its last ServedModel and servedCoverage.
@@ -44,7 +46,7 @@ const (
 // IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
 	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel ||
-		name == servedCoverage || strings.HasPrefix(name, retainedModelPrefix)
+		name == pinnedModel || name == pendingModel || name == servedCoverage || strings.HasPrefix(name, retainedModelPrefix)
 }
 
 func isCoverage(name string) bool {
@@ -72,6 +74,8 @@ var vectorPolicies = map[string]vectorPolicy{
 	retainedCoveragePrefix: {foldVectors: keepSuccessorVector},
 	frozenModel:            {foldVectors: keepSuccessorVector},
 	passedModel:            {foldVectors: keepSuccessorVector},
+	pinnedModel:            {foldVectors: keepSuccessorVector},
+	pendingModel:           {foldVectors: keepSuccessorVector},
 	neighborModel:          {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix:         {isInherited: true, foldVectors: keepSuccessorVector},

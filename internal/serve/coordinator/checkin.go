@@ -62,7 +62,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding)
-	if reply.ModelGroup = deployment.Base.Group; err != nil || len(request.Body) == 0 {
+	if reply.ModelGroup, reply.ModelVersion = deployment.Base.Group, deployment.PinnedVersion; err != nil || len(request.Body) == 0 {
 		return reply, err
 	}
 	c.deployments.WithLabelValues(formatSource(deployment)).Inc()

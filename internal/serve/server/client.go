@@ -52,6 +52,9 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if reply.ModelGroup != reply.Group {
 		e.setIntegerHeader(api.HeaderModelGroup, reply.ModelGroup)
 	}
+	if reply.ModelVersion != 0 {
+		e.setIntegerHeader(api.HeaderModelVersion, reply.ModelVersion)
+	}
 	e.setEvaluationHeaders(reply.Evaluation)
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)

@@ -113,7 +113,12 @@ func checkModelBodies(history *History, result *CheckResult) {
 	latest, reportedDigests := map[model]Read{}, history.indexReportedDigests()
 	// lastVersions holds the last version at which each replaced body was read.
 	lastVersions := map[modelBody]uint64{}
-	byVersion := slices.SortedStableFunc(slices.Values(history.Reads), func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
+	// A pinned substitute must be the body that its group served at that earlier version.
+	byVersion := slices.Clone(history.Reads)
+	for index, read := range byVersion {
+		byVersion[index].Version = read.getModelVersion()
+	}
+	slices.SortStableFunc(byVersion, func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
 		// A reply without a model would have the key of the initial model.
 		if read.Group == 0 {

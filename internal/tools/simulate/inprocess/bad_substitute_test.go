@@ -6,7 +6,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBadSubstituteDoesNotReachPausedGroup(t *testing.T) {
@@ -25,5 +24,5 @@ func TestBadSubstituteDoesNotReachPausedGroup(t *testing.T) {
 
 	language.optimum = f.drawPoint(language.optimum, 4)
 	f.runRounds(8, 0.5, language)
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(dialect))
+	requireBetterThanLocalOnly(t, f.measureError(dialect))
 }

@@ -2,8 +2,6 @@ package inprocess
 
 import (
 	"testing"
-
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // 7 devices of an unrelated community, too few for a group, report in other hours than the community of 30.
@@ -23,7 +21,7 @@ func TestForeignClientsDoNotDegradeModel(t *testing.T) {
 					maxError = max(maxError, f.measureError(community))
 				}
 			}
-			requireBetterThanLocalOnly(xfail.Mark(t), maxError)
+			requireBetterThanLocalOnly(t, maxError)
 		})
 	}
 }

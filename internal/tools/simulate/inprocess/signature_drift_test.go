@@ -7,11 +7,17 @@ import (
 )
 
 func TestReleasesFollowDriftOfAllSignatures(t *testing.T) {
+	for name, evaluatorCount := range map[string]int{"loss reports": 30, "no loss reports": 0} {
+		t.Run(name, func(t *testing.T) { runSignatureDrift(t, evaluatorCount) })
+	}
+}
+
+func runSignatureDrift(t *testing.T, evaluatorCount int) {
 	f := newFleet(t)
-	community := f.addCommunity(f.drawPoint(nil, 1), 30, 30)
+	community := f.addCommunity(f.drawPoint(nil, 1), 30, evaluatorCount)
 	f.runRounds(30, 1, community)
 	requireBetterThanLocalOnly(t, f.measureError(community))
-	drifted := f.addCommunity(f.drawPoint(nil, 1), 30, 30)
+	drifted := f.addCommunity(f.drawPoint(nil, 1), 30, evaluatorCount)
 	for range 16 {
 		for index, device := range drifted.devices {
 			device.Client = community.devices[index].Client

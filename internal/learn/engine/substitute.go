@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// A substitute's releases are checked by its own group only. So a group whose reporters get one keeps it in the version
+// that they have accepted, and they evaluate each later version before any of its clients gets it.
+
+// isPinValid reports whether the pinned model is of a live group, and no rollback has withdrawn it.
+func (s *State) isPinValid(pin *check.Pin) bool {
+	return pin != nil && s.Groups[pin.Group] != nil && !pin.IsExpired(s.TaskTime) && !s.Pool.IsModelDiscarded(pin.Group, pin.Version)
+}
+
+// stepPin follows the epoch's reports. It stores the model of a new pin, and begins or ends the evaluation of a later one.
+func (e *Epoch) stepPin(group *Group) {
+	s, pin := e.previous, group.Check.Pin
+	if pin != nil && pin.Version == 0 && s.Groups[pin.Group] != nil {
+		pin.Version, group.Vectors[pinnedModel] = s.Version, s.Groups[pin.Group].Vectors[ServedModel]
+	}
+	if !s.isPinValid(pin) {
+		group.Check.Pin = nil
+		delete(group.Vectors, pinnedModel)
+		delete(group.Vectors, pendingModel)
+		return
+	}
+	source := s.Groups[pin.Group]
+	if pin.PendingVersion != 0 {
+		isDecided, isAccepted := group.Check.DecidePin(e.taskTime)
+		if !isDecided || len(pin.Votes) == 0 && source.ReleasedVersion <= pin.PendingVersion {
+			return
+		}
+		if isAccepted {
+			pin.Version, group.Vectors[pinnedModel] = pin.PendingVersion, group.Vectors[pendingModel]
+		}
+	}
+	pin.PendingVersion, pin.Votes = 0, nil
+	if delete(group.Vectors, pendingModel); source.ReleasedVersion > pin.Version {
+		pin.PendingVersion, pin.PendingSince, group.Vectors[pendingModel] = s.Version, e.taskTime, source.Vectors[ServedModel]
+	}
+}
+
+// checkInheritedModel marks the unchecked model of a new child as unproven if it does not cover the child's centroid. parent is the seed before the split.
+func (e *Editor) checkInheritedModel(ctx context.Context, parent *grouping.Seed, childID uint64) error {
+	child, squaredNorm := e.state.Groups[childID], e.state.measureReliableNorm(parent)
+	if child.Vectors[servedCoverage] != nil || child.ReleasedVersion == 0 || squaredNorm == 0 {
+		return nil
+	}
+	var descent []float32
+	if sketchDescent := e.state.Layout.SketchDescent; sketchDescent != nil {
+		model, err := child.Vectors[ServedModel].ReadValues(ctx)
+		if err != nil {
+			return err
+		}
+		descent = sketchDescent(model)
+	}
+	if newCoverage(parent, squaredNorm, descent).measureSimilarity(e.state.Pool.GetSeed(childID).GetCentroid()) < check.DefaultThreshold {
+		child.Check.Unproven = true
+	}
+	return nil
+}
+
+// hasForeignModel reports whether the group has inherited an unchecked model that does not cover its clients, and has not replaced it yet.
+func (g *Group) hasForeignModel() bool {
+	return g.Check.Unproven && g.Vectors[servedCoverage] == nil && g.Check.CandidateVersion <= g.CreatedVersion
+}
+
+// adoptSubstitute precedes a group's first release. If most of its updates were trained from another model than its own, it makes
+// the one that its clients get the candidate, since a step from the group's own would be far worse. It reports whether it did.
+func (e *Epoch) adoptSubstitute(ctx context.Context, seed *grouping.Seed, group *Group) (bool, error) {
+	isUntrained := group.Check.CandidateVersion == 0 && group.ReleasedVersion == 0
+	if e.previous.Privacy != nil || !isUntrained && !group.hasForeignModel() {
+		return false, nil
+	}
+	for _, index := range e.batchIndexes[seed.ID] {
+		if e.updates[index].BaseGroup == seed.ID {
+			group.Check.RoutedUpdateExcess--
+		} else {
+			group.Check.RoutedUpdateExcess++
+		}
+	}
+	if !e.isReleasePlanned[seed.ID] || group.Check.RoutedUpdateExcess <= 0 || seed.GetState().CentroidMass == 0 {
+		return false, nil
+	}
+	router, err := e.loadRouter(ctx)
+	if err != nil {
+		return false, err
+	}
+	deployment := router.SelectModel(seed.ID, seed.GetCentroid())
+	if deployment.Base.Group == seed.ID {
+		return false, nil
+	}
+	// No snapshot is kept, so every base but the initial model counts as this one.
+	group.dropSnapshots(seed)
+	group.Vectors[CandidateModel], group.Check.CandidateVersion = deployment.GetModel(), e.version
+	return true, nil
+}
+
+// loadRouter returns the router of the previous version. The steps of one epoch share it.
+func (e *Epoch) loadRouter(ctx context.Context) (*Router, error) {
+	if router := e.router.Load(); router != nil {
+		return router, nil
+	}
+	router, err := e.previous.NewRouter(ctx)
+	e.router.Store(router)
+	return router, err
+}

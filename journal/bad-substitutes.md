@@ -1,0 +1,17 @@
+# Bad substitutes, and a first release that replaced a good one
+
+**Found by** the developers (K1, K2), and reproduced by the independent tester `known` (a model) with `k01_substitute_spreads_bad_model.py` and `k02_first_release_replaces_substitute.py` (N2.9).
+
+**A bad release reached the followers.** A paused dialect got its language's model. When the language's data turned faulty, the dialect's error rose from 0.18 to 4, since a substitute was always its group's latest release.
+
+A group whose reporters mostly get one substitute now stores that version, and a frozen later one. Its sampled clients evaluate both, and the later one is deployed once most of 3 find it no worse.
+That needs no quorum, since the model has passed a trial. A new value of the ticket's source field marks these requests, so no ticket or ledger record changes.
+`Acfl-Model-Version` names the pinned version, and `acfl verify` compares the body with the one that the group served then.
+Tests: `TestBadSubstituteDoesNotReachPausedGroup`, `TestSubstituteAdvancesOnlyToVersionsThatItsFollowersAccept`, `TestRollbackWithdrawsAPinnedSubstitute`.
+
+**A first release replaced the substitute.** The error rose from 0.21 to 0.94, since deltas that were trained from the substitute were added to the initial model.
+If most of a new group's updates were trained from another model, its first release now steps from the model that a client at its centroid gets. Test: `TestFirstUncheckedReleaseStartsFromTheSubstitute`.
+
+**Cost.** A following group stores up to two more models, its sampled clients evaluate one more, and it follows a few reports late. [Foreign clients](foreign-clients.md) has the workloads.
+
+**What remains.** A group pins one substitute. A minority that gets another, and a group without reports, still get the latest release: nothing could accept a later version for them.
