@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,8 @@ const (
 	maxCachedTokenCount = 1 << 16
 	// clockLeeway is the tolerated clock difference between a token's issuer and this node.
 	clockLeeway = time.Minute
+	// maxDateSeconds is far from any real date, and from an overflow of time.Time.
+	maxDateSeconds = 1 << 53
 )
 
 // Role is the class of endpoints that a token may call.
@@ -77,8 +81,20 @@ type clientClaims struct {
 
 func (c *clientClaims) UnmarshalJSON(data []byte) error {
 	type plainClaims clientClaims
-	return json.Unmarshal(data, (*plainClaims)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return json.Unmarshal(data, (*plainClaims)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), dateUnmarshaler)
 }
+
+// dateUnmarshaler clamps exp, nbf and iat. In package jwt, a date near or beyond the range of int64 overflows into the past.
+var dateUnmarshaler = json.WithUnmarshalers(json.UnmarshalFunc(func(data []byte, date *jwt.NumericDate) error {
+	if err := date.UnmarshalJSON(data); err != nil {
+		return err
+	}
+	// Package jwt also accepts a number in quotes.
+	if seconds, err := strconv.ParseFloat(strings.Trim(string(data), `"`), 64); err == nil && math.Abs(seconds) > maxDateSeconds {
+		date.Time = time.Unix(int64(math.Copysign(maxDateSeconds, seconds)), 0)
+	}
+	return nil
+}))
 
 // HasCohortClaim reads Identity.IsCohortMember from a token without verifying it, for a node without authentication.
 func HasCohortClaim(token string) bool {
@@ -103,16 +119,24 @@ type Verifier struct {
 }
 
 // NewVerifier loads the files that settings names. logger receives a warning for each key that a load skips.
+// An operator token file without entries is only a warning here, so that a revocation does not prevent the next start.
 func NewVerifier(settings config.Auth, logger *slog.Logger) (*Verifier, error) {
 	v := &Verifier{settings: settings, logger: logger, parser: jwt.NewParser(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway))}
-	return v, v.Reload()
+	keysErr, rolesErr := v.loadFiles()
+	if errors.Is(rolesErr, errNoEntry) {
+		logger.Warn("no operator token is valid", "reason", rolesErr)
+		rolesErr = nil
+	}
+	return v, errors.Join(keysErr, rolesErr)
 }
 
 // Reload reads the files again. An invalid file keeps its previous credentials, and has no effect on those of the others.
-func (v *Verifier) Reload() error {
+func (v *Verifier) Reload() error { return errors.Join(v.loadFiles()) }
+
+func (v *Verifier) loadFiles() (keysErr, rolesErr error) {
 	cache, err := lru.New[tokenDigest, cachedToken](maxCachedTokenCount)
 	if err != nil {
-		return err
+		return err, nil
 	}
 	previous := cmp.Or(v.keys.Load(), &keySet{})
 	clientKeys, keysErr := loadClientKeys(v.settings.ClientKeysDirectory, previous.clientKeys, v.logger)
@@ -127,7 +151,7 @@ func (v *Verifier) Reload() error {
 		rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr)
 	}
 	v.keys.Store(&keySet{clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
-	return errors.Join(keysErr, rolesErr)
+	return keysErr, rolesErr
 }
 
 // Verify returns the holder of token. Its errors never contain the token.
