@@ -1,10 +1,12 @@
 package task
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // ValidateClientConfig refuses a client_config that would fail on every client: an invalid value for a key that
@@ -18,10 +20,11 @@ func ValidateClientConfig(config, previous json.RawMessage) error {
 	if value, found := fields["epoch_count"]; found && !isPositive[int32](value) {
 		return fmt.Errorf("client_config.epoch_count is %.100s, expected a positive integer", value)
 	}
+	values := decodeObject(config)
 	// A stored value of these keys may have the wrong type, and must remain correctable.
-	delete(fields, "learning_rate")
-	delete(fields, "epoch_count")
-	return compareFieldTypes("client_config", fields, decodeFields(previous))
+	delete(values, "learning_rate")
+	delete(values, "epoch_count")
+	return compareFieldTypes([]string{"client_config"}, values, decodeObject(previous))
 }
 
 func isPositive[Number float64 | int32](value json.RawMessage) bool {
@@ -35,35 +38,43 @@ func decodeFields(value json.RawMessage) (fields map[string]json.RawMessage) {
 	return fields
 }
 
-func compareFieldTypes(path string, fields, previous map[string]json.RawMessage) error {
+// decodeObject is decodeFields for all levels at once. It keeps each number as text, so none is out of range.
+func decodeObject(value json.RawMessage) (fields map[string]any) {
+	decoder := json.NewDecoder(bytes.NewReader(value))
+	decoder.UseNumber()
+	_ = decoder.Decode(&fields)
+	return fields
+}
+
+func compareFieldTypes(path []string, fields, previous map[string]any) error {
+	path = append(path, "")
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		actual, expected := getJSONType(fields[key]), getJSONType(previous[key])
-		if actual == "" || expected == "" {
+		if fields[key] == nil || previous[key] == nil {
 			continue
 		}
-		if actual != expected {
-			return fmt.Errorf("%.200q has type %s, but clients expect its current type, %s; use a new key, or remove this one first", path+"."+key, actual, expected)
+		path[len(path)-1] = key
+		if actual, expected := getJSONType(fields[key]), getJSONType(previous[key]); actual != expected {
+			return fmt.Errorf("%.200q has type %s, but clients expect its current type, %s; use a new key, or remove this one first", strings.Join(path, "."), actual, expected)
 		}
-		if err := compareFieldTypes(path+"."+key, decodeFields(fields[key]), decodeFields(previous[key])); err != nil {
-			return err
+		if object, isObject := fields[key].(map[string]any); isObject {
+			if err := compareFieldTypes(path, object, previous[key].(map[string]any)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// getJSONType returns "" for an absent value and for null.
-func getJSONType(value json.RawMessage) string {
-	if len(value) == 0 || value[0] == 'n' {
-		return ""
-	}
-	switch value[0] {
-	case '{':
+// getJSONType returns the type of a value of decodeObject other than null.
+func getJSONType(value any) string {
+	switch value.(type) {
+	case map[string]any:
 		return "object"
-	case '[':
+	case []any:
 		return "array"
-	case '"':
+	case string:
 		return "string"
-	case 't', 'f':
+	case bool:
 		return "boolean"
 	}
 	return "number"

@@ -20,6 +20,27 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	candidates := findTiedWeights(file)
+	aliases := maps.Clone(candidates)
+	// A tensor that is named by its index belongs to a list, so an entry such as "version": "1" is no other name for it.
+	maps.DeleteFunc(aliases, func(alias, target string) bool { return isIndex(target) && !isIndex(alias) })
+	created, definition, err := parseWithAliases(body, aliases)
+	if err == nil && len(aliases) < len(candidates) {
+		if earlier, _, err := parseWithAliases(body, candidates); err == nil {
+			created.earlierIDs = slices.Concat(created.earlierIDs, earlier.earlierIDs, []string{earlier.ID})
+		}
+	}
+	return created, definition, err
+}
+
+func isIndex(name string) bool { return strings.Trim(name, "0123456789") == "" }
+
+// parseWithAliases is ParseNew with the aliases to add to those of the options.
+func parseWithAliases(body []byte, aliases map[string]string) (_ *Task, definition []byte, _ error) {
+	file, err := parseFile(body, MaxTaskBytes)
+	if err != nil {
+		return nil, nil, err
+	}
 	options, err := parseOptions(file.Metadata[api.MetadataTaskOptions])
 	if err != nil {
 		return nil, nil, err
@@ -29,7 +50,8 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 	}
 	addedMetadata := map[string]string{}
 	// The encoding of parsed options and of strings cannot fail.
-	if aliases := findTiedWeights(file); len(aliases) > 0 {
+	if len(aliases) > 0 {
+		aliases = maps.Clone(aliases)
 		maps.Copy(aliases, options.Aliases)
 		options.Aliases = aliases
 		encoded, _ := json.Marshal(options)
@@ -52,7 +74,7 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 		if created, err = Parse(body); err != nil {
 			return nil, nil, err
 		}
-		created.unroundedID = unroundedID
+		created.earlierIDs = []string{unroundedID}
 	}
 	return created, body, created.validateVariances()
 }
@@ -72,8 +94,9 @@ func roundSignatureScales(file *tensor.File) (hasScales bool) {
 	return hasScales
 }
 
-// MatchesID reports whether the body that ParseNew made t from also defines the stored task id. Releases up to 0.2.0 did not round its scales.
-func (t *Task) MatchesID(id string) bool { return id == t.ID || id == t.unroundedID }
+// MatchesID reports whether the body that ParseNew made t from also defines the stored task id.
+// Releases up to 0.2.0 did not round its scales, and 0.3.0 took more of its metadata for aliases.
+func (t *Task) MatchesID(id string) bool { return id == t.ID || slices.Contains(t.earlierIDs, id) }
 
 // findTiedWeights returns the aliases that safetensors.torch.save_model records: it stores one name of a shared
 // tensor, and maps each other name to that one in the metadata.

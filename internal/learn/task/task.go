@@ -65,8 +65,8 @@ type Task struct {
 	// Privacy is nil unless the task is differentially private.
 	Privacy *api.PrivacyOptions
 
-	// unroundedID is empty unless ParseNew rounded the signature scales. It is then the ID with the original ones.
-	unroundedID string
+	// earlierIDs are the other IDs that earlier releases gave to the body of ParseNew.
+	earlierIDs []string
 
 	trainable []trainableTensor
 	frozen    []tensor.Tensor
