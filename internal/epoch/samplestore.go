@@ -79,26 +79,42 @@ func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty
 
 // restoreSamples gives a new leader's reviewer the stored samples of every voter, as each becomes reachable.
 func (d *driver) restoreSamples(ctx context.Context) {
-	pending := slices.Clone(d.Ledger.GetView().Control.Voters)
-	for {
-		var records []*samplepb.Record
-		pending = slices.DeleteFunc(pending, func(node uint64) bool {
-			callContext, cancel := context.WithTimeout(ctx, restoreTimeout)
-			defer cancel()
-			var reply samplepb.RecordList
-			err := transport.CallProto(callContext, d.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
-			records = append(records, reply.Records...)
-			return err == nil || !slices.Contains(d.Ledger.GetView().Control.Voters, node)
-		})
-		if err := d.observeRecords(ctx, records); err != nil && ctx.Err() == nil {
+	fetchRecords := func(node uint64) (_ []*samplepb.Record, isFinal bool) {
+		callContext, cancel := context.WithTimeout(ctx, restoreTimeout)
+		defer cancel()
+		var reply samplepb.RecordList
+		err := transport.CallProto(callContext, d.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
+		return reply.Records, err == nil || !slices.Contains(d.Ledger.GetView().Control.Voters, node)
+	}
+	collectRecords(ctx, d.Ledger.GetView().Control.Voters, fetchRecords, func(records []*samplepb.Record) error {
+		err := d.observeRecords(ctx, records)
+		if err != nil && ctx.Err() == nil {
 			d.Logger.Warn("cannot restore the reviewer's samples", "error", err)
 		}
-		if len(pending) == 0 || !syncutil.Sleep(ctx, restoreInterval) {
+		return err
+	})
+}
+
+// collectRecords repeats fetchRecords for each node until its result is final, and observeRecords until it has accepted each record.
+func collectRecords(ctx context.Context, nodes []uint64, fetchRecords func(node uint64) (_ []*samplepb.Record, isFinal bool), observeRecords func([]*samplepb.Record) error) {
+	pending := slices.Clone(nodes)
+	var records []*samplepb.Record
+	for {
+		pending = slices.DeleteFunc(pending, func(node uint64) bool {
+			fetched, isFinal := fetchRecords(node)
+			records = append(records, fetched...)
+			return isFinal
+		})
+		if observeRecords(records) == nil {
+			records = nil
+		}
+		if len(pending) == 0 && len(records) == 0 || !syncutil.Sleep(ctx, restoreInterval) {
 			return
 		}
 	}
 }
 
+// observeRecords fails only before it has observed a record, or if ctx has ended.
 func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record) error {
 	if len(records) == 0 {
 		return nil
@@ -112,9 +128,13 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 	d.reviewer.mutex.Lock()
 	defer d.reviewer.mutex.Unlock()
 	for _, record := range records {
-		signature, err := decodeSignature(record.Signature, state.Task.SignatureSize)
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err := ctx.Err(); err != nil {
 			return err
+		}
+		signature, err := decodeSignature(record.Signature, state.Task.SignatureSize)
+		if err != nil {
+			d.Logger.Warn("skipping an invalid stored sample", "error", err)
+			continue
 		}
 		if client := d.findSampledClient(state, record); client != nil {
 			formerGroup := state.View.ResolveFormerGroup(client.FormerGroup)

@@ -133,9 +133,6 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 		}
 		current := settled.membership
 		next, err := planChange(current, request)
-		if isOwnRemoval := request.Type == wire.ChangeRequest_REMOVE && request.NodeId == fromNodeID; err == nil && !isOwnRemoval && current.FindMember(fromNodeID) == nil {
-			err = fmt.Errorf("node %d is not a member", fromNodeID)
-		}
 		if err == nil && proto.Equal(next, current) {
 			// A node that restarts without knowing that the change is committed
 			// needs the previous quorum. The commit index is stored only along
@@ -146,6 +143,10 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 				err = c.options.PrepareToReconfigure(ctx)
 			}
 			return &wire.ChangeReply{}, err
+		}
+		// This follows the case above, because the sender can be removed after its change took effect.
+		if err == nil && current.FindMember(fromNodeID) == nil {
+			err = fmt.Errorf("node %d is not a member", fromNodeID)
 		}
 		if err != nil {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
