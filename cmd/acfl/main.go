@@ -17,16 +17,26 @@ import (
 const version = "0.3.0"
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root := newRootCommand()
+	ctx, stop := signal.NotifyContext(context.Background(), listInterruptSignals(root, os.Args[1:])...)
 	// The first signal cancels ctx, so that the command cleans up. A second one ends the process.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); err != nil {
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			err = fmt.Errorf("interrupted by a signal: %w", err)
 		}
 		fmt.Fprintln(os.Stderr, "acfl:", err)
 		os.Exit(1)
 	}
+}
+
+// listInterruptSignals includes SIGHUP, except under nohup and for "acfl serve", which reloads on it.
+func listInterruptSignals(root *cobra.Command, arguments []string) []os.Signal {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if command, _, err := root.Find(arguments); err == nil && command.Name() != "serve" && !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return signals
 }
 
 func newRootCommand() *cobra.Command {

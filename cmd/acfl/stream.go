@@ -1,6 +1,10 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
 	"io"
 	"os"
 
@@ -16,14 +20,57 @@ func (call operatorCall) writeFile(path string, write func(io.Writer) error) err
 		return atomicfile.Write(path, write)
 	}
 	defer call.command.SetOut(call.command.ErrOrStderr())
-	return write(call.command.OutOrStdout())
+	output := call.command.OutOrStdout()
+	reader, writer := call.openPipe()
+	copied := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(output, reader)
+		reader.CloseWithError(err)
+		copied <- err
+	}()
+	err := write(writer)
+	writer.Close()
+	select {
+	case copyErr := <-copied:
+		return cmp.Or(call.ctx.Err(), err, copyErr)
+	case <-call.ctx.Done():
+		return call.ctx.Err()
+	}
 }
 
+// openFile returns once the file has its first byte or has ended, so that a slow start of its producer does not time out a request.
 func (call operatorCall) openFile(path string) (io.ReadCloser, error) {
-	if path == standardStreamPath {
-		return io.NopCloser(call.command.InOrStdin()), nil
+	reader, writer := call.openPipe()
+	go func() { writer.CloseWithError(call.copyFile(writer, path)) }()
+	buffered := bufio.NewReader(reader)
+	if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
-	return os.Open(path)
+	return struct {
+		io.Reader
+		io.Closer
+	}{buffered, reader}, nil
+}
+
+func (call operatorCall) copyFile(target io.Writer, path string) error {
+	source := call.command.InOrStdin()
+	if path != standardStreamPath {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		source = file
+	}
+	_, err := io.Copy(target, source)
+	return err
+}
+
+// openPipe returns a pipe that fails once the call is interrupted. A blocked operation on a standard stream or a FIFO does not.
+func (call operatorCall) openPipe() (*io.PipeReader, *io.PipeWriter) {
+	reader, writer := io.Pipe()
+	context.AfterFunc(call.ctx, func() { writer.CloseWithError(call.ctx.Err()) })
+	return reader, writer
 }
 
 // byteCounter is an io.Writer that only counts.

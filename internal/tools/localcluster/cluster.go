@@ -166,6 +166,9 @@ func checkReplaceable(descriptionPath string) error {
 // and reserves its ports.
 func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	options := c.options
+	if err := finishCreation(c.Directory); err != nil {
+		return nil, err
+	}
 	inventory, err := provision.LoadInventory(c.GetOperatorDirectory())
 	if err == nil {
 		basePort := inventory.Nodes[0].HTTPPort
@@ -199,7 +202,9 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 			ID: uint64(index + 1), Host: loopbackHost, HTTPPort: basePort + index, PeerPort: basePort + options.NodeCount + index,
 		})
 	}
-	return inventory, provision.CreateCluster(c.Directory, inventory, options.Configure, daemon.FormatData)
+	return inventory, createAtomically(c.Directory, func(stagingDirectory string) error {
+		return provision.CreateCluster(stagingDirectory, inventory, options.Configure, daemon.FormatData)
+	})
 }
 
 // AddNode starts a node with no data on new ports. It becomes ready once it has been added as a member.

@@ -1,0 +1,69 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A new cluster is written to a staging directory, committed by a rename to createdDirectory, and then moved into
+// place. So a process that is killed at any step leaves either no cluster or one that finishCreation completes.
+const (
+	stagingPrefix    = ".acfl-staging-"
+	createdDirectory = ".acfl-created"
+)
+
+// createAtomically adds to directory the entries that create writes, none of which may exist.
+func createAtomically(directory string, create func(stagingDirectory string) error) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	stagingDirectory, err := os.MkdirTemp(directory, stagingPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stagingDirectory)
+	if err := create(stagingDirectory); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(stagingDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already exists", path)
+		}
+	}
+	if err := os.Rename(stagingDirectory, filepath.Join(directory, createdDirectory)); err != nil {
+		return err
+	}
+	return finishCreation(directory)
+}
+
+// finishCreation moves a committed cluster into place, if there is one, and removes the staging directories of killed processes.
+func finishCreation(directory string) error {
+	source := filepath.Join(directory, createdDirectory)
+	entries, err := os.ReadDir(source)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := os.Rename(filepath.Join(source, entry.Name()), filepath.Join(directory, entry.Name())); err != nil {
+			return err
+		}
+	}
+	entries, err = os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), stagingPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return errors.Join(err, os.Remove(source))
+}

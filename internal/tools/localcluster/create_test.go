@@ -1,0 +1,54 @@
+package localcluster
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/internal/serve/provision"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func prepareDirectory(directory string) (*provision.Inventory, error) {
+	c := &Cluster{Directory: directory, options: Options{NodeCount: 2}}
+	defer c.ports.releaseAll()
+	return c.prepareInventory()
+}
+
+func requireCompleteCluster(t *testing.T, directory string) {
+	t.Helper()
+	var names []string
+	for _, entry := range require.Value(os.ReadDir(directory)) {
+		names = append(names, entry.Name())
+	}
+	require.True(t, slices.Equal(names, []string{"node-1", "node-2", "operator"}), "the directory holds %v", names)
+}
+
+func TestCreationThatWasKilledBeforeItsCommitIsRepeated(t *testing.T) {
+	original, image := t.TempDir(), t.TempDir()
+	require.NoError(t, createAtomically(original, func(stagingDirectory string) error {
+		require.NoError(t, os.Mkdir(filepath.Join(stagingDirectory, provision.OperatorDirectory), 0o700))
+		// The image is what a SIGKILL would leave now.
+		return os.CopyFS(image, os.DirFS(original))
+	}))
+	require.Value(prepareDirectory(image))
+	requireCompleteCluster(t, image)
+}
+
+func TestCreationThatWasKilledAfterItsCommitIsFinished(t *testing.T) {
+	directory := t.TempDir()
+	source := filepath.Join(directory, createdDirectory)
+	created := require.Value(prepareDirectory(source))
+	require.NoError(t, os.Rename(filepath.Join(source, "node-1"), filepath.Join(directory, "node-1")))
+	require.True(t, require.Value(prepareDirectory(directory)).ClusterID == created.ClusterID, "another cluster was created")
+	requireCompleteCluster(t, directory)
+}
+
+func TestCreationReplacesNoDirectory(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "node-2"), 0o700))
+	_, err := prepareDirectory(directory)
+	require.ErrorContains(t, err, "node-2 already exists")
+	require.True(t, len(require.Value(os.ReadDir(directory))) == 1, "the refused creation left files")
+}
