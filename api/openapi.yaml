@@ -590,6 +590,7 @@ components:
             - window_exhausted
             - ticket_expired
             - task_ended
+            - precondition_failed
             - body_too_large
             - missing_tensor
             - unknown_tensor

@@ -32,6 +32,7 @@ const (
 	CodeWindowExhausted     Code = "window_exhausted"
 	CodeTicketExpired       Code = "ticket_expired"
 	CodeTaskEnded           Code = "task_ended"
+	CodePreconditionFailed  Code = "precondition_failed"
 	CodeBodyTooLarge        Code = "body_too_large"
 	CodeMissingTensor       Code = "missing_tensor"
 	CodeUnknownTensor       Code = "unknown_tensor"
@@ -75,6 +76,7 @@ var StatusByCode = map[Code]int{
 	CodeWindowExhausted:     http.StatusConflict,
 	CodeTicketExpired:       http.StatusGone,
 	CodeTaskEnded:           http.StatusGone,
+	CodePreconditionFailed:  http.StatusPreconditionFailed,
 	CodeBodyTooLarge:        http.StatusRequestEntityTooLarge,
 	CodeMissingTensor:       http.StatusUnprocessableEntity,
 	CodeUnknownTensor:       http.StatusUnprocessableEntity,

@@ -62,7 +62,7 @@ func (e *exchange) readBody(r *reservation, capacityLimit int64) ([]byte, error)
 		if len(body) == cap(body) {
 			capacity := min(capacityLimit, max(initialBufferBytes, bufferGrowthFactor*int64(len(body))))
 			reservedBytes := capacity
-			if len(body) > 0 {
+			if len(body) > 0 && !e.hasConcurrentRequest {
 				reservedBytes = max(capacity, e.request.ContentLength)
 			}
 			if !r.growBytes(reservedBytes) {

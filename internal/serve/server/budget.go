@@ -20,6 +20,7 @@ const (
 //   - An exact-size buffer, which needs no copy, is granted only from a share of the budget.
 //     Once stalled senders hold that share, buffers grow with the bytes that have arrived.
 //   - Such a body reserves its declared length once it has filled its first buffer, so that it is refused early or not at all.
+//     A client can do so for one body at a time.
 //   - Once the whole budget is in use, the oldest bodies that are stalled or under the minimum rate are evicted.
 //
 // A complete body is never evicted, and counts until its reply. journal/admission.md has the measurements.

@@ -169,9 +169,21 @@ func (s *Server) serveModel(e *exchange, model api.Model, hasFrozen bool, cacheC
 	}
 	e.setModelHeaders(body, cacheControl)
 	return e.coalesceWrites(func() error {
-		http.ServeContent(e, e.request, "", time.Time{}, io.NewSectionReader(body, 0, body.countBytes()))
+		http.ServeContent(preconditionFilter{e}, e.request, "", time.Time{}, io.NewSectionReader(body, 0, body.countBytes()))
+		if e.status == 0 {
+			return api.NewProblem(api.CodePreconditionFailed, "If-Match does not list the ETag, %s", body.ETag)
+		}
 		return nil
 	})
+}
+
+// preconditionFilter drops the 412 of http.ServeContent, which has no problem document.
+type preconditionFilter struct{ *exchange }
+
+func (f preconditionFilter) WriteHeader(status int) {
+	if status != http.StatusPreconditionFailed {
+		f.exchange.WriteHeader(status)
+	}
 }
 
 // writeCheckInModel sends body, or status 204 if the client has it or prefers to get it from its URL.

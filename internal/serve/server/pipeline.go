@@ -119,7 +119,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	return s.tasks.UseTask(e.ctx, e.taskName, func(ctx context.Context, coordinator Coordinator) error {
 		e.ctx, e.coordinator = ctx, coordinator
 		if identity.ClientID != "" {
-			usage, err := s.clients.acquireSlot(e.taskName, identity.ClientID)
+			usage, err := s.clients.admitRequest(e, identity.ClientID)
 			if err != nil {
 				e.delayRefusal()
 				return err
