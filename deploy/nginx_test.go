@@ -33,10 +33,15 @@ func startProxy(t *testing.T, nodes *localcluster.Cluster) proxy {
 }
 
 func startProxyForAddress(t *testing.T, nodes *localcluster.Cluster, address string) proxy {
+	return startProxyForAddresses(t, nodes, address, address)
+}
+
+// startProxyForAddresses has node 1 at firstAddress, and the other nodes at address.
+func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddress, address string) proxy {
 	directory, node := t.TempDir(), nodes.GetNodes()[0]
 	socket, nodeDirectory := filepath.Join(directory, "socket"), filepath.Dir(node.ConfigFile)
 	site := strings.NewReplacer(
-		"node-1.example.com:8443", address, "node-2.example.com:8443", address, "node-3.example.com:8443", address,
+		"node-1.example.com:8443", firstAddress, "node-2.example.com:8443", address, "node-3.example.com:8443", address,
 		"proxy_cache acfl_models;", "proxy_cache acfl_models; add_header X-Cache-Status $upstream_cache_status;",
 		"acfl.example.com", "node-1.acfl", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",
 		"/etc/acfl-proxy/ca.pem", nodes.CredentialFiles.CAFile,

@@ -3,6 +3,7 @@ package deploy_test
 import (
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -61,4 +62,25 @@ func TestNginxSendsNoCacheStatus(t *testing.T) {
 		directive, _, _ := strings.Cut(line, "#")
 		require.True(t, !strings.Contains(directive, "$upstream_cache_status"), "%q reveals the cache status", line)
 	}
+}
+
+func TestNginxSkipsNodeAfterItsFailure(t *testing.T) {
+	var connectionCount atomic.Int64
+	failing := httptest.NewUnstartedServer(nil)
+	failing.Config.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+			_ = connection.Close()
+		}
+	}
+	failing.Start()
+	defer failing.Close()
+	requireSuccess(t, "nginx", "-v")
+	nodes, _ := startActiveNode(t)
+	p := startProxyForAddresses(t, nodes, failing.Listener.Addr().String(), strings.TrimPrefix(nodes.GetNodes()[0].URL, "https://"))
+	for range 30 {
+		p.expectReply(200, "", "", "GET /readyz")
+	}
+	// Without the skipping there are about 10. nginx tries the node again every 10 s.
+	require.True(t, connectionCount.Load() <= 4, "%d of 30 requests tried the failed node", connectionCount.Load())
 }

@@ -90,6 +90,16 @@ groups:
           summary: The {{ $labels.store }} store of node {{ $labels.instance }} had disk errors.
           description: Check the free space and the health of its disk.
 
+      - alert: AcflReplicaDiscarded
+        # A node that discards its replica at its start has done so before the first scrape.
+        expr: |
+          increase(acfl_consensus_discarded_stores_total[1h]) > 0
+          or acfl_consensus_discarded_stores_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} discarded its replica as damaged, rolled back or diverged.
+          description: It rejoins by itself. Its log names the cause; check its disk, and run "acfl cluster status" before any maintenance.
+
       - alert: AcflDiskHeadroomLow
         expr: |
           min_over_time(acfl_storage_available_bytes{store="payload"}[10m]) - 1.1 * acfl_storage_reserved_bytes

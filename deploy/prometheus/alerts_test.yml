@@ -84,3 +84,20 @@ tests:
       - expr: count by (task) (ALERTS{alertname="AcflGroupNotLearning"})
         eval_time: 2h
         exp_samples: [{labels: '{task="ordinary"}', value: 1}]
+
+  - name: a discarded replica is reported for an hour, also if that preceded the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'acfl_consensus_discarded_stores_total{instance="healthy"}', values: 0x240}
+      - {series: 'process_start_time_seconds{instance="healthy"}', values: 0x100 6000x140}
+      - {series: 'acfl_consensus_discarded_stores_total{instance="running"}', values: 0x100 1x140}
+      - {series: 'process_start_time_seconds{instance="running"}', values: 0x240}
+      - {series: 'acfl_consensus_discarded_stores_total{instance="starting"}', values: _x100 1x140}
+      - {series: 'process_start_time_seconds{instance="starting"}', values: _x100 6000x140}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="AcflReplicaDiscarded",alertstate="firing"})
+        eval_time: 2h
+        exp_samples: [{labels: '{instance="running"}', value: 1}, {labels: '{instance="starting"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 3h
+        exp_samples: []
