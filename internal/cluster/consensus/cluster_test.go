@@ -25,6 +25,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/cluster/transport/memnet"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
 const (
@@ -138,7 +139,7 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 	options := Options{
 		Directory: testDirectory, ClusterID: testClusterID, NodeID: nodeID, Peers: map[uint64]string{},
 		Transport: node.transport, StateMachine: node.machine, Logger: logger,
-		FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		FS: errorfs.Wrap(storetest.CloneSafeFS{MemFS: node.disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if fault := node.diskFault.Load(); fault != nil {
 				return (*fault)(operation)
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
@@ -35,4 +36,33 @@ func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
 		}
 		c.expectCode(err, api.CodeOperationRejected)
 	})
+}
+
+func TestDiscardFinishesDespiteOneCutLink(t *testing.T) {
+	// Index 0 is the leader.
+	for _, link := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			runWithCluster(t, func(c *testCluster) {
+				receipt := c.contributeUpdate(1, 0, 0)
+				c.contributeUpdate(2, 0, 1)
+				c.contributeUpdate(3, 0, 2)
+				for id := uint64(1); id <= 3; id++ {
+					c.stopNode(id)
+					options := c.options[id]
+					require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))
+					c.startNode(id)
+					time.Sleep(startupDuration)
+				}
+				leader := c.getCoordinator(1).GetStatus().LeaderID
+				nodes := append([]uint64{leader}, slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return id == leader })...)
+				c.network.Partition([]string{fmt.Sprint("host", nodes[link[0]])}, []string{fmt.Sprint("host", nodes[link[1]])})
+				time.Sleep(2 * time.Second)
+
+				_, err := c.getCoordinator(leader).Operate(c.ctx, api.Operation{Type: api.EventDiscard, Version: receipt.Epoch})
+				require.NoError(c, err)
+				count := c.getCoordinator(leader).GetStatus().DiscardedUpdateCount
+				require.True(c, count == 3, "%d updates are discarded, expected 3", count)
+			})
+		})
+	}
 }

@@ -32,7 +32,7 @@ func NewDisk() *Disk {
 
 func wrapMemory(memory *vfs.MemFS) *Disk {
 	d := &Disk{Memory: memory}
-	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d.FS = errorfs.Wrap(CloneSafeFS{memory}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if inject := *d.fault.Load(); inject != nil {
 			return inject(op)
 		}

@@ -59,7 +59,7 @@ func (m *machine) startProcess() error {
 	p := &process{machine: m, powerLost: make(chan struct{}), stopped: make(chan struct{})}
 	p.hasPower.Store(true)
 	options, registry := m.buildOptions(), prometheus.NewRegistry()
-	options.FS = faultyDisk{errorfs.Wrap(storetest.SmallDisk{FS: m.disk, GetTotalBytes: p.getDiskBytes}, errorfs.InjectorFunc(p.injectDiskFault)), m}
+	options.FS = faultyDisk{errorfs.Wrap(storetest.SmallDisk{FS: storetest.CloneSafeFS{MemFS: m.disk}, GetTotalBytes: p.getDiskBytes}, errorfs.InjectorFunc(p.injectDiskFault)), m}
 	host := m.cluster.network.GetHost(formatHost(m.nodeID))
 	options.Network, options.Registerer = poweredNetwork{host, p, true}, registry
 	m.process.Store(p)

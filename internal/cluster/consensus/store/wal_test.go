@@ -14,6 +14,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
 // getNewestWAL returns the content of the newest WAL, which the caller may modify.
@@ -50,18 +51,6 @@ func TestBadChecksumBeforeLargeSyncedRecordsIsDamage(t *testing.T) {
 	}
 }
 
-// lockedReuseFS keeps ReuseForWrite apart from CrashClone. MemFS takes its read lock twice in the former, so they can deadlock.
-type lockedReuseFS struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (f lockedReuseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.FS.ReuseForWrite(oldName, newName, category)
-}
-
 // The power fails before each disk write in turn, and again after the next start.
 func TestTwoPowerLossesAreNotDamage(t *testing.T) {
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
@@ -69,7 +58,7 @@ func TestTwoPowerLossesAreNotDamage(t *testing.T) {
 	s.Close()
 	var imagesMutex sync.Mutex
 	images := map[string]*vfs.MemFS{}
-	s, contents := openStore(t, errorfs.Wrap(lockedReuseFS{disk, &imagesMutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s, contents := openStore(t, errorfs.Wrap(storetest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			imagesMutex.Lock()
 			defer imagesMutex.Unlock()
