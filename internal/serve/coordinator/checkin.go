@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -144,7 +145,14 @@ func (c *Coordinator) GetNamedModel(ctx context.Context, name, baseName string) 
 	if err != nil {
 		return api.Model{}, err
 	}
-	return c.Catalog.GetNamedModel(ctx, state, name, baseName)
+	model, err := c.Catalog.GetNamedModel(ctx, state, name, baseName)
+	if isModelNotFound(err) && !state.KnowsRecentModels() {
+		if body := c.fetchRecentModel(ctx, name); body != nil {
+			return catalog.DescribeWholeModel(name, body), nil
+		}
+		return model, cmp.Or(ctx.Err(), err)
+	}
+	return model, err
 }
 
 // GetWorkingModel is GetGroupModel for the model that holds every applied update.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
@@ -77,6 +78,8 @@ type Coordinator struct {
 
 	// references maps an api.ReferenceForm to the func() api.Model that encodes it at its first request.
 	references sync.Map
+	// modelFetches is keyed by the model's name.
+	modelFetches singleflight.Group
 }
 
 // New returns a coordinator. The caller runs Run.
@@ -91,6 +94,7 @@ func New(options Options) *Coordinator {
 		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
 	}, []string{"source"})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
+	options.Transport.Handle(methodGetRecentModel, coordinator.handleGetRecentModel)
 	return coordinator
 }
 

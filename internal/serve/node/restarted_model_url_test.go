@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRestartedNodeServesRecentModelURL(t *testing.T) {
@@ -34,6 +33,6 @@ func TestRestartedNodeServesRecentModelURL(t *testing.T) {
 		require.WaitUntil(c, time.Minute, "node 3 is ready", func() bool { return c.nodes[3].CheckReady() == nil })
 		require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(current.Location, api.ModelsPath), ""))
 		_, err := c.getCoordinator(3).GetNamedModel(c.ctx, name, "")
-		require.NoError(xfail.Mark(c), err)
+		require.NoError(c, err)
 	})
 }

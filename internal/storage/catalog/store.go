@@ -64,6 +64,8 @@ type State struct {
 	Router   *engine.Router
 
 	releasedModels map[string]releasedModel
+	// firstDecodedVersion begins the run of versions up to this one that the node has all decoded.
+	firstDecodedVersion uint64
 }
 
 // GetVersion returns the catalog version.
@@ -145,7 +147,10 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	if state.Router, err = state.NewRouter(ctx); err != nil {
 		return nil, err
 	}
-	state.releasedModels = listReleasedModels(state, previous)
+	state.releasedModels, state.firstDecodedVersion = listReleasedModels(state, previous), state.GetVersion()
+	if previous != nil && previous.GetVersion()+1 == state.GetVersion() {
+		state.firstDecodedVersion = previous.firstDecodedVersion
+	}
 	return state, nil
 }
 
