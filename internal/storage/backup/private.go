@@ -71,3 +71,13 @@ func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time)
 	}
 	return removedUpdateCount, nil
 }
+
+// skipSpentWindows counts the windows that the task reached before its deletion from list as used by every client.
+func skipSpentWindows(state *ledgerpb.CreateTask, list *ledgerpb.TaskList) {
+	spentMilliseconds := ledger.GetSpentMilliseconds(list, state.Task)
+	windows, taskTime := state.Task.Windows, state.Catalog.TaskTimeMilliseconds
+	if reached := taskTime + windows.OffsetMilliseconds; spentMilliseconds > reached {
+		schedule := ledger.DecodeSchedule(windows).SkipTime(taskTime, spentMilliseconds-reached)
+		windows.OffsetMilliseconds, windows.RestoredWindow = schedule.OffsetMilliseconds, schedule.RestoredWindow
+	}
+}

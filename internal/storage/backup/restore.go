@@ -66,16 +66,17 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
 	record := &ledgerpb.Restore{BackupVersion: restored.Version}
 	evidence := fmt.Appendf(nil, `{"backup_version":%d}`, restored.Version)
+	list, _ := replica.GetTaskList()
 	if state.Task.Windows != nil {
 		removedCount, err := skipLostWindows(state, taskName, now)
 		if err != nil {
 			return 0, err
 		}
+		skipSpentWindows(state, list)
 		evidence = fmt.Appendf(nil, `{"backup_version":%d,"removed_update_count":%d}`, restored.Version, removedCount)
 	}
 	firstNumber := uint64(now.Unix())*numbersPerSecond + uint64(now.Nanosecond())*numbersPerSecond/uint64(time.Second)
 	// An earlier restore in this cluster may have used a clock that is ahead of this node's.
-	list, _ := replica.GetTaskList()
 	firstNumber = max(firstNumber, list.GetMaxDeletedCounter()+numbersPerSecond)
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
