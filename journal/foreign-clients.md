@@ -6,6 +6,7 @@ Seven devices of an unrelated language, too few for a group, reported in other h
 Their updates had full weight, their offers made the group checked by their own votes, and an unchecked model went to every client.
 
 **Fix.** A client is unrelated if its signature projects below 0.25 on its group's centroid, and no coverage includes it.
+The projection must also be 4 standard deviations below 1, if all of the client's distance is noise. Otherwise clients with few examples lost their model by chance (`TestNoisySignatureDoesNotMakeAClientUnrelated`).
 
 - It gets a checked substitute or the initial model, also in an unchecked group. That needs no stored vector, and one dot product in a check-in.
 - Its ticket marks its update, which has a hundredth of its weight and does not count in the share of evaluators. An update that reaches a group split off since then keeps its weight.

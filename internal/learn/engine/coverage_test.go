@@ -73,10 +73,8 @@ func TestTicketNamesTheModelThatARoutedClientTrainsFrom(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
 	c.ClientCount, c.Groups[1].Check.UpdatesPerSecond = 1e6, 1000
 	router := require.Value(c.NewRouter(t.Context()))
-	for position, expectedMass := range map[float32]float64{3: initialModelMass, -10: unrelatedMass} {
-		if base := router.SelectModel(1, []float32{position, 0}).Base; base.Group != 0 || base.Mass != expectedMass {
-			t.Errorf("the base of an uncovered client at %v is %+v, expected the initial model with the mass %v", position, base, expectedMass)
-		}
+	if base := router.SelectModel(1, []float32{-10, 0}).Base; base.Group != 0 || base.Mass != initialModelMass {
+		t.Errorf("the base of an uncovered client is %+v, expected the initial model", base)
 	}
 	deployment := router.SelectModel(1, c.communities[1].signature)
 	assignment := router.AssignApplicant(deployment, check.Applicant{HasReported: true})

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -13,6 +14,8 @@ const (
 	maxNoisyNormShare = 0.03
 	// A client is unrelated to its group below this projection on the centroid. No report corrects it, so it is half of check.DefaultThreshold.
 	minRelatedSimilarity = 0.25
+	// The projection must also be unrelatedDeviations standard deviations below that of the centroid.
+	unrelatedDeviations = 4
 	// trailingScoreShare multiplies the score of a trailing model.
 	trailingScoreShare = 0.25
 	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
@@ -105,8 +108,17 @@ func (s *State) measureReliableNorm(seed *grouping.Seed) float64 {
 }
 
 func (r *Router) isUnrelated(id uint64, signature []float32) bool {
-	squaredNorm := r.squaredNorms[id]
-	return squaredNorm > 0 && float64(tensor.Dot(signature, r.state.Pool.GetSeed(id).GetCentroid())) < minRelatedSimilarity*squaredNorm
+	squaredNorm, centroid := r.squaredNorms[id], r.state.Pool.GetSeed(id).GetCentroid()
+	if squaredNorm == 0 {
+		return false
+	}
+	similarity := float64(tensor.Dot(signature, centroid)) / squaredNorm
+	if similarity >= minRelatedSimilarity {
+		return false
+	}
+	// This is the similarity's variance if the client's whole distance from the centroid is isotropic noise.
+	variance := float64(tensor.SquaredDistance(signature, centroid)) / squaredNorm / float64(min(len(signature), r.state.Layout.ParameterCount))
+	return 1-similarity > unrelatedDeviations*math.Sqrt(variance)
 }
 
 // Deployment is the model that a check-in returns to a client of Group.

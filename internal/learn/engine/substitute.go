@@ -65,14 +65,13 @@ func (e *Editor) checkInheritedModel(ctx context.Context, parent *grouping.Seed,
 
 // hasForeignModel reports whether the group has inherited an unchecked model that does not cover its clients, and has not replaced it yet.
 func (g *Group) hasForeignModel() bool {
-	return g.Check.Unproven && g.Vectors[servedCoverage] == nil && g.Check.CandidateVersion <= g.CreatedVersion
+	return g.Check.Unproven && g.Vectors[servedCoverage] == nil && g.ReleasedVersion <= g.CreatedVersion
 }
 
 // adoptSubstitute precedes a group's first release. If most of its updates were trained from another model than its own, it makes
 // the one that its clients get the candidate, since a step from the group's own would be far worse. It reports whether it did.
 func (e *Epoch) adoptSubstitute(ctx context.Context, seed *grouping.Seed, group *Group) (bool, error) {
-	isUntrained := group.Check.CandidateVersion == 0 && group.ReleasedVersion == 0
-	if e.previous.Privacy != nil || !isUntrained && !group.hasForeignModel() {
+	if e.previous.Privacy != nil || group.Check.CandidateVersion > group.CreatedVersion || group.ReleasedVersion != 0 && !group.hasForeignModel() {
 		return false, nil
 	}
 	for _, index := range e.batchIndexes[seed.ID] {

@@ -81,3 +81,15 @@ func TestUnrelatedChildOfAnUncheckedGroupStartsFromTheInitialModel(t *testing.T)
 		})
 	}
 }
+
+func TestPausedUnrelatedChildDoesNotServeTheInheritedModel(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0})
+	c.runEpochs(10, func() []testUpdate { return c.trainClients(12, 1) }, func() int { return 0 })
+	c.applyOperation(api.Operation{Type: api.EventPause})
+	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{1, 10})
+	child := c.addCommunity(2, 0, nil, 1, 10)
+	c.runEpoch(c.newUpdates(6, 2, c.checkIn(child).Base, Values(tensor.DrawNormal(c.random, trainingParameterCount, 0.01))))
+	c.expectModelOf(child, 0)
+	c.applyOperation(api.Operation{Type: api.EventApprove})
+	require.True(t, c.checkIn(child).Base.Group == 2, "the approved model is not deployed")
+}
