@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
@@ -83,15 +84,15 @@ func (s *session) runUntilStopped() error {
 }
 
 func (s *session) runLoop() (err error) {
-	ticker := time.NewTicker(electionTimeout / electionTicks)
-	defer ticker.Stop()
+	ticks, stopTicker := syncutil.StartTicker(electionTimeout / electionTicks)
+	defer stopTicker()
 	for err == nil {
 		select {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		case <-s.store.Failed():
 			return s.store.GetFailure()
-		case <-ticker.C:
+		case <-ticks:
 			s.handleTick()
 		case envelope := <-s.inbox.envelopes:
 			s.inbox.stepEnvelope(envelope)
