@@ -19,7 +19,6 @@ const (
 	// hashHistoryLength covers several audit intervals at the highest entry rate.
 	hashHistoryLength = 1 << 14
 
-	firstScrubDelay     = time.Minute
 	scrubInterval       = 6 * time.Hour
 	scrubPagesPerSecond = 1
 )
@@ -106,10 +105,11 @@ func (a *auditor) auditHash(index, ownHash uint64) bool {
 
 // runScrubs slowly reads the whole state, so that damage to rarely read keys
 // is repaired before it accumulates on a majority. Damage ends the session
-// through store.Failed.
+// through store.Failed. It begins at once: until the damage is found, the node
+// counts as an intact voter, and the loss of another disk can cost the quorum.
 func (a *auditor) runScrubs() {
 	limiter := rate.NewLimiter(scrubPagesPerSecond, 1)
-	for delay := firstScrubDelay; syncutil.Sleep(a.ctx, delay); delay = scrubInterval {
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(a.ctx, scrubInterval) {
 		if snapshot, err := a.store.NewSnapshot(); err == nil {
 			_ = snapshot.ScanPages(func([]byte) error { return limiter.Wait(a.ctx) })
 			_ = snapshot.Close()

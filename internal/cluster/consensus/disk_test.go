@@ -137,7 +137,7 @@ func TestBitFlipIsRepaired(t *testing.T) {
 						c.startNodes(3)
 					}
 					c.writeKeys(1, 1)
-					time.Sleep(firstScrubDelay + recoveryGrace)
+					time.Sleep(recoveryGrace)
 					c.waitForConvergence()
 					// The end of a file may be a torn tail or an unused footer field.
 					if fraction < 0.5 && c.nodes[3].countDiscards() != 1 {

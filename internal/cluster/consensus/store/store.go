@@ -159,6 +159,8 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.checkResult(info.Details) },
 		},
 	}
+	// The flush of a logged ingestion reads tables. If one is damaged, pebble.Open repeats that flush forever.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].IndexBlockSize = maxIndexBlockBytes
 	// Most stored bytes are hashes and random IDs.

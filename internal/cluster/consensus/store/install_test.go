@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func installEmptyState(s *Store, staging *Staging, contents *Contents) error {
+	applied := &wire.Applied{Position: &wire.Position{Term: 3, Index: 20}}
+	return s.Install(staging, &raftpb.Message{Term: new(uint64(3)), Commit: new(uint64(20))}, applied, contents.Membership)
+}
+
+// Install waits for a flush, which must end although the disk fails.
+func TestInstallReturnsAfterAnyDiskError(t *testing.T) {
+	for failingIndex, isInstalled := int64(1), false; !isInstalled; failingIndex++ {
+		var remainingCount atomic.Int64
+		target, contents := createStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount.Add(-1) == 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		require.NoError(t, appendEntries(target, 2, 2, 9, 1))
+		staging := require.Value(target.NewStaging())
+		remainingCount.Store(failingIndex)
+		err := installEmptyState(target, staging, contents)
+		isInstalled = remainingCount.Swap(0) > 0
+		require.True(t, err == nil || errors.Is(err, syscall.ENOSPC), "Install returned the error %v after a failure of operation %d", err, failingIndex)
+		target.Close()
+	}
+}
+
+// listInstallImages returns the disk as a power loss would leave it before each write of the manifest during an Install.
+func listInstallImages(t *testing.T) (images []*vfs.MemFS) {
+	var mutex sync.Mutex
+	disk, isInstalling := vfs.NewCrashableMem(), false
+	target, contents := createStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isInstalling && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})))
+	defer target.Close()
+	require.NoError(t, appendEntries(target, 2, 2, 9, 1))
+	staging := require.Value(target.NewStaging())
+	mutex.Lock()
+	isInstalling = true
+	mutex.Unlock()
+	require.NoError(t, errors.Join(installEmptyState(target, staging, contents), target.db.Flush()))
+	return images
+}
+
+// retryDetector closes isRetrying once Pebble has logged many background errors.
+type retryDetector struct {
+	errorCount int
+	isRetrying chan struct{}
+}
+
+func (d *retryDetector) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "background error") {
+		if d.errorCount++; d.errorCount == 1000 {
+			close(d.isRetrying)
+		}
+	}
+	return len(line), nil
+}
+
+func requireOpenReturns(t *testing.T, disk vfs.FS, damage string) {
+	detector, isOpened := &retryDetector{isRetrying: make(chan struct{})}, make(chan struct{})
+	go func() {
+		defer close(isOpened)
+		if s, _, err := Open(disk, testDirectory, slog.New(slog.NewTextHandler(detector, nil))); err == nil {
+			s.Close()
+		}
+	}()
+	select {
+	case <-isOpened:
+	case <-detector.isRetrying:
+		t.Fatalf("Open retries a flush forever after %s", damage)
+	}
+}
+
+// Pebble's Open repeats a failed flush forever, so no flush of a replayed log may have to read a table.
+func TestOpenReturnsAfterFlippedBitDuringInstall(t *testing.T) {
+	const offsetStride = 32
+	openCount := 0
+	for _, image := range listInstallImages(t) {
+		for _, name := range require.Value(image.List(testDirectory)) {
+			path := image.PathJoin(testDirectory, name)
+			for offset := int64(0); strings.HasSuffix(name, ".sst") && offset < require.Value(image.Stat(path)).Size(); offset += offsetStride {
+				disk := image.CrashClone(vfs.CrashCloneCfg{})
+				require.Value(disk.UnsafeGetFileDataBuffer(path))[offset] ^= 1
+				requireOpenReturns(t, disk, fmt.Sprintf("a flipped bit at offset %d of %s", offset, name))
+				openCount++
+			}
+		}
+	}
+	require.True(t, openCount > 0, "no image has a table")
+}
