@@ -11,3 +11,6 @@
 **Cost.** A reader that never continues holds one of a task's two backup slots, and its disk space, until its connection ends. A restarted node keeps up to 11 s of garbage.
 
 **Lead.** `renewLeases` counts zero replies as success. That loses nothing: a collected blob fails the backup with an error.
+
+**Second find.** The independent tester `check-edge` (a model) paused `curl`, which uses HTTP/2, for 260 s, and the connection's own write timeout cut the backup.
+A backup now suspends the write deadlines of its TLS connection (`TestSuspendedWriteDeadlineDoesNotExpire`). Unencrypted HTTP/2, which only loopback offers, keeps that timeout.

@@ -16,3 +16,8 @@ The upgrade had been tested only on stored data, and not with processes of 0.3.0
 The same tester saw `member remove` run until its timeout: the node must lead while it runs, and a leader cannot be removed. The removal needs epochs, and one
 of this release would stop that node while it may still be needed for the quorum. An upgraded node now refuses at once, and names the remedy
 (`TestMixedClusterRefusesAFirstCatalog`). The script expects a removal, so it still reports the case.
+
+## An impaired last node of 0.3.0 stopped publication
+
+With a full disk, or unable to dial, it took no leadership, and the upgraded majority offered it for ever (the same tester). After 30 offers, an upgraded majority
+now publishes, which stops that node until it is upgraded (`TestGateOpensIfEarlierVoterCannotLead`).

@@ -4,6 +4,9 @@
 
 **Cause.** A reply stayed counted while the node read the rest of the refused body.
 
-**Fix.** The body is read after the reply has left the count. The request's headers are freed first, and `limits.max_connections` bounds the rest.
+**Fix.** The body is read after the reply has left the count. A request with over 100 header fields is closed instead, and `limits.max_connections` bounds the rest.
+
+**Failed attempt.** Freeing the headers missed the trailer's names and the router's copy of the request: 3.8 GB at 6,000 connections (the independent tester
+`check-edge`, a model; `TestRefusedRequestWithManyFieldsIsNotKept`).
 
 **Test.** `TestSlowSendersOfRefusedBodiesAreNoUnreadReplies`, which fails without the fix.

@@ -14,6 +14,9 @@ import (
 // upgradePollInterval is also the time for a stopping node, which has just handed over its leadership, to exit.
 const upgradePollInterval = 500 * time.Millisecond
 
+// maxOfferCount offers of the leadership take at least 15 s. The last earlier voter cannot lead if it accepts none, as with a full disk.
+const maxOfferCount = 30
+
 // upgradeGate keeps a cluster available during a rolling upgrade. The first Publish of this release stops every replica
 // of an earlier one (see ledger.View.IsFormatActive). So until then, a leader of this release passes the leadership to an
 // earlier voter as long as there is one. Safety does not depend on the gate.
@@ -24,16 +27,17 @@ type upgradeGate struct {
 	offerLeadership func(ctx context.Context, node uint64)
 }
 
-// waitUntilOpen returns once the available voters are all upgraded and a majority, or ctx has ended.
+// waitUntilOpen returns once the upgraded voters are an available majority and no other can lead, or ctx has ended.
 func (g upgradeGate) waitUntilOpen(ctx context.Context) {
-	for attempt := 0; ctx.Err() == nil; attempt++ {
+	for attempt, offerCount := 0, 0; ctx.Err() == nil; attempt++ {
 		available, voterCount := g.listVoters()
 		outdated := slices.DeleteFunc(slices.Clone(available), func(node uint64) bool { return g.isUpgraded(ctx, node) })
-		if len(outdated) == 0 && 2*len(available) > voterCount {
+		if (len(outdated) == 0 || len(outdated) == 1 && offerCount >= maxOfferCount) && 2*(len(available)-len(outdated)) > voterCount {
 			return
 		}
 		if len(outdated) > 0 && attempt > 0 {
 			g.offerLeadership(ctx, outdated[attempt%len(outdated)])
+			offerCount++
 		}
 		syncutil.Sleep(ctx, upgradePollInterval)
 	}

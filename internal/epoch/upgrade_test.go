@@ -34,3 +34,20 @@ func TestUpgradeGateOpensOnlyForAnUpgradedMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestGateOpensIfEarlierVoterCannotLead(t *testing.T) {
+	for upgradedCount, isOpenExpected := range map[uint64]bool{1: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			upgradeGate{
+				listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3}, 3 },
+				isUpgraded:      func(_ context.Context, node uint64) bool { return node <= upgradedCount },
+				offerLeadership: func(context.Context, uint64) {},
+			}.waitUntilOpen(ctx)
+			if isOpen := ctx.Err() == nil; isOpen != isOpenExpected {
+				t.Errorf("with %d of 3 voters upgraded, the gate is open: %t, expected %t", upgradedCount, isOpen, isOpenExpected)
+			}
+		})
+	}
+}

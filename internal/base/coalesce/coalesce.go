@@ -6,6 +6,8 @@ import (
 	"bufio"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // bufferBytes is the size of one write to the kernel. A connection holds such a buffer only during a message.
@@ -23,6 +25,22 @@ type Conn struct {
 	// that flush, and its alert would otherwise wait for it until a timeout of 5 s.
 	isFlushing bool
 	deferred   []byte
+
+	suspensionCount atomic.Int64
+}
+
+// SuspendWriteDeadlines makes SetWriteDeadline clear the deadline until resume is called.
+func (c *Conn) SuspendWriteDeadlines() (resume func()) {
+	c.suspensionCount.Add(1)
+	return func() { c.suspensionCount.Add(-1) }
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error {
+	if c.suspensionCount.Load() > 0 {
+		deadline = time.Time{}
+	}
+	return c.Conn.SetWriteDeadline(deadline)
 }
 
 func (c *Conn) Write(data []byte) (int, error) {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -69,4 +71,20 @@ func TestWriteDuringFlushFollowsTheMessage(t *testing.T) {
 	if remainder := string(require.Value(io.ReadAll(remote))); remainder != "essage, alert" {
 		t.Errorf("the peer read %q, expected the remainder of the message and then the alert", remainder)
 	}
+}
+
+func TestSuspendedWriteDeadlineDoesNotExpire(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _, _ = io.Copy(io.Discard, far) }()
+	connection := &Conn{Conn: near}
+	writeAfterDeadline := func() error {
+		require.NoError(t, connection.SetWriteDeadline(time.Unix(1, 0)))
+		_, err := connection.Write([]byte{0})
+		return err
+	}
+	resume := connection.SuspendWriteDeadlines()
+	require.NoError(t, writeAfterDeadline())
+	resume()
+	require.ErrorIs(t, writeAfterDeadline(), os.ErrDeadlineExceeded)
 }

@@ -81,18 +81,18 @@ func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPer
 // quotaBucket charges every accepted update, even if concurrent uploads have exceeded the burst before the first was counted.
 type quotaBucket struct {
 	bucket
-	updatesPerSecond float64
+	settingsVersion uint64
 }
 
-func (q *quotaBucket) computeQuotaPressure(now time.Time, acceptedCount uint64, updatesPerSecond float64) float64 {
+func (q *quotaBucket) computeQuotaPressure(now time.Time, acceptedCount, settingsVersion uint64, updatesPerSecond float64) float64 {
 	maxExcessCount := math.Inf(1)
 	// The updates since the last call may have been accepted under another quota.
-	if updatesPerSecond != q.updatesPerSecond {
+	if settingsVersion != q.settingsVersion {
 		maxExcessCount = 0
 	} else if now.Sub(q.drainTime) > maxQuotaPollInterval {
 		maxExcessCount = q.excessCount
 	}
-	if q.updatesPerSecond = updatesPerSecond; updatesPerSecond == 0 {
+	if q.settingsVersion = settingsVersion; updatesPerSecond == 0 {
 		return 0
 	}
 	return q.computePressure(now, acceptedCount, updatesPerSecond, quotaBurstDuration, maxExcessCount)

@@ -91,3 +91,13 @@ func TestCapacityIsThatOfAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestUpdatesWithoutQuotaAreNoDebt(t *testing.T) {
+	var quota quotaBucket
+	now := time.Now()
+	quota.computeQuotaPressure(now, 0, 1, 2)
+	quota.computeQuotaPressure(now.Add(5*time.Second), 1000, 3, 2)
+	if pressure := quota.computeQuotaPressure(now.Add(10*time.Second), 1000, 3, 2); pressure != 0 {
+		t.Errorf("the pressure is %v five seconds after the quota was set again, expected 0", pressure)
+	}
+}

@@ -192,7 +192,7 @@ func (m *Monitor) GetQuotaPressure() float64 {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.quota.computeQuotaPressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.Settings.Quota.MaxUpdatesPerSecond)
+	return m.quota.computeQuotaPressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.View.Catalog.SettingsVersion, state.Settings.Quota.MaxUpdatesPerSecond)
 }
 
 // ChargeFailedUpload counts an upload that was not accepted, but may have left fragments. While one disk is full, the retries

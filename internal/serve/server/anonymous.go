@@ -10,10 +10,10 @@ import (
 
 const (
 	// maxAnonymousReplyCount bounds the goroutines and request headers of the replies in progress to callers that are
-	// not authenticated, to about 70 MB. Such a reply is small, so it stays in progress only if its caller does not read it.
+	// not authenticated. Such a reply is small, so it stays in progress only if its caller does not read it.
 	maxAnonymousReplyCount = 2048
 	// net/http refuses some HTTP/2 requests without calling a handler, and the only sign of their unread replies is that the
-	// connection stays active. One that does so for stallDelay without authenticating is stalled, and can hold about 20 MB.
+	// connection stays active. One that does so for stallDelay without authenticating is stalled.
 	stallDelay                = 200 * time.Millisecond
 	maxStalledConnectionCount = 8
 )

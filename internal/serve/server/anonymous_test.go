@@ -3,15 +3,22 @@ package server
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload string) []byte {
@@ -99,5 +106,48 @@ func TestSlowSendersOfRefusedBodiesAreNoUnreadReplies(t *testing.T) {
 		for _, connection := range connections {
 			require.Value(connection.Write([]byte{0}))
 		}
+	})
+}
+
+func TestRefusedRequestWithManyFieldsIsNotKept(t *testing.T) {
+	verifier, _ := createTokens(t)
+	var names []string
+	for index := range 2 * maxDiscardFieldCount {
+		names = append(names, fmt.Sprint("X", index))
+	}
+	for _, headers := range []string{"Transfer-Encoding: chunked\r\nTrailer: " + strings.Join(names, ",") + "\r\n", "Content-Length: 1\r\n" + strings.Join(names, ":\r\n") + ":\r\n"} {
+		runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+			connection := listener.startRequest(t, "PUT /tasks/other/v1/clients/alice/updates/1", headers)
+			require.NoError(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
+			require.Value(io.ReadAll(connection))
+		})
+	}
+}
+
+// net/http parses a request's headers before any handler runs.
+func TestUnfinishedAnonymousHeadersHoldLittleMemory(t *testing.T) {
+	const connectionCount, maxBytesPerConnection = 100, 100 << 10
+	var request strings.Builder
+	request.WriteString("GET /healthz HTTP/1.1\r\n")
+	for index := range int64(2600) {
+		request.WriteString(strconv.FormatInt(index, 36) + ":\r\n")
+	}
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	runInSimulatedTime(t, &fakeCoordinator{}, nil, func(t *testing.T, listener pipeListener) {
+		before := measureHeap()
+		for range connectionCount {
+			clientSide, serverSide := net.Pipe()
+			t.Cleanup(func() { clientSide.Close() })
+			listener <- serverSide
+			_, _ = io.WriteString(clientSide, request.String()) // A node that closes the connection holds nothing.
+		}
+		synctest.Wait()
+		byteCount := (measureHeap() - before) / connectionCount
+		require.True(xfail.Mark(t), byteCount <= maxBytesPerConnection, "a connection holds %d bytes, expected at most %d", byteCount, maxBytesPerConnection)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/coalesce"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/config"
 )
@@ -172,6 +173,10 @@ func (s *Server) writeBackup(e *exchange) error {
 	e.Header().Set("Content-Type", binaryContentType)
 	e.Header().Set("Cache-Control", "no-store")
 	e.isReplyUnbounded = true
+	// HTTP/2 also gives each write to the connection a deadline.
+	if connection, ok := e.ctx.Value(connectionKey{}).(*coalesce.Conn); ok {
+		defer connection.SuspendWriteDeadlines()()
+	}
 	return e.coordinator.WriteBackup(e.ctx, e)
 }
 

@@ -30,6 +30,8 @@ const (
 	rateLimitDelay = 500 * time.Millisecond
 	// maxDiscardBytes is the largest refused body that is read to its end; no valid request is larger.
 	maxDiscardBytes = task.MaxTaskBytes
+	// maxDiscardFieldCount bounds the parsed headers that a refused request holds while its body is read.
+	maxDiscardFieldCount = 100
 	// discardChunkBytes is the part of a refused body that is read under one deadline.
 	discardChunkBytes = 32 << 10
 )
@@ -64,9 +66,8 @@ func (s *Server) newHandler(r route) http.Handler {
 // serveRoute runs the route and writes its refusal, within the bound on anonymous replies.
 func (s *Server) serveRoute(r route, e *exchange) {
 	defer func() {
-		// The reply has left, so a slow sender does not count as an unread reply. Its parsed headers can be large.
+		// The reply has left, so a slow sender does not count as an unread reply.
 		if e.mustDiscardBody {
-			e.request.Header = http.Header{}
 			e.discardBody()
 		}
 	}()
@@ -103,7 +104,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	identity, err := s.authorizeRequest(r, e)
 	if err != nil {
 		// A 401 is final, but a node that has not joined may have other authentication settings than the cluster.
-		if problem, isRefusal := errors.AsType[*api.Problem](err); isRefusal && problem.Code == api.CodeUnauthenticated && r.roles[0] == auth.RoleClient && s.tasks.IsJoining() {
+		if problem, isRefusal := errors.AsType[*api.Problem](err); isRefusal && problem.Code == api.CodeUnauthenticated && s.tasks.IsJoining() {
 			return api.NewProblem(api.CodeUnavailable, "the node is recovering")
 		}
 		return err
@@ -257,6 +258,13 @@ func (e *exchange) prepareEarlyReply() (mustDiscard bool) {
 // The deadline grows with the bytes that have arrived, not with Content-Length, which a caller without a token chooses.
 func (e *exchange) discardBody() {
 	startTime, err := time.Now(), e.controller.Flush()
+	fieldCount := len(e.request.Trailer)
+	for _, values := range e.request.Header {
+		fieldCount += len(values)
+	}
+	if fieldCount > maxDiscardFieldCount {
+		panic(http.ErrAbortHandler)
+	}
 	for byteCount := int64(0); err == nil && byteCount <= maxDiscardBytes; byteCount += discardChunkBytes {
 		if err = e.controller.SetReadDeadline(e.computeDeadline(byteCount + discardChunkBytes).Add(-time.Since(startTime))); err == nil {
 			_, err = io.CopyN(io.Discard, e.request.Body, discardChunkBytes)

@@ -65,6 +65,7 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 	var modelsMutex sync.Mutex
 	// Until the first update no model changes, so the many groups of a new task may take several epochs to download.
 	var hasUpdates, hasOtherVersion bool
+	var maxVersion uint64
 	r.recordHistory(func(history *History) { hasUpdates = len(history.Updates) > 0 })
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelReads)
@@ -81,7 +82,7 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 				}
 				modelsMutex.Lock()
 				defer modelsMutex.Unlock()
-				hasOtherVersion = hasOtherVersion || read.Version != list.Version
+				hasOtherVersion, maxVersion = hasOtherVersion || read.Version != list.Version, max(maxVersion, read.Version)
 				target[group.ID], err = r.workload.decodeModel(body)
 				return err
 			})
@@ -90,16 +91,16 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 	if err := reads.Wait(); err != nil || !hasUpdates || !hasOtherVersion {
 		return models, err
 	}
-	return models, r.checkGroupsUnchanged(ctx, endpointIndex, list)
+	return models, r.checkGroupsUnchanged(ctx, endpointIndex, list, maxVersion)
 }
 
-// checkGroupsUnchanged returns nil if no version after that of list has changed a model, as in a task without traffic.
-func (r *Run) checkGroupsUnchanged(ctx context.Context, endpointIndex int, list api.GroupList) error {
+// checkGroupsUnchanged returns nil if no version from that of list to maxVersion has changed a model, as in a task without traffic.
+func (r *Run) checkGroupsUnchanged(ctx context.Context, endpointIndex int, list api.GroupList, maxVersion uint64) error {
 	var later api.GroupList
 	if _, err := r.sendJSON(ctx, endpointIndex, "/v1/groups", nil, &later); err != nil {
 		return err
 	}
-	if !slices.EqualFunc(list.Groups, later.Groups, func(a, b api.Group) bool {
+	if later.Version < maxVersion || !slices.EqualFunc(list.Groups, later.Groups, func(a, b api.Group) bool {
 		return a.ID == b.ID && a.AppliedUpdateCount == b.AppliedUpdateCount && a.UnreleasedUpdateCount == b.UnreleasedUpdateCount &&
 			a.ReleasedVersion == b.ReleasedVersion && a.Release.State == b.Release.State && a.Release.ResetVersion == b.Release.ResetVersion
 	}) {
