@@ -7,7 +7,7 @@
 **Cause.** A payload went to two of the three nodes. Only an even number of voters had a further fragment.
 
 **Fix.** With an odd number, one more healthy voter gets a fragment in the same flush. The upload does not wait for it, so one slow node delays nothing.
-The fault injector again damages the next disk without waiting for two publications.
+The fault injector again damages the next disk without waiting for two publications. With ledger-damage-found-late.md and open-repeats-failed-flush.md, 40 schedules of rollbacks, bit flips, wipes and replacements on three nodes pass.
 
 **Limit.** A payload that was acknowledged while the third node was down has two copies until its epoch is published.
 

@@ -9,6 +9,6 @@
 **Fix.** While any sum awaits its release, the leader counts task time only up to the last millisecond of the open window. Epochs continue, with their updates and operations, and release within their budget.
 A window then lasts longer than `window_s`, which spends the privacy budget more slowly. The time is not made up later, since that would expire the clients' tickets.
 
-**Limit.** `flush --advance` still passes the end of a window. A group whose release always fails holds the window of all groups, until the operator rolls it back.
+**Limit.** `flush --advance` still passes the end of a window (`TestAdvanceStallsNoPrivateTaskWhoseReleaseFails`, an expected failure). A group whose release always fails holds the window of all groups, until the operator rolls it back.
 
 **Tests.** `TestEpochThatClosesWindowKeepsReleaseBudget` was an expected failure, and now takes the leader's limit. `TestPrivateWindowStaysOpenWhileReleaseFails` timed out without it.

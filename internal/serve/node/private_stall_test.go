@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A task without disk space for a release fails in the same way.
@@ -36,5 +38,23 @@ func TestPrivateWindowStaysOpenWhileReleaseFails(t *testing.T) {
 		runEpoch()
 		window, releasedCount = runEpoch()
 		require.True(c, window > 2 && releasedCount == 1, "window %d is open and %d updates are released, expected a later one and 1", window, releasedCount)
+	})
+}
+
+func TestAdvanceStallsNoPrivateTaskWhoseReleaseFails(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		private := c.selectTask(privateTaskName)
+		var err error
+		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}))
+		require.NoError(c, err)
+		private.contributeUpdate(1, 0, 0)
+		private.closeWindows(1)
+		for id := range c.nodes {
+			c.areBlobsFailing[id].Store(true)
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+		defer cancel()
+		_, _ = private.getCoordinator(1).Flush(ctx, api.FlushRequest{AdvanceSeconds: testWindowSeconds})
+		require.True(xfail.Mark(c), private.getCoordinator(1).Ledger.GetView().Control.Sealed == nil, "the epoch that ends the window is stalled")
 	})
 }
