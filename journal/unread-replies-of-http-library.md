@@ -17,6 +17,6 @@
 ## Still open
 
 A second test by `check-edge` showed what net/http holds before any handler runs: 360 KB for unfinished HTTP/1.1 headers of 2,600 fields, 665 KB for unread
-PING acknowledgments, and peaks of 3.4 to 4.6 GB from 500 to 1,000 HTTP/2 connections within the 200 ms (`TestUnfinishedAnonymousHeadersHoldLittleMemory`
+PING acknowledgments, and peaks of 3.4 to 4.6 GB from 500 to 1,000 HTTP/2 connections within the 200 ms (`TestUnfinishedRequestWithThousandsOfFieldsIsRefused`
 shows the first). The supplied nginx serves no HTTP/2, and refuses that many fields. Left to try: a bound on the bytes read before authentication, and
 a semaphore for the HTTP/2 connections that are active before it.

@@ -33,3 +33,14 @@ func TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection(t *testing.T) {
 		require.NoError(xfail.Mark(t), c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
 	})
 }
+
+func TestIsolatedImageFromBeforeGrowthAcknowledgesNothing(t *testing.T) {
+	runClusterTest(t, 1, 66, clearPeersOfFirstNode, func(t *testing.T, c *testCluster) {
+		c.nodes[1].disk = c.growAndCrashFounder()
+		c.network.Isolate(c.nodes[1].address)
+		c.startNodes(1)
+		time.Sleep(2 * recoveryGrace)
+		err := c.tryWrite(c.nodes[1].Replica, recoveryGrace)
+		require.True(xfail.Mark(t), err != nil, "the second cluster acknowledged a write")
+	})
+}

@@ -5,12 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
@@ -42,5 +45,27 @@ func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		term := c.nodes[1].ledger.Replica.GetStatus().Term
 		require.True(c, term < forgedTerm, "the term is %d, expected the removed node's heartbeat to be ignored", term)
+	})
+}
+
+// A certificate names a node ID, which a replacement keeps.
+func TestReplacedMachineCannotReadData(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		former := c.options[3]
+		c.stopNode(3)
+		replacement := former
+		replacement.FS, replacement.Network, replacement.PeerListenAddress = vfs.NewMem(), c.network.GetHost("spare"), "spare:1"
+		c.options[3] = replacement
+		c.startNode(3)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.getCoordinator(1).ReplaceMember(c.ctx, api.Member{NodeID: 3, PeerAddress: replacement.PeerListenAddress}))
+
+		replaced := require.Value(transport.New(transport.Options{ClusterID: former.ClusterID, NodeID: 3, ListenAddress: former.PeerListenAddress, Network: former.Network}))
+		defer replaced.Close()
+		replaced.SetPeers(former.Peers)
+		require.NoError(c, replaced.Start())
+		time.Sleep(startupDuration)
+		_, err := replaced.Call(c.ctx, 1, methodGetTaskList, nil)
+		require.True(xfail.Mark(c), err != nil, "the replaced machine read the task list")
 	})
 }

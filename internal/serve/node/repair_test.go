@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished(t *testing.T) {
@@ -26,5 +27,17 @@ func TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished(t *testing.
 		c.flushEpoch(1)
 		reason = getReason()
 		require.True(c, reason == "", "the reason is %q after the publication, expected none", reason)
+	})
+}
+
+func TestNodeWithoutItsPayloadsDoesNotReportServing(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.contributeUpdate(1, 0, 0)
+		c.stopNode(2)
+		require.NoError(c, c.options[2].FS.RemoveAll("/data/"+payloadDirectory))
+		c.startNode(2)
+		time.Sleep(startupDuration)
+		status := c.getCoordinator(2).GetStatus()
+		require.True(xfail.Mark(c), status.State != "serving" || status.AppliedUpdateCount == 1, "the node is serving, and the update is unpublished")
 	})
 }

@@ -8,12 +8,10 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/internal/serve/auth"
@@ -124,30 +122,19 @@ func TestRefusedRequestWithManyFieldsIsNotKept(t *testing.T) {
 	}
 }
 
-// net/http parses a request's headers before any handler runs.
-func TestUnfinishedAnonymousHeadersHoldLittleMemory(t *testing.T) {
-	const connectionCount, maxBytesPerConnection = 100, 100 << 10
-	var request strings.Builder
-	request.WriteString("GET /healthz HTTP/1.1\r\n")
+// net/http keeps about 140 bytes for each field, before any handler runs.
+func TestUnfinishedRequestWithThousandsOfFieldsIsRefused(t *testing.T) {
+	var headers strings.Builder
 	for index := range int64(2600) {
-		request.WriteString(strconv.FormatInt(index, 36) + ":\r\n")
-	}
-	measureHeap := func() int64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
+		headers.WriteString("\r\n" + strconv.FormatInt(index, 36) + ":")
 	}
 	runInSimulatedTime(t, &fakeCoordinator{}, nil, func(t *testing.T, listener pipeListener) {
-		before := measureHeap()
-		for range connectionCount {
-			clientSide, serverSide := net.Pipe()
-			t.Cleanup(func() { clientSide.Close() })
-			listener <- serverSide
-			_, _ = io.WriteString(clientSide, request.String()) // A node that closes the connection holds nothing.
-		}
-		synctest.Wait()
-		byteCount := (measureHeap() - before) / connectionCount
-		require.True(xfail.Mark(t), byteCount <= maxBytesPerConnection, "a connection holds %d bytes, expected at most %d", byteCount, maxBytesPerConnection)
+		connection, serverSide := net.Pipe()
+		defer connection.Close()
+		listener <- serverSide
+		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Second)))
+		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1"+headers.String()) // It fails if the node refuses the request.
+		_, err := connection.Read(make([]byte, 1))
+		require.True(xfail.Mark(t), !os.IsTimeout(err), "the node keeps the request, expected a refusal")
 	})
 }

@@ -263,6 +263,8 @@ func (e *exchange) discardBody() {
 		fieldCount += len(values)
 	}
 	if fieldCount > maxDiscardFieldCount {
+		// net/http reads the body before it closes the connection.
+		_ = e.controller.SetReadDeadline(startTime)
 		panic(http.ErrAbortHandler)
 	}
 	for byteCount := int64(0); err == nil && byteCount <= maxDiscardBytes; byteCount += discardChunkBytes {
