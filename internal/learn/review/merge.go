@@ -22,7 +22,7 @@ func (r *round) testGroup(group *grouping.Seed) {
 	if hasPassedTest(group) {
 		required = getMergeRequirement(r.config)
 	}
-	r.decideGroup(group, r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required))
+	r.decideGroup(group, r.compareWithGroups(r.listRepresentatives(sample, nil), r.addTailNeighbor(group, neighbors), required))
 }
 
 // hasPassedTest reports whether group has a fitted boundary. An inherited group has passed its test in the predecessor task.

@@ -30,12 +30,17 @@ type candidate struct {
 // searchCandidates returns the partitions that meet required and have minClientCount clients on each side, with the smaller side inside.
 // They are in descending order of their total gain, so that regions are split off before the most distinct parts of them.
 func (c *cohort) searchCandidates(required requirement, minClientCount int) []candidate {
-	var narrow, broad []candidate
+	var narrow, broad, fitted []candidate
 	addCandidate := func(p *partition, isBroad bool) {
 		if p.inside.count > p.outside.count {
 			p.swapSides()
 		}
-		switch e := p.measureEvidence(required); {
+		e := p.measureEvidence(required)
+		// The tiny candidates of an incomplete sample resemble chance clusters, and later clients test them anyway.
+		if !isBroad && !required.isProvisional && e.ClientCount >= minSideClients && !isBroadShare(e.ClientCount, e.OtherClientCount) {
+			fitted = append(fitted, candidate{p, e})
+		}
+		switch {
 		case !e.supportsSplit(minClientCount):
 		case isBroadShare(e.ClientCount, e.OtherClientCount):
 			broad = append(broad, candidate{p, e})
@@ -54,7 +59,7 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 		order := c.sortByComponent(index*len(c.members)/componentStarts, mixtureIterations)
 		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
 	}
-	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
+	candidates := slices.Concat(excludeFeatures(excludeCrossedCandidates(narrow), fitted), broad)
 	if len(candidates) == 0 {
 		if found, isFound := c.searchGap(required); isFound && found.supportsSplit(minClientCount) {
 			return []candidate{found}

@@ -1,0 +1,21 @@
+# Personal vocabularies fragmented a community
+
+Found by an independent review (a model): N2.11. The last section is K6.
+
+- **How it showed.** 3,000 clients of one community, with 15% of their tokens from personal vocabularies, ended in 26 groups.
+- **Cause.** The clients that overuse one token are just worth `group_cost`. The rule on crossed candidates compared each with a few others, which cover too few clients: 0 to 40% were crossed.
+- **Fix.** The search pools all its small partitions, also those without a gain. Here 16 to 30 of them share as many clients as random sets do, and no candidate has over 1.6 times their median shift or separation. The searches that found the dialects of `dialects-hard` had at most 2. With 12 such partitions, a candidate now needs twice either median, or twice the cost, or a late arrival.
+- **Failed attempt.** Without the last two conditions, Galician got no group in `languages-topical` (gap 0.63 instead of 0.15): it is no more distinct than the topics of Portuguese.
+- **Test.** `TestOnlyTheDialectIsSplitFromClientsWithManySparseFeatures`.
+
+| In process, one run each | Groups before | After | Mean loss before | After |
+|---|---|---|---|---|
+| That workload | 26 | 1 | 4.374 | 4.369 |
+| With three dialects, of which both versions recover the same two | 26 | 3 | 4.381 | 4.375 |
+
+**Cost.** Among such features, a dialect that is less than twice as distinct, and saves under 0.1 nats, gets no group.
+
+## What remains
+
+- Stronger features still get groups: 18 with a share of 25%, and 38 in `TestPersonalVocabulariesDoNotFragmentCommunity`, an expected failure. A sample of under about 400 clients also shows too few features.
+- One strong topic for each client gives disjoint sets, so this rule cannot apply. No rule on signatures or losses can: the same data also describes 200 dialects, each with its own phrases, and each saving more than `group_cost`. `max_groups` bounds the count.
