@@ -11,3 +11,6 @@
 **Cost.** Consecutive flushes, operations and backups are up to 2.5 s apart: 48 ms at 50,000 parameters and 1.3 s at 1.4 million. A rejoining node needs two or three such flushes.
 
 **Test.** `TestLoopOfOperatorCommandsFencesNoLargeUpload`: without the fix, the upload failed under each of its three loops.
+
+**A regression.** The wait began again for each new epoch, so with an interval below that duration, as by default above 2.1 million parameters, a backup never
+sealed one (the independent tester `check-storage`, a model). A caller now waits once (`TestLargeTaskIsBackedUpUnderShortInterval`).

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/rand"
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
@@ -10,8 +9,7 @@ import (
 )
 
 // SplitCommand returns the parts of an encoded command, each with at most partBytes. Each must be applied before the next is proposed.
-func SplitCommand(encoded []byte, partBytes int) (parts []*ledgerpb.Part) {
-	commandID := []byte(rand.Text())
+func SplitCommand(commandID, encoded []byte, partBytes int) (parts []*ledgerpb.Part) {
 	for data := range slices.Chunk(encoded, partBytes) {
 		parts = append(parts, &ledgerpb.Part{CommandId: commandID, Index: uint32(len(parts)), Data: data})
 	}

@@ -17,7 +17,7 @@ func TestPartsHaveEffectOfWholeCommandOnce(t *testing.T) {
 	whole.runEpoch()
 	split.expectApplied(split.buildSeal())
 	encoded := require.Value(EncodeCommand(wrapPublish(split.buildPublish())))
-	abandoned, parts := SplitCommand(encoded, len(encoded)/2+1), SplitCommand(encoded, 4)
+	abandoned, parts := SplitCommand([]byte("abandoned"), encoded, len(encoded)/2+1), SplitCommand([]byte("complete"), encoded, 4)
 	split.expectApplied(wrapPart(abandoned[0]))
 	for _, part := range parts[:len(parts)-1] {
 		split.expectApplied(wrapPart(part))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -73,4 +74,22 @@ func TestLoopOfOperatorCommandsFencesNoLargeUpload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLargeTaskIsBackedUpUnderShortInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, testNodeCount)
+		for id, options := range c.options {
+			options.EpochInterval = 100 * time.Millisecond
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, encodePrivateTask(largeParameterCount, nil))
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		require.NoError(t, c.getCoordinator(2).WriteBackup(ctx, io.Discard))
+	})
 }

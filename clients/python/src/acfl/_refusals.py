@@ -27,6 +27,7 @@ _NODE_CODES_BY_STATUS = {
     409: {"operation_rejected", "sequence_conflict", "sequence_superseded"}
     | {"task_conflict", "task_mismatch", "window_exhausted"},
     410: {"task_ended", "ticket_expired"},
+    412: {"precondition_failed"},
     413: {"body_too_large"},
     422: {"infinite_value", "invalid_example_count", "invalid_metadata", "invalid_settings"}
     | {"missing_tensor", "nan_value", "shape_mismatch", "unknown_tensor"}

@@ -3,6 +3,7 @@ package replicated
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -163,7 +164,7 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 
 // proposeParts commits an encoded command that exceeds a Raft entry. Nothing bounds the size of a catalog.
 func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipIndex uint64) (result ledger.Result, err error) {
-	for _, part := range ledger.SplitCommand(encoded, consensus.MaxCommandBytes/4) {
+	for _, part := range ledger.SplitCommand([]byte(rand.Text()), encoded, consensus.MaxCommandBytes/4) {
 		if result, err = l.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Part{Part: part}}, membershipIndex); err != nil {
 			break
 		}
@@ -172,11 +173,12 @@ func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipInd
 }
 
 // waitToSeal returns a view without a sealed epoch, once the open one has lasted GetMinEpochDuration.
+// It delays at most once, because the leader's interval can be shorter than that.
 func (l *Ledger) waitToSeal(ctx context.Context) (*ledger.View, error) {
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		view, err := l.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil })
 		delay := l.CountSealDelay()
-		if err != nil || delay <= 0 {
+		if err != nil || delay <= 0 || hasWaited {
 			return view, err
 		}
 		if !syncutil.Sleep(ctx, delay) {

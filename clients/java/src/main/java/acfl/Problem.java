@@ -84,6 +84,7 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
       case "group_not_found", "model_not_found", "not_found", "receipt_not_found",
           "task_not_found" -> 404;
       case "method_not_allowed" -> 405;
+      case "precondition_failed" -> 412;
       case "body_timeout" -> 408;
       case "operation_rejected", "sequence_conflict", "sequence_superseded", "task_conflict",
           TASK_MISMATCH, "window_exhausted" -> 409;
