@@ -20,3 +20,5 @@ that is not weight decay or momentum is noise. Without PyTorch's `backward`, two
 **Left.** Noise that is proportional to the gradient vanishes in a recording. Without `backward`, seeded or weak noise looks like a deterministic or shuffled training. Opacus, Keras and Flower's own mods were not run.
 
 **Tests.** `test_flower_noise.py`, with seven kinds of noise. `test_undetected_noise_is_not_bypassed` is the expected failure of what is left.
+
+The detection has since been replaced: see [compression](compression-counted-as-noise.md) and [minibatches](minibatches-counted-as-noise.md).

@@ -12,3 +12,5 @@ Comparing weights around `eval()` cannot find such a layer, because a new adapte
 **Cost.** During a signature, an overridden `train` method of such a module is not called.
 
 **Tests.** `test_torch_merging_layer.py`.
+
+Revised for [modules that merge nothing](skipped-train-override.md).

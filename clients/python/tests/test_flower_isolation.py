@@ -65,7 +65,11 @@ def test_round_leaves_state_of_one_fit(cluster, client_type):
     client = acfl.Client(cluster, "device", None, download_encoding="f32")
     for _ in range(2):
         result = acfl.run_round(client, FlowerLearner(actual))
+        personal_state = copy.deepcopy(actual.personal.state_dict())
         acfl.fine_tune(FlowerLearner(actual), result.parameters)
+        # fine_tune trains the personal bias too, because the device uses its result.
+        assert not torch.equal(actual.personal[0], personal_state["0"])
+        actual.personal.load_state_dict(personal_state)
         expected.fit(expected.initial_arrays, {})
         torch.testing.assert_close(actual.export_state(), expected.export_state())
 
@@ -86,3 +90,65 @@ def test_round_leaves_own_momentum_of_one_fit(cluster):
     app = ArrayClient()
     acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
     assert app.momentum == 1, f"the momentum is {app.momentum}"
+
+
+class AveragingClient(ConfigurableClient):
+    """Returns the averaged weights from the state of its optimizer."""
+
+    def create_optimizer(self):
+        self.optimizer = torch.optim.ASGD(self.module.parameters(), LEARNING_RATE, t0=0)
+        return self.optimizer
+
+    def fit(self, arrays, config):
+        _, example_count, _ = super().fit(arrays, config)
+        assert self.optimizer.state_dict()["state"][0]["step"] == len(self.batches)
+        states = [self.optimizer.state[weight] for weight in self.module.parameters()]
+        return [state["ax"].numpy() for state in states], example_count, {}
+
+
+class NoGradBackwardClient(ConfigurableClient):
+    @torch.no_grad()
+    def take_step(self, optimizer, loss):
+        super().take_step(optimizer, loss)
+
+
+class GrowingBufferClient(ConfigurableClient):
+    def __init__(self):
+        super().__init__()
+        self.meter = torch.nn.Module()
+        self.meter.register_buffer("values", torch.zeros(0))
+
+    def fit(self, arrays, config):
+        self.meter.values = torch.cat([self.meter.values, torch.ones(1)])
+        return super().fit(arrays, config)
+
+
+class InferenceBufferClient(GrowingBufferClient):
+    def fit(self, arrays, config):
+        with torch.inference_mode():
+            self.meter.values = self.meter.values + 1
+        return ConfigurableClient.fit(self, arrays, config)
+
+
+class StateDictSetterClient(ConfigurableClient):
+    def set_parameters(self, state_dict):
+        self.module.load_state_dict(state_dict)
+
+
+@pytest.mark.parametrize(
+    "client_type",
+    [
+        AveragingClient,
+        NoGradBackwardClient,
+        GrowingBufferClient,
+        InferenceBufferClient,
+        StateDictSetterClient,
+    ],
+)
+def test_isolation_does_not_fail_round(cluster, client_type):
+    app = client_type()
+    cluster.create_task(encode_task(app.initial_arrays))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
+    assert result.receipt.sequence == 1
+    if client_type is GrowingBufferClient:
+        assert app.meter.values.tolist() == [1]

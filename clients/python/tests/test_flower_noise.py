@@ -35,9 +35,7 @@ class RecordingClient(ConfigurableClient):
 
 class OutputNoiseClient(RecordingClient):
     def perturb_result(self, initial, trained):
-        # The same noise in each call, as from a seed that is set for each round.
-        random = np.random.default_rng(0)
-        return [array + random.normal(0, NOISE_DEVIATION, array.shape) for array in trained]
+        return [array + NOISE_DEVIATION * torch.randn(array.shape).numpy() for array in trained]
 
 
 class ClippingClient(OutputNoiseClient):
@@ -116,6 +114,55 @@ class NoisyMomentumClient(OwnMomentumClient):
         super().__init__(noise_deviation=0.01)
 
 
+class NormalizingClient(RecordingClient):
+    """Divides by the norm of the gradient, so zero gradients make its result NaN."""
+
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        with torch.no_grad():
+            for weight in self.module.parameters():
+                weight -= LEARNING_RATE * weight.grad / weight.grad.norm()
+
+
+class NormalizingNoiseClient(NormalizingClient, OutputNoiseClient):
+    pass
+
+
+class QuantizingClient(RecordingClient):
+    def perturb_result(self, initial, trained):
+        return [np.round(array * 64) / 64 for array in trained]
+
+
+class StochasticRoundingClient(RecordingClient):
+    def perturb_result(self, initial, trained):
+        return [np.floor(array * 64 + torch.rand(array.shape).numpy()) / 64 for array in trained]
+
+
+class ErrorFeedbackClient(RecordingClient):
+    errors = (0, 0, 0, 0)
+
+    def perturb_result(self, initial, trained):
+        targets = [array + error for array, error in zip(trained, self.errors, strict=True)]
+        result = [np.round(array * 64) / 64 for array in targets]
+        self.errors = [target - array for target, array in zip(targets, result, strict=True)]
+        return result
+
+
+class OwnAdaptiveClient(RecordingClient):
+    """Keeps the state of an RMSprop of its own, with L2 regularization."""
+
+    def __init__(self):
+        super().__init__()
+        self.squares = {weight: torch.rand_like(weight) for weight in self.module.parameters()}
+
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        with torch.no_grad():
+            for weight, square in self.squares.items():
+                gradient = weight.grad + 0.1 * weight
+                weight -= gradient / (square.lerp_(gradient.square(), 0.1).sqrt() + 1e-8)
+
+
 class RegularizingClient(RecordingClient):
     def create_optimizer(self):
         return torch.optim.Adam(self.module.parameters(), lr=LEARNING_RATE, weight_decay=0.1)
@@ -140,7 +187,7 @@ def assert_signature_of_result(reference, client):
 def test_signature_is_function_of_noisy_result(reference):
     for client_type in (
         *(OutputNoiseClient, ClippingClient, GradientNoiseClient),
-        *(WeightNoiseClient, NoisyOptimizerClient, OtherFrameworkClient, NoisyMomentumClient),
+        *(WeightNoiseClient, NoisyOptimizerClient, NoisyMomentumClient, NormalizingNoiseClient),
     ):
         assert_signature_of_result(reference, client_type())
 
@@ -153,14 +200,16 @@ class ProportionalNoiseClient(RecordingClient):
         optimizer.step()
 
 
-class SeededNoiseClient(OtherFrameworkClient):
+class SeededNoiseClient(OutputNoiseClient):
     def fit(self, arrays, config):
         torch.manual_seed(0)
         return super().fit(arrays, config)
 
 
 @expect_failure("^the signature bypasses")
-@pytest.mark.parametrize("client_type", [ProportionalNoiseClient, SeededNoiseClient])
+@pytest.mark.parametrize(
+    "client_type", [ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient]
+)
 def test_undetected_noise_is_not_bypassed(reference, client_type):
     assert_signature_of_result(reference, client_type())
 
@@ -179,3 +228,40 @@ def test_signature_that_0_3_0_stored_is_not_sent(cluster, reference):
     losses = [learner.evaluate(reference.create_probe_model(seed), {}) for seed in range(2)]
     client.save_signature(repr(losses), np.ones(reference.signature_size))
     assert client.load_signature(learner.compute_fingerprint(reference, {})) is None
+
+
+@pytest.mark.parametrize(
+    "client_type",
+    [
+        NormalizingClient,
+        QuantizingClient,
+        StochasticRoundingClient,
+        ErrorFeedbackClient,
+        OwnAdaptiveClient,
+    ],
+)
+def test_compression_and_own_optimizers_are_not_noise(reference, client_type):
+    expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
+    actual = FlowerLearner(client_type()).compute_signature(reference, {})
+    np.testing.assert_allclose(actual, expected, atol=1e-6)
+
+
+def test_random_minibatches_are_not_noise(reference):
+    class SamplingClient(RecordingClient):
+        """Each training changes another array, so the changes are uncorrelated."""
+
+        training_count = 0
+
+        def fit(self, arrays, config):
+            self.training_count += 1
+            arrays[self.training_count % len(arrays)] += 0.01
+            return arrays, 1, {}
+
+    class ConstantClient(RecordingClient):
+        def fit(self, arrays, config):
+            return [array + 0.01 for array in arrays], 1, {}
+
+    np.testing.assert_array_equal(
+        FlowerLearner(SamplingClient()).compute_signature(reference, {}),
+        FlowerLearner(ConstantClient()).compute_signature(reference, {}),
+    )

@@ -97,3 +97,17 @@ def test_caller_owns_sketch_and_local_tensors(client):
             values.fill(0)
     np.testing.assert_array_equal(client.get_reference().compute_signature(gradient), expected)
     assert client.get_reference().weights["mean"].all()
+
+
+@pytest.mark.parametrize(
+    ("name", "initial", "trained"),
+    [("max_val", -np.inf, 3.5), ("running_var", 1.0, np.inf), ("byte_count", 0, 10**15)],
+)
+def test_large_change_of_local_statistic_is_stored(cluster, name, initial, trained):
+    cluster.create_task(
+        acfl.encode_task({"mean": np.zeros(4), name: np.array([initial])}, frozen=[name])
+    )
+    learner, client = PersonalLearner(), acfl.Client(cluster, "device", None)
+    learner.train = lambda parameters, config: ({**parameters, name: np.array([trained])}, 1)
+    acfl.run_round(client, learner, [name])
+    assert client.load_local_tensors()[name].tolist() == [trained]

@@ -57,3 +57,22 @@ def test_round_equals_that_of_layer_without_merging(cluster):
         signature = learner.compute_signature(cluster.get_reference(), {})
         results.append((result.losses, outputs, signature, load(task_files[-1])))
     torch.testing.assert_close(*results)
+
+
+def test_signature_calls_train_method_that_merges_nothing(cluster):
+    class DropoutNetwork(nn.Sequential):
+        rate = 0.0
+
+        def train(self, mode=True):
+            self.rate = 0.5 if mode else 0.0
+            return super().train(mode)
+
+        def forward(self, inputs):
+            return super().forward(nn.functional.dropout(inputs, self.rate))
+
+    torch.manual_seed(0)
+    module = DropoutNetwork(nn.Linear(4, 4).requires_grad_(False), nn.Linear(4, 4))
+    cluster.create_task(encode_task(module))
+    learner = TorchLearner(module, compute_losses, [torch.randn(32, 4)])
+    first, second = (learner.compute_signature(cluster.get_reference(), {}) for _ in range(2))
+    assert first.tolist() == second.tolist()

@@ -88,3 +88,14 @@ def test_deployed_weight_has_spectral_norm_1(apply_norm):
     parameters[weight_name] = torch.randn(8, 8).numpy()
     TorchLearner(module, compute_losses, []).load_model(parameters)
     assert torch.linalg.matrix_norm(module(torch.eye(8)), 2).item() == pytest.approx(1, abs=0.01)
+
+
+@pytest.mark.parametrize(("dtype", "deviation"), [(torch.float32, 3e7), (torch.float16, 300)])
+def test_variance_beyond_upload_limit_does_not_fail_round(cluster, dtype, deviation):
+    torch.manual_seed(0)
+    module = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 1)).to(dtype)
+    batches = list((deviation * torch.randn(2, 64, 4)).to(dtype))
+    cluster.create_task(encode_task(module))
+    learner = TorchLearner(module, lambda module, batch: module(batch).flatten().tanh(), batches)
+    assert acfl.run_round(acfl.Client(cluster, "device", None), learner).receipt.sequence == 1
+    assert module[0].running_var.min().item() > deviation**2 / 2

@@ -7,7 +7,7 @@ client's amount of data. BlackBoxLearner uses the first of these that applies:
 2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
 3. The direction of training.
 
-A training that adds noise always gets the third, which reveals nothing but that training's result.
+A PyTorch training that adds noise gets the third, which reveals only that training's result.
 
 journal/flower-signature.md compares the alternatives.
 """
@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 
 import acfl
-from acfl._noise import PerturbedTrainingError, are_changes_uncorrelated
+from acfl._noise import PerturbedTrainingError
 
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
 # in the rounding of a float32 loss; a much longer one measures curvature instead of the gradient.
@@ -66,7 +66,7 @@ class BlackBoxLearner(acfl.Learner):
             if gradient is not None:
                 return reference.compute_signature(gradient)
         loss = self.evaluate(reference.parameters, config)
-        if not (loss and math.isfinite(loss)) or self._is_training_noisy(reference, config):
+        if not (loss and math.isfinite(loss)):
             return self._compute_training_direction(reference, config)
         second_loss = self._require_loss(reference.parameters, config)
         if not math.isclose(loss, second_loss, rel_tol=_LOSS_TOLERANCE):
@@ -80,31 +80,15 @@ class BlackBoxLearner(acfl.Learner):
         ]
         return np.array(derivatives, dtype=np.float32) / np.float32(abs(loss))
 
-    def _compute_training_change(
-        self, reference: acfl.Reference, config: Any
-    ) -> acfl.Parameters | None:
-        """Return the reference model minus the result of training it, or None without examples."""
-        with self.isolate_training():
-            trained, example_count = self.train(reference.parameters, config)
-        if example_count == 0:
-            return None
-        return {name: reference.parameters[name] - trained[name] for name in reference.weights}
-
-    def _is_training_noisy(self, reference: acfl.Reference, config: Any) -> bool:
-        """Report whether the changes of two trainings are about as uncorrelated as noise."""
-        first, second = (self._compute_training_change(reference, config) for _ in range(2))
-        if first is None or second is None:
-            return False
-        # Running statistics agree even if the weights get noise.
-        names = first.keys() - reference.statistic_names or first.keys()
-        return are_changes_uncorrelated({name: first[name] for name in names}, second)
-
     def _compute_training_direction(
         self, reference: acfl.Reference, config: Any
     ) -> acfl.Signature | None:
         """Return the unit-length sketch of the reference model minus the result of training it."""
-        if (change := self._compute_training_change(reference, config)) is None:
+        with self.isolate_training():
+            trained, example_count = self.train(reference.parameters, config)
+        if example_count == 0:
             return None
+        change = {name: reference.parameters[name] - trained[name] for name in reference.weights}
         sketch = reference.compute_signature(change)
         return sketch / np.float32(np.linalg.norm(sketch) or 1)
 

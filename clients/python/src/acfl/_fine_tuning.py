@@ -50,7 +50,7 @@ def fine_tune(
     with learner.preserve_model():
         loss = evaluate_copy(learner, parameters, config)
         model = PersonalModel(loss, 0, copy_parameters(parameters))
-        with learner.isolate_training():
+        with learner.isolate_training(is_deployed=True):
             while model.loss is not None and model.pass_count < max_pass_count:
                 next_model = _run_pass(learner, model, config)
                 if next_model is model:

@@ -16,6 +16,9 @@ class Learner(ABC):
     Methods may modify the parameters that they receive, and return views of the model's memory.
     """
 
+    # Whether load_model derives running statistics from the data, so that any value is legitimate.
+    _estimates_statistics = False
+
     @abstractmethod
     def compute_signature(self, reference: Reference, config: Any) -> Signature | None:
         """Return the signature of the device's data, or None if it has no data yet."""
@@ -45,10 +48,11 @@ class Learner(ABC):
         """
         return nullcontext()
 
-    def isolate_training(self) -> AbstractContextManager[None]:
+    def isolate_training(self, *, is_deployed: bool = False) -> AbstractContextManager[None]:
         """Return a context manager for trainings whose result is not uploaded.
 
         Override it if train keeps state, such as momentum, that these trainings must not change.
+        If is_deployed, the device uses their result, so layers outside the task stay trained.
         """
         return nullcontext()
 

@@ -39,10 +39,17 @@ class LocalTensors:
             if name not in model:
                 raise ValueError(f"the local tensor {name!r} is missing")
             values = model[name]
+            if not np.issubdtype(values.dtype, np.floating):
+                continue
             start = initial if values.shape == initial.shape else np.zeros_like(values)
             # An initial value need not be finite, as in an attention mask.
-            is_changed = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
-            delta = np.subtract(values[is_changed], start[is_changed], dtype=np.float64)
+            is_checked = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
+            # Statistics have the scale of the data, and a quantization observer starts at infinity.
+            if name.endswith(("running_mean", "running_var")):
+                is_checked &= np.isnan(values)
+            is_checked &= np.isfinite(start) | ~np.isfinite(values)
+            with np.errstate(invalid="ignore"):
+                delta = np.subtract(values[is_checked], start[is_checked], dtype=np.float64)
             check_change(name, delta, limit)
 
     @contextmanager

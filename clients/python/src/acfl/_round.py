@@ -87,6 +87,10 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
             learner, {**assignment.training_parameters, **local.values}, _copy_config(client)
         )
     if example_count != 0:
+        if learner._estimates_statistics:
+            trained = assignment.task.revert_large_statistics(
+                assignment.training_parameters, trained
+            )
         models["fine_tuned"] = trained
         # A round that skips its upload must not deploy or store a diverged model either.
         assignment.task.validate_update(assignment.training_parameters, models["fine_tuned"])

@@ -140,6 +140,20 @@ class Task:
         for _ in self._compute_deltas(served, trained):
             pass
 
+    def revert_large_statistics(self, served: Parameters, trained: Parameters) -> Parameters:
+        """Return trained, with the served value of each running statistic that cannot be uploaded.
+
+        A NaN is kept, so that validate_update reports it.
+        """
+        result = dict(trained)
+        for schema in self.tensors:
+            if schema.trainable and schema.statistic:
+                start, values = served[schema.name], schema.select_values(trained)
+                is_large = np.abs(compute_delta(start, values)) > self.max_absolute_value**2
+                for name in (schema.name, *schema.aliases):
+                    result[name] = np.where(is_large, start, values)
+        return result
+
     def _compute_deltas(
         self, served: Parameters, trained: Parameters
     ) -> Iterator[tuple[TensorSchema, NDArray[np.float32]]]:

@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from acfl._encoding import Parameters
+from acfl._torch_adapters import find_subtrees_without_adapters
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
@@ -104,7 +105,7 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     """
     modes = {layer: layer.training for layer in module.modules()}
     dropouts = {layer: layer.dropout for layer in modes if isinstance(layer, torch.nn.RNNBase)}
-    subtrees = list(_find_subtrees_without_adapters(module))
+    subtrees = list(find_subtrees_without_adapters(module))
     for subtree in subtrees:
         subtree.eval()
     for layer in set(modes).difference(*(subtree.modules() for subtree in subtrees)):
@@ -120,18 +121,6 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
             layer.training = is_training
         for recurrent_layer, dropout in dropouts.items():
             recurrent_layer.dropout = dropout
-
-
-def _find_subtrees_without_adapters(module: torch.nn.Module) -> Iterator[torch.nn.Module]:
-    """Yield the largest submodules whose parameters are all frozen or all trainable.
-
-    In any other, eval() can merge an adapter into a frozen weight, which stops its gradient.
-    """
-    if len({weight.requires_grad for weight in module.parameters()}) < 2:
-        yield module
-    else:
-        for child in module.children():
-            yield from _find_subtrees_without_adapters(child)
 
 
 @contextmanager

@@ -11,7 +11,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from acfl._encoding import Parameters
-from acfl._noise import NoiseDetector, PerturbedTrainingError
+from acfl._noise import Perturbations, PerturbedTrainingError, are_perturbations_random
 from acfl._parameters import copy_parameters
 from acfl._safetensors import Array
 from acfl._torch_losses import LOSS_SCALES
@@ -19,6 +19,8 @@ from acfl._torch_steps import StepObserver, observe_steps
 
 # Eight units in the last place of a float32 value.
 _MARKER_STEP = 2.0**-20
+# Replaces the zero gradients for a training function that divides by their norm.
+_NONZERO_GRADIENT = 2.0**-10
 
 
 def record_log_loss_gradient(
@@ -35,11 +37,10 @@ def record_log_loss_gradient(
     # A module's tensors are identified by their values, so equal ones get distinct first elements.
     for index, name in enumerate(names, 1):
         marked[name].flat[0] += index * _MARKER_STEP * max(1, abs(marked[name].flat[0]))
-    detector = NoiseDetector(marked)
 
-    def run_training(loss_scale: float) -> _Recorder:
+    def run_training(loss_scale: float, gradient_value: float = 0.0) -> _Recorder:
         with ExitStack() as stack:
-            recorder = _Recorder(marked, names, loss_scale, detector, stack)
+            recorder = _Recorder(marked, names, loss_scale, gradient_value, stack)
             stack.enter_context(observe_steps(recorder))
             stack.enter_context(recorder)
             try:
@@ -48,15 +49,16 @@ def record_log_loss_gradient(
                 # Clipping can divide by the norm of the change, which is 0 here.
                 raise PerturbedTrainingError from error
         for name in recorder.gradient_sums:
-            detector.add_weight(name, trained[name])
+            recorder.perturbations.add_values(name, trained[name])
         return recorder
 
     for loss_scale in LOSS_SCALES:
         recorder = run_training(loss_scale)
-        if detector.is_undecided():
-            run_training(loss_scale)
-        if detector.has_noise():
-            raise PerturbedTrainingError
+        if recorder.perturbations.sums and loss_scale == LOSS_SCALES[0]:
+            gradient_value = 0.0 if recorder.perturbations.are_finite() else _NONZERO_GRADIENT
+            runs = (run_training(loss_scale, gradient_value).perturbations for _ in range(3))
+            if are_perturbations_random(*runs):
+                raise PerturbedTrainingError
         sums = recorder.gradient_sums
         if not (sums and 0 < abs(recorder.loss_sum) < math.inf):
             return None
@@ -70,8 +72,9 @@ def record_log_loss_gradient(
 class _Recorder(TorchFunctionMode, StepObserver):
     """Sums the losses and gradients of this thread's backward passes, at constant weights.
 
-    The training function receives zero gradients. Weight decay and momentum still move the weights,
-    so they are restored after each optimizer step and each block without autograd.
+    The training function receives gradients filled with gradient_value. Even with zeros, weight
+    decay and momentum move the weights, so they are restored after each optimizer step and each
+    block without autograd.
     """
 
     def __init__(
@@ -79,12 +82,13 @@ class _Recorder(TorchFunctionMode, StepObserver):
         parameters: Parameters,
         names: Collection[str],
         loss_scale: float,
-        detector: NoiseDetector,
+        gradient_value: float,
         stack: ExitStack,
     ) -> None:
         self.loss_sum = 0.0
         self.gradient_sums: dict[str, Array] = {}
-        self._detector = detector
+        self.perturbations = Perturbations(parameters)
+        self._gradient_value = gradient_value
         self._parameters = parameters
         self._names_by_values = {parameters[name].tobytes(): name for name in names}
         self._loss_scale = loss_scale
@@ -102,7 +106,8 @@ class _Recorder(TorchFunctionMode, StepObserver):
             losses = _list_tensors(args[0])
             self.loss_sum += sum(loss.sum().item() for loss in losses)
             self._register_weights(losses)
-            scaled = [loss * self._loss_scale for loss in losses]
+            with torch.enable_grad():
+                scaled = [loss * self._loss_scale for loss in losses]
             args = (scaled[0] if func is torch.Tensor.backward else scaled, *args[1:])
         return func(*args, **(kwargs or {}))
 
@@ -121,13 +126,13 @@ class _Recorder(TorchFunctionMode, StepObserver):
     def _check_gradients(self) -> None:
         for weight, name in self._recorded_weights.items():
             if weight.grad is not None and weight.grad.to_dense().any():
-                self._detector.add_gradient(name, _export_values(weight.grad))
+                self.perturbations.add_values(name, _export_values(weight.grad))
 
     def _restore_weights(self) -> None:
         if not self._is_in_standard_step:
             for weight, name in self._recorded_weights.items():
                 if not torch.equal(weight, self._initial_values[weight]):
-                    self._detector.add_weight(name, _export_values(weight))
+                    self.perturbations.add_values(name, _export_values(weight))
         for weight, initial in self._initial_values.items():
             weight.data.copy_(initial)
 
@@ -173,7 +178,11 @@ class _Recorder(TorchFunctionMode, StepObserver):
                 self.gradient_sums[name] = self.gradient_sums.get(name, 0) + _export_values(
                     gradient
                 )
-        return torch.zeros_like(gradient)
+        return (
+            torch.zeros_like(gradient)
+            if gradient.is_sparse
+            else torch.full_like(gradient, self._gradient_value)
+        )
 
 
 def _list_tensors(value: Any) -> list[torch.Tensor]:

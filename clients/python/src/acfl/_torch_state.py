@@ -84,7 +84,20 @@ def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
     def restore_module() -> None:
         # The modes come first, because a layer's train method can change its weights.
         _restore_modes(modes)
-        module.load_state_dict(state, strict=False)
+        tensors = module.state_dict(keep_vars=True)
+        # load_state_dict can write neither to a tensor of another shape nor to an inference tensor.
+        unwritable = {
+            name: tensors[name]
+            for name in state.keys() & tensors.keys()
+            if tensors[name].shape != state[name].shape or tensors[name].is_inference()
+        }
+        originals = {id(tensor): state[name] for name, tensor in unwritable.items()}
+        for layer in modes:
+            for name, buffer in list(layer.named_buffers(recurse=False)):
+                if id(buffer) in originals:
+                    setattr(layer, name, originals[id(buffer)].to(buffer.device))
+        writable = {name: tensor for name, tensor in state.items() if name not in unwritable}
+        module.load_state_dict(writable, strict=False)
 
     return restore_module
 

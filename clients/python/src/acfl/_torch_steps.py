@@ -3,7 +3,7 @@
 import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
@@ -61,12 +61,10 @@ def isolate_optimizers(attributes: Iterable[object]) -> Iterator[None]:
         for scheduler in schedulers
         for index, group in enumerate(scheduler.optimizer.param_groups)
     ]
-    isolator = _StateIsolator()
     try:
-        with observe_steps(isolator):
+        with ExitStack() as stack, observe_steps(_StateIsolator(stack)):
             yield
     finally:
-        isolator.restore_states()
         for scheduler, state in zip(schedulers, scheduler_states, strict=True):
             scheduler.load_state_dict(state)
         for optimizer, index, rate in rates:
@@ -74,30 +72,32 @@ def isolate_optimizers(attributes: Iterable[object]) -> Iterator[None]:
 
 
 class _StateIsolator(StepObserver):
-    """Gives an optimizer a copy of its state for the duration of each step.
+    """Gives an optimizer a copy of its state, from its first step until stack is closed."""
 
-    Between steps it has the original, so a state_dict that the application saves is unaffected too.
-    """
-
-    def __init__(self) -> None:
-        self._copies: dict[torch.optim.Optimizer, Any] = {}
-        self._active_steps: list[tuple[torch.optim.Optimizer, Any]] = []
+    def __init__(self, stack: ExitStack) -> None:
+        self._stack = stack
+        self._originals: dict[torch.optim.Optimizer, Any] = {}
 
     def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
-        if optimizer not in self._copies:
-            states = {key: copy.deepcopy(state) for key, state in optimizer.state.items()}
-            self._copies[optimizer] = defaultdict(dict, states)
-        self._active_steps.append((optimizer, optimizer.state))
-        optimizer.state = self._copies[optimizer]
+        if optimizer in self._originals:
+            return
+        original = self._originals[optimizer] = optimizer.state
+        self._stack.callback(setattr, optimizer, "state", original)
+        self._stack.enter_context(
+            optimizer.register_state_dict_post_hook(self._export_original_state, prepend=True)
+        )
+        states = {key: copy.deepcopy(state) for key, state in original.items()}
+        optimizer.state = defaultdict(dict, states)
 
-    def end_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
-        active_optimizer, state = self._active_steps.pop()
-        active_optimizer.state = state
+    def _export_original_state(self, optimizer: torch.optim.Optimizer, state_dict: Any) -> None:
+        """Put the original state of each weight that has one into state_dict.
 
-    def restore_states(self) -> None:
-        """End the steps that raised."""
-        for optimizer, state in reversed(self._active_steps):
-            optimizer.state = state
+        An application can save state_dict for its next training.
+        """
+        for group, packed in zip(optimizer.param_groups, state_dict["param_groups"], strict=True):
+            for weight, index in zip(group["params"], packed["params"], strict=True):
+                if state := self._originals[optimizer].get(weight):
+                    state_dict["state"][index] = copy.deepcopy(state)
 
 
 # The hooks are never removed, because another thread can be iterating over them.

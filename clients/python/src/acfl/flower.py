@@ -3,6 +3,7 @@
 import copy
 import importlib
 import inspect
+import logging
 import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -22,6 +23,8 @@ _CLIENT_FN_RECORD_KEYS = {
     "evaluate": ("evaluateins.parameters", "evaluateins.config"),
 }
 _MESSAGE_TTL_SECONDS = 12 * 3600.0
+
+_logger = logging.getLogger("acfl")
 
 
 class NumPyClient(Protocol):
@@ -104,7 +107,7 @@ class _FlowerAdapter(BlackBoxLearner):
                 raise
 
     @contextmanager
-    def isolate_training(self) -> Iterator[None]:
+    def isolate_training(self, *, is_deployed: bool = False) -> Iterator[None]:
         with ExitStack() as stack:
             if "torch" in sys.modules:
                 from acfl._torch_state import snapshot_module
@@ -112,7 +115,7 @@ class _FlowerAdapter(BlackBoxLearner):
 
                 stack.enter_context(isolate_optimizers(self._list_attributes()))
                 # A module can have tensors that are not among the arrays, such as a personal head.
-                for module in self._list_torch_modules():
+                for module in [] if is_deployed else self._list_torch_modules():
                     stack.callback(snapshot_module(module))
             yield
 
@@ -167,8 +170,17 @@ class FlowerLearner(_FlowerAdapter):
     def _set_parameters(self, parameters: acfl.Parameters) -> None:
         # Flower does not define this method, but its examples give it to a NumPyClient.
         set_parameters = getattr(self._module_owner, "set_parameters", None)
-        if callable(set_parameters) and len(inspect.signature(set_parameters).parameters) == 1:
-            set_parameters(_convert_to_arrays(parameters))
+        if not callable(set_parameters):
+            return
+        try:
+            if len(inspect.signature(set_parameters).parameters) == 1:
+                set_parameters(_convert_to_arrays(parameters))
+        except Exception as error:
+            # The method can expect another type, such as a state_dict.
+            _logger.warning(
+                "set_parameters raised %r for a list of arrays; load result.parameters instead",
+                error,
+            )
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         with _prepare_torch_optimizers():

@@ -110,6 +110,8 @@ class TorchLearner(acfl.Learner):
             Its result goes through prepare_optimizer.
     """
 
+    _estimates_statistics = True
+
     def __init__(
         self,
         module: torch.nn.Module,

@@ -1,0 +1,17 @@
+# A compressed result counted as noise
+
+**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+
+**Symptom.** PyTorch Flower clients that round their result to 8 bits, or have an adaptive optimizer of their own, got the direction of training as their signature. One language split by amount of data.
+
+**Cause.** Under zero gradients, any change other than weight decay and momentum counted as noise, a deterministic one included.
+
+**Fix.** Such a change now only starts three more trainings with constant gradients, which remove the effect of the data, of shuffling and of dropout. Noise is what gives over a third of the elements
+three distinct, non-monotonic values; normal noise gives about 60%. Deterministic changes repeat, kept optimizer state is monotonic, and stochastic rounding and error feedback alternate between two levels.
+If zero gradients give NaN, those trainings get a nonzero constant.
+
+**Cost.** Three more trainings for each signature of such a client. Noise that repeats, because each training sets the same seed, is no longer detected: it equals a deterministic change.
+
+**Left.** A `fit` that raises `ArithmeticError` under zero gradients still gets the direction of training, on every device. A random change that is not meant for privacy still counts as noise.
+
+**Tests.** `test_compression_and_own_optimizers_are_not_noise`. `test_undetected_noise_is_not_bypassed[SeededNoiseClient]` is the expected failure.

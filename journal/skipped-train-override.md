@@ -1,0 +1,13 @@
+# Signatures skipped a partly frozen module's `train` method
+
+**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+
+**Symptom.** A module that sets its dropout rate in `train(mode)` kept dropout on, and two signatures of equal data differed by 74%.
+
+**Cause.** The [fix for merging adapters](merging-adapter-layers.md) called `eval()` on no module with both frozen and trainable parameters.
+
+**Fix.** If such a module overrides `train` or `eval`, a copy whose parameters are ones switches its mode. Only if that changes a tensor, or fails, is `eval()` skipped.
+
+**Cost.** One temporary copy of each such module, once in a process. The `train` method of a module that contains a merging adapter is still skipped.
+
+**Test.** `test_signature_calls_train_method_that_merges_nothing`.
