@@ -38,7 +38,7 @@ type Batch interface {
 	IsContributor(index int) bool
 	// IsReleasable reports whether the buffer is releasable once every update is committed.
 	IsReleasable() bool
-	// NeedsPrediction reports whether the batch has updates, and the buffer then lacks clients.
+	// NeedsPrediction reports whether the batch has updates, and the buffer then lacks clients because the group has no others.
 	NeedsPrediction() bool
 	AddDelta(sums Sums, index int, delta Delta)
 	// Commit adds sums to the buffer's vectors, and returns the next state. Only the updates that are in sums count.

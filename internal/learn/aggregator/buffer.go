@@ -56,6 +56,14 @@ func (r Robust) LacksClients(state *State) bool {
 	return state.Buffer.UpdateCount >= uint64(2*r.MinReleaseClients) && state.Buffer.CountContributors() < r.MinReleaseClients
 }
 
+// isRepresentedBy reports whether the group has released nothing, or buffer has two thirds of its updates, from several clients
+// that are a third of its recent ones. Those also include the clients that it won before the groups had settled.
+// The few devices of a large group that report at night must not move the model that all the others have trained.
+func (s *State) isRepresentedBy(buffer *Buffer) bool {
+	contributorCount := buffer.CountContributors()
+	return s.ReleasedUpdateCount == 0 || buffer.UpdateCount > 2*s.ReleasedUpdateCount && contributorCount > 1 && 3*contributorCount > len(s.RecentUpdates)
+}
+
 // isExcessive reports whether a further update of client, which adds addedNorm, gets DominantClientWeight.
 func (r Robust) isExcessive(state *State, client uint64, addedNorm float64) bool {
 	buffer := state.Buffer

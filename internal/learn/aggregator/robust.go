@@ -112,7 +112,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
-	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed)
+	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed) && state.isRepresentedBy(committed.Buffer)
 	return batch
 }
 

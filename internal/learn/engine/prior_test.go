@@ -178,6 +178,28 @@ func TestPredictionDoesNotReplaceReleasedUpdates(t *testing.T) {
 	for range 20 {
 		c.runEpoch(c.newMarkedUpdate(0, 1))
 	}
-	// The one client supports the other group's release, which is added to the group's own.
-	c.expectVector(tiny, ServedModel, c.readVector(large, ServedModel)[0], expected[1])
+	c.expectVector(tiny, ServedModel, expected...)
+}
+
+// Each group has one release. The clients that report afterwards support the other group's.
+func TestOnlyASmallGroupAddsAPredictionToItsRelease(t *testing.T) {
+	const group, other = 1, 2
+	for _, test := range []struct {
+		releasedCount, clientCount int
+		isFollowed                 bool
+	}{{5, 4, true}, {5, 1, false}, {30, 1, false}, {30, 4, false}} {
+		c := newTestTask(t, make(Values, 2), []float32{10, 0}, []float32{10, 1})
+		released := c.newUpdates(test.releasedCount, group, c.GetBase(group), Values{0, 1})
+		c.runEpoch(slices.Concat(released, c.newUpdates(5, other, c.GetBase(other), Values{1, 0})))
+		expected := c.readVector(group, ServedModel)
+		for index := range 80 {
+			updates := c.newUpdates(1, group, c.GetBase(group), Values{1, 0})
+			updates[0].Client = released[index%test.clientCount].Client
+			c.runEpoch(updates)
+		}
+		if test.isFollowed {
+			expected[0] = c.readVector(other, ServedModel)[0]
+		}
+		c.expectVector(group, ServedModel, expected...)
+	}
 }
