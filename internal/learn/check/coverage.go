@@ -10,6 +10,7 @@ const (
 	// DefaultThreshold is the similarity at which, to second order, a converged model and the initial one have equal losses.
 	DefaultThreshold = 0.5
 	// The threshold is maxThreshold while most clients from minBorderSimilarity to there are harmed.
+	// It is TypicalSimilarity if that holds up to there, and for the clients between the two alone.
 	minBorderSimilarity, maxThreshold = 0.4, 0.65
 	// TypicalSimilarity is the similarity below which a sampled client also evaluates the initial model.
 	TypicalSimilarity = 0.8
@@ -24,11 +25,13 @@ func (s *State) ComputeThreshold(isNoisy bool) (threshold float64) {
 	if s.Unproven {
 		return math.Inf(1)
 	}
-	border := estimateGain(slices.DeleteFunc(slices.Clone(s.InitialGains), func(gain *Gain) bool { return gain.Similarity < minBorderSimilarity || gain.Similarity >= maxThreshold }))
 	positiveGainWeight := 1
-	if isNoisy {
+	switch {
+	case isNoisy:
 		positiveGainWeight = 3
-	} else if border.Mean < 0 && 2*border.BetterCount > max(border.ClientCount, minGainClientCount) {
+	case s.harmsMajority(minBorderSimilarity, TypicalSimilarity) && s.harmsMajority(maxThreshold, TypicalSimilarity):
+		return TypicalSimilarity
+	case s.harmsMajority(minBorderSimilarity, maxThreshold):
 		return maxThreshold
 	}
 	gains := slices.SortedStableFunc(slices.Values(s.InitialGains), func(left, right *Gain) int { return cmp.Compare(right.Similarity, left.Similarity) })
@@ -43,6 +46,12 @@ func (s *State) ComputeThreshold(isNoisy bool) (threshold float64) {
 		}
 	}
 	return min(threshold, DefaultThreshold)
+}
+
+// harmsMajority reports whether the initial model is better for most clients with a similarity from low to below high.
+func (s *State) harmsMajority(low, high float32) bool {
+	estimate := estimateGain(slices.DeleteFunc(slices.Clone(s.InitialGains), func(gain *Gain) bool { return gain.Similarity < low || gain.Similarity >= high }))
+	return estimate.Mean < 0 && 2*estimate.BetterCount > max(estimate.ClientCount, minGainClientCount)
 }
 
 // MoveCoverage records that the served model has passed for a centroid that its former one did not cover.

@@ -32,6 +32,8 @@ func TestThresholdSeparatesHelpedFromHarmedClients(t *testing.T) {
 		"one harmed client":        {harmed: []float32{0.6}, expected: 0.5},
 		"harmed minority":          {helped: []float32{0.6, 0.55, 0.52}, harmed: []float32{0.62, 0.61}, expected: 0.26},
 		"harmed majority":          {helped: []float32{0.52}, harmed: []float32{0.6, 0.55}, expected: maxThreshold},
+		"harmed up to typical":     {helped: []float32{0.7}, harmed: []float32{0.6, 0.68, 0.75}, expected: TypicalSimilarity},
+		"helped beyond the border": {helped: []float32{0.7, 0.75}, harmed: []float32{0.5, 0.55, 0.6}, expected: maxThreshold},
 		"noisy similarities":       {helped: []float32{0.1}, harmed: []float32{0.6, 0.55}, isNoisy: true, expected: 0.05},
 		"centroid near the origin": {helped: []float32{0.2, -0.5}, expected: -0.5},
 	} {

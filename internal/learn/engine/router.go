@@ -12,10 +12,6 @@ import (
 const (
 	// Similarities are noisy if the squared norm of a centroid is below maxNoisyNormShare of its clients' squared distance from it.
 	maxNoisyNormShare = 0.03
-	// A client is unrelated to its group below this projection on the centroid. No report corrects it, so it is half of check.DefaultThreshold.
-	minRelatedSimilarity = 0.25
-	// The projection must also be unrelatedDeviations standard deviations below that of the centroid.
-	unrelatedDeviations = 4
 	// trailingScoreShare multiplies the score of a trailing model.
 	trailingScoreShare = 0.25
 	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
@@ -35,7 +31,7 @@ const (
 //  2. The substitute, which is the nearest other model that covers the client, unless the reports reject it. A folded group's model still counts.
 //  3. The initial model.
 //
-// A model that was released without a check has no coverage. All clients of its group get it, but those that are unrelated to the centroid.
+// A model that was released without a check has no coverage, and all clients of its group get it, unless that group has inherited it from unrelated ones.
 type Router struct {
 	state   *State
 	traffic check.Traffic
@@ -62,11 +58,11 @@ type routedModel struct {
 
 // NewRouter reads the coverage of the served and the retained models.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
-	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, squaredNorms: map[uint64]float64{}, hasPin: map[uint64]bool{}}
+	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, squaredNorms: s.measureReliableNorms(), hasPin: map[uint64]bool{}}
 	reader := &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
-		router.squaredNorms[seed.ID], router.hasPin[seed.ID] = s.measureReliableNorm(seed), s.isPinValid(group.Check.Pin)
+		router.hasPin[seed.ID] = s.isPinValid(group.Check.Pin)
 		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
 			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
 			model := &routedModel{
@@ -94,6 +90,15 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	return router, nil
 }
 
+// measureReliableNorms returns the result of measureReliableNorm for each group.
+func (s *State) measureReliableNorms() map[uint64]float64 {
+	squaredNorms := map[uint64]float64{}
+	for _, seed := range s.Pool.ListGroups() {
+		squaredNorms[seed.ID] = s.measureReliableNorm(seed)
+	}
+	return squaredNorms
+}
+
 // measureReliableNorm returns the squared norm of the centroid without its estimation noise, or 0 if the centroid does not locate the group's clients.
 func (s *State) measureReliableNorm(seed *grouping.Seed) float64 {
 	state := seed.GetState()
@@ -113,12 +118,12 @@ func (r *Router) isUnrelated(id uint64, signature []float32) bool {
 		return false
 	}
 	similarity := float64(tensor.Dot(signature, centroid)) / squaredNorm
-	if similarity >= minRelatedSimilarity {
+	if similarity >= r.state.Groups[id].Check.ComputeUnrelatedThreshold() {
 		return false
 	}
 	// This is the similarity's variance if the client's whole distance from the centroid is isotropic noise.
 	variance := float64(tensor.SquaredDistance(signature, centroid)) / squaredNorm / float64(min(len(signature), r.state.Layout.ParameterCount))
-	return 1-similarity > unrelatedDeviations*math.Sqrt(variance)
+	return 1-similarity > check.UnrelatedDeviations*math.Sqrt(variance)
 }
 
 // Deployment is the model that a check-in returns to a client of Group.
@@ -142,7 +147,14 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	deployment := Deployment{Group: id, Base: r.state.GetBase(id)}
 	deployment.models[check.OwnSource], deployment.models[check.InitialSource] = group.Vectors[ServedModel], r.state.InitialModel
 	isUnchecked := own == nil && group.ReleasedVersion > 0
-	if signature == nil || isUnchecked && !group.hasForeignModel() && !r.isUnrelated(id, signature) {
+	if signature == nil {
+		return deployment
+	}
+	if isUnchecked && !group.hasForeignModel() {
+		// The model can still suit an unrelated client, and no report would return it to one that had lost it.
+		if deployment.isUnrelated = r.isUnrelated(id, signature); deployment.isUnrelated {
+			deployment.Base.Mass, deployment.route.IsForeign = unrelatedMass, true
+		}
 		return deployment
 	}
 	// ownScore stays 0 for a client that the group's model does not cover.

@@ -1,0 +1,28 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// A fifth of the clients send one direction, at just under the clipping limit. No client reports losses.
+func TestBiasedFifthWithinClippingLimitDoesNotMoveModel(t *testing.T) {
+	c := newTraining(t, []float32{1})
+	c.clientRate = 0.3
+	direction := tensor.DrawNormal(c.random, trainingParameterCount, 1)
+	tensor.Scale(float32(1/math.Sqrt(float64(tensor.Dot(direction, direction)))), direction)
+	for range 200 {
+		updates := c.trainClients(20, 1)
+		for index := range 4 {
+			updates[index].delta = Values(slices.Clone(direction))
+			updates[index].scaleDelta(2.9 * updates[10].DeltaNorm)
+		}
+		c.runEpoch(updates)
+	}
+	require.True(xfail.Mark(t), c.measureError(1) < 0.05, "the error is %.2f, expected about the 0.01 of honest clients alone", c.measureError(1))
+}

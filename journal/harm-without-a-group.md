@@ -1,0 +1,27 @@
+# Harm to a community that has no group yet (open)
+
+**Found by** the developers (K10, K26). The independent tester `known` (a model) reproduced the second with `k26_release_harms_minority.py` (N2.15).
+
+## Worse than the initial model, despite reports (K10)
+
+On `dialects-hard`, a community is covered by a related group's model for up to 15 hours before its split, and loses by it. Its similarities lie above 0.65, which was the highest threshold.
+The threshold now rises to 0.8 if most clients up to there lose, and most of those from 0.65 on too. Test: `TestThresholdSeparatesHelpedFromHarmedClients`.
+
+| `dialects-hard` | Worst excess | Worst gap |
+|---|---|---|
+| Seed 1, before and after | 0.087, 0.055 | 0.111, 0.117 |
+| Seed 3, as published and after | 0.09, 0.068 | 0.102, 0.121 |
+
+That is still above the bound of 0.05. Before a community's first reports only its signatures speak for it: `TestCoveredNewcomersAreNotWorseOffThanWithInitialModel` is an expected failure.
+
+## A dialect of 7 in a group of 30 (K26)
+
+The dialect's error is 0.42 in `TestReleasesDoNotHarmMinority`, against 0.30 for local-only training. No release causes that: the model was trained before the dialect came, which needs a model of its own.
+
+| Attempt | Result |
+|---|---|
+| A veto from 15% of the reports instead of 30% | 0.42 |
+| `min_group_clients = 7` | 0.42 |
+| Atypical clients also evaluate the model halfway from the initial one, and get it if they prefer it | The test passes; the worst excess of `dialects-hard` stays 0.087 |
+
+The last was not kept. It helps only a dialect that lies between the initial model and its language, and deploys a model that passed no trial. The test stays an expected failure.
