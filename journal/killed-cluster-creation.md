@@ -6,7 +6,7 @@
 
 **Cause.** The inventory is written last, and a creation refuses existing directories.
 
-**Fix.** The cluster is written to a staging directory, committed by a rename, and moved into place. The next start repeats or finishes that. No directory of the user is deleted. `acfl init` still names the leftover directory and stops.
+**Fix.** The cluster is written to a staging directory, committed by a rename, and moved into place. The next start repeats or finishes that. No directory of the user is deleted. [`acfl init`](killed-init.md) now does the same.
 
 **Test.** `TestCreationThatWasKilledBeforeItsCommitIsRepeated` and `TestCreationThatWasKilledAfterItsCommitIsFinished`, which use the new steps; the failure was shown on processes.
 

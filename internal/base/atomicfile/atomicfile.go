@@ -45,7 +45,12 @@ func WriteThrough(temporary *os.File, path string, write func(io.Writer) error) 
 	if err := os.Rename(temporary.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 type Configure func(*config.Config)
 
 // CreateCluster writes the operator's and every node's directory, and calls formatData for each node.
-// It assigns inventory a new cluster ID.
+// It assigns inventory a new cluster ID. A call whose process was killed can be repeated.
 func CreateCluster(directory string, inventory *Inventory, configure Configure, formatData func(config.Config) error) error {
 	if len(inventory.Nodes) == 0 {
 		return errors.New("a cluster needs at least one node")
@@ -29,8 +29,10 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure, 
 		}
 	}
 	inventory.FormatVersion, inventory.ClusterID = inventoryFormatVersion, strings.ToLower(rand.Text())
-	operatorDirectory := filepath.Join(directory, OperatorDirectory)
-	if err := requireAbsent(operatorDirectory); err != nil {
+	if err := FinishCreation(directory); err != nil {
+		return err
+	}
+	if err := requireAbsent(filepath.Join(directory, OperatorDirectory)); err != nil {
 		return err
 	}
 	configs := make([]config.Config, len(inventory.Nodes))
@@ -40,6 +42,14 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure, 
 			return err
 		}
 	}
+	return createAtomically(directory, func(stagingDirectory string) error {
+		return writeCluster(stagingDirectory, inventory, configs, formatData)
+	})
+}
+
+// writeCluster takes the configs in the order of inventory.Nodes.
+func writeCluster(directory string, inventory *Inventory, configs []config.Config, formatData func(config.Config) error) error {
+	operatorDirectory := filepath.Join(directory, OperatorDirectory)
 	files, err := generateSecrets(inventory)
 	if err != nil {
 		return err

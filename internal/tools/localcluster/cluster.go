@@ -166,7 +166,7 @@ func checkReplaceable(descriptionPath string) error {
 // and reserves its ports.
 func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	options := c.options
-	if err := finishCreation(c.Directory); err != nil {
+	if err := provision.FinishCreation(c.Directory); err != nil {
 		return nil, err
 	}
 	inventory, err := provision.LoadInventory(c.GetOperatorDirectory())
@@ -202,9 +202,7 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 			ID: uint64(index + 1), Host: loopbackHost, HTTPPort: basePort + index, PeerPort: basePort + options.NodeCount + index,
 		})
 	}
-	return inventory, createAtomically(c.Directory, func(stagingDirectory string) error {
-		return provision.CreateCluster(stagingDirectory, inventory, options.Configure, daemon.FormatData)
-	})
+	return inventory, provision.CreateCluster(c.Directory, inventory, options.Configure, daemon.FormatData)
 }
 
 // AddNode starts a node with no data on new ports. It becomes ready once it has been added as a member.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/provision"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func prepareDirectory(directory string) (*provision.Inventory, error) {
@@ -27,8 +29,9 @@ func requireCompleteCluster(t *testing.T, directory string) {
 
 func TestCreationThatWasKilledBeforeItsCommitIsRepeated(t *testing.T) {
 	original, image := t.TempDir(), t.TempDir()
-	require.NoError(t, createAtomically(original, func(stagingDirectory string) error {
-		require.NoError(t, os.Mkdir(filepath.Join(stagingDirectory, provision.OperatorDirectory), 0o700))
+	// "acfl init" calls CreateCluster too.
+	inventory := &provision.Inventory{Nodes: []provision.Node{{ID: 1, Host: loopbackHost, HTTPPort: 1, PeerPort: 2}}}
+	require.NoError(t, provision.CreateCluster(original, inventory, nil, func(config.Config) error {
 		// The image is what a SIGKILL would leave now.
 		return os.CopyFS(image, os.DirFS(original))
 	}))
@@ -38,7 +41,7 @@ func TestCreationThatWasKilledBeforeItsCommitIsRepeated(t *testing.T) {
 
 func TestCreationThatWasKilledAfterItsCommitIsFinished(t *testing.T) {
 	directory := t.TempDir()
-	source := filepath.Join(directory, createdDirectory)
+	source := filepath.Join(directory, ".acfl-created")
 	created := require.Value(prepareDirectory(source))
 	require.NoError(t, os.Rename(filepath.Join(source, "node-1"), filepath.Join(directory, "node-1")))
 	require.True(t, require.Value(prepareDirectory(directory)).ClusterID == created.ClusterID, "another cluster was created")
@@ -51,4 +54,17 @@ func TestCreationReplacesNoDirectory(t *testing.T) {
 	_, err := prepareDirectory(directory)
 	require.ErrorContains(t, err, "node-2 already exists")
 	require.True(t, len(require.Value(os.ReadDir(directory))) == 1, "the refused creation left files")
+}
+
+func TestAdditionOfNodeThatWasKilledIsRepeated(t *testing.T) {
+	directory := t.TempDir()
+	require.Value(prepareDirectory(directory))
+	node := provision.Node{ID: 3, Host: loopbackHost, HTTPPort: 1, PeerPort: 2}
+	// AddNode writes in place, so a SIGKILL can leave this directory without a file.
+	require.NoError(t, os.Mkdir(provision.GetNodeDirectory(directory, node.ID), 0o700))
+	_, err := provision.AddNode(directory, node, nil)
+	if err != nil {
+		require.ErrorContains(t, err, "node-3 already exists")
+	}
+	require.NoError(xfail.Mark(t), err)
 }

@@ -1,16 +1,17 @@
-package localcluster
+package provision
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/acfl/acfl/internal/base/atomicfile"
 )
 
 // A new cluster is written to a staging directory, committed by a rename to createdDirectory, and then moved into
-// place. So a process that is killed at any step leaves either no cluster or one that finishCreation completes.
+// place. So a process that is killed at any step leaves either no cluster or one that FinishCreation completes.
 const (
 	stagingPrefix    = ".acfl-staging-"
 	createdDirectory = ".acfl-created"
@@ -34,19 +35,18 @@ func createAtomically(directory string, create func(stagingDirectory string) err
 		return err
 	}
 	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
-		if _, err := os.Lstat(path); err == nil {
-			return fmt.Errorf("%s already exists", path)
+		if err := requireAbsent(filepath.Join(directory, entry.Name())); err != nil {
+			return err
 		}
 	}
 	if err := os.Rename(stagingDirectory, filepath.Join(directory, createdDirectory)); err != nil {
 		return err
 	}
-	return finishCreation(directory)
+	return FinishCreation(directory)
 }
 
-// finishCreation moves a committed cluster into place, if there is one, and removes the staging directories of killed processes.
-func finishCreation(directory string) error {
+// FinishCreation moves a committed cluster into place, if there is one, and removes the staging directories of killed processes.
+func FinishCreation(directory string) error {
 	source := filepath.Join(directory, createdDirectory)
 	entries, err := os.ReadDir(source)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -65,5 +65,5 @@ func finishCreation(directory string) error {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}
-	return errors.Join(err, os.Remove(source))
+	return errors.Join(err, os.Remove(source), atomicfile.SyncDirectory(directory))
 }
