@@ -53,7 +53,11 @@ type FileStore struct {
 	Path string
 }
 
-const stateFormatVersion = 2
+const (
+	stateFormatVersion = 2
+	// reserveBytes exceeds the disk space of a state file without a pending upload.
+	reserveBytes = 16 << 10
+)
 
 // stateFile is one JSON object: format_version, checksum, and the fields of State. Version 1 has no checksum.
 type stateFile struct {
@@ -94,9 +98,25 @@ func (s FileStore) LoadState() (State, error) {
 
 // SaveState implements Store.
 func (s FileStore) SaveState(state State) error {
+	if err := s.updateReserve(state); err != nil {
+		return err
+	}
 	return replaceFile(s.Path, func(writer io.Writer) error {
 		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state.computeChecksum(), state})
 	})
+}
+
+// updateReserve holds disk space while an upload is pending, and frees it for the write that empties the outbox.
+func (s FileStore) updateReserve(next State) error {
+	path := s.Path + ".reserve"
+	if next.Pending == nil {
+		_ = os.Remove(path) // The write that follows reports a failure of the file system.
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, make([]byte, reserveBytes), 0o600)
 }
 
 func (s FileStore) lockState() (unlock func(), _ error) {

@@ -38,6 +38,10 @@ func checkDamagedState(t *testing.T, d *device) {
 	d.killDriver()
 	snapshot, totalBytes := stateSnapshot{}, 0
 	for _, entry := range require.Value(os.ReadDir(d.stateDirectory)) {
+		// A reserve of disk space is never read, and would take most of the bit flips.
+		if strings.Contains(entry.Name(), "reserve") {
+			continue
+		}
 		path := filepath.Join(d.stateDirectory, entry.Name())
 		snapshot[path] = require.Value(os.ReadFile(path))
 		totalBytes += len(snapshot[path])

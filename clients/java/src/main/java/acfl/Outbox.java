@@ -29,6 +29,8 @@ final class Outbox {
           Problem.PROXY_REFUSED);
   // More sequence conflicts than this mean that two devices are using one client ID.
   private static final int MAX_RENUMBER_COUNT = 2;
+  // This exceeds the disk space of an empty outbox.
+  private static final int RESERVE_BYTES = 16 << 10;
 
   /** sequence is the highest that was used. body is empty once the update's outcome is known. */
   private record Entry(long sequence, int exampleCount, String ticket, byte[] body) {
@@ -142,6 +144,13 @@ final class Outbox {
     output.writeInt(entry.body.length);
     output.write(entry.body);
     output.writeUTF(taskPath);
+    // The reserve's disk space is freed for the write that empties the outbox.
+    StoredFile reserve = directory.getFile("reserve");
+    if (entry.body.length > 0) {
+      reserve.allocateBytes(RESERVE_BYTES);
+    } else {
+      reserve.deleteFile();
+    }
     directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
   }
 }

@@ -75,6 +75,11 @@ record StoredFile(Path path) {
     }
   }
 
+  /** Fills the file with zeros, which only occupy disk space and are never read. */
+  void allocateBytes(int byteCount) {
+    runUnchecked(() -> Files.write(path, new byte[byteCount]));
+  }
+
   void deleteFile() {
     runUnchecked(() -> Files.deleteIfExists(path));
   }
