@@ -8,6 +8,7 @@
 
 **Cost.** Behind a proxy that ignores the header, that attempt waits for the request timeout.
 
-**Left.** A proxy that answers 100 and then resets, or a platform that ignores the header. Android was not run, and is likely such a platform. Only another HTTP implementation could read those replies.
+**Left.** A proxy that answers 100 and then resets, or a platform that ignores the header. Android was not run, and is likely such a platform. Only another HTTP implementation could read those replies,
+or the `Retry-After` of a reply to the header, which the independent tester `check-clients` (a model) noted. Expected failures: `EarlyReplyTest`.
 
 **Tests.** `SenderTest.refusalIsReadAfterFailedWrite`, and the conformance scenario `refusal_before_body`.

@@ -11,6 +11,10 @@ The fault injector again damages the next disk without waiting for two publicati
 
 **Limit.** A payload that was acknowledged while the third node was down has two copies until its epoch is published.
 
+**Open.** The third copy is best effort, and nothing repairs it. The independent tester `check-storage` (a model) paused a follower for 1.5 s, after which 36 of 64 payloads had two copies;
+with 64 concurrent uploads and no fault, 2 had. A lost disk and a flipped bit then stalled the epoch, although `acfl cluster status` had succeeded.
+The sender drops a queued fragment once the upload is durable, and does not ask a node that it takes for slow. No fix was attempted. Expected failure: `TestPayloadsRegainThirdCopyAfterShortAbsence`.
+
 **Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
 
 **Test.** `TestHealthyOddClusterStoresOneMoreFragment`. `TestEncodingFollowsReachableCount` expects the further request.

@@ -10,4 +10,4 @@
 
 **Test.** `TestStalledUploadsOfOneClientDoNotFillBudget`.
 
-**Cost.** One atomic load for each request. A client's second concurrent body can be refused late. Each authenticated identity can still hold one body's length for 3 s, because until then it cannot be told from a phone at the minimum rate.
+**Cost.** One atomic load for each request. A client's second concurrent body can be refused late. Each authenticated identity can still hold one body's length for 3 s, because until then it cannot be told from a phone at the minimum rate. Expected failure: `TestStalledUploadsOfManyClientsDoNotFillBudget`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBlockHoldsForTheTicketsOfARestoredTask(t *testing.T) {
@@ -48,5 +49,24 @@ func TestUnblockHoldsForAClientTableThatIsBeingCopied(t *testing.T) {
 		require.Value(c.nodes[1].RestoreTask(c.ctx, copied.taskName, &file))
 		copied.task = require.Value(copied.getCoordinator(1).GetTask(c.ctx))
 		copied.contributeUpdate(1, 0, 0)
+	})
+}
+
+func TestRestoreKeepsUnblockThatFollowedBackup(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		named := c.addNamedTask("emoji")
+		request := named.prepareUpload(1, 0, 0)
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, true))
+		var file bytes.Buffer
+		require.NoError(c, named.getCoordinator(1).WriteBackup(c.ctx, &file))
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, false))
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, named.taskName))
+		require.Value(c.nodes[1].RestoreTask(c.ctx, named.taskName, &file))
+		c.contributeUpdate(1, 0, 0)
+		err := named.serveUpload(1, request)
+		if err != nil {
+			c.expectCode(err, api.CodeClientBlocked)
+		}
+		require.NoError(xfail.Mark(c), err)
 	})
 }

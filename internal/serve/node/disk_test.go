@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runWithSlowDisks gives test a function that sets the duration of a node's fsyncs.
@@ -87,29 +89,39 @@ func TestNodesWithEquallySlowDisksStayReady(t *testing.T) {
 	})
 }
 
-// Under load the nodes' fsyncs are out of phase, so a node is up to one fsync behind the majority.
-func TestNodesWithSubsecondFsyncsStayReadyUnderLoad(t *testing.T) {
+// uploadWithSlowFsyncs returns the errors of overlapping uploads, and of CheckReady after each.
+// The nodes' fsyncs take a little over syncDelay and are out of phase, so a node is up to one fsync behind the majority.
+func uploadWithSlowFsyncs(t *testing.T, syncDelay time.Duration) error {
+	errs := make([]error, testParameterCount)
 	runWithSlowDisks(t, func(c *testCluster, setSyncDelay func(uint64, time.Duration)) {
 		var requests []api.UploadRequest
 		for marker := range testParameterCount {
 			requests = append(requests, c.prepareUpload(1, 0, marker))
 		}
 		for id := range c.nodes {
-			setSyncDelay(id, time.Duration(750+20*id)*time.Millisecond)
+			setSyncDelay(id, syncDelay+time.Duration(20*id)*time.Millisecond)
 			defer setSyncDelay(id, 0)
 		}
 		var uploads sync.WaitGroup
 		for index, request := range requests {
 			coordinator := c.getCoordinator(uint64(1 + index%testNodeCount))
 			uploads.Go(func() {
-				if _, err := coordinator.Upload(c.ctx, request); err != nil || coordinator.CheckReady() != nil {
-					c.Errorf("upload %d returned %v, and CheckReady %v", index, err, coordinator.CheckReady())
-				}
+				_, err := coordinator.Upload(c.ctx, request)
+				errs[index] = errors.Join(err, coordinator.CheckReady())
 			})
 			time.Sleep(330 * time.Millisecond)
 		}
 		uploads.Wait()
 	})
+	return errors.Join(errs...)
+}
+
+func TestNodesWithSubsecondFsyncsStayReadyUnderLoad(t *testing.T) {
+	require.NoError(t, uploadWithSlowFsyncs(t, 750*time.Millisecond))
+}
+
+func TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad(t *testing.T) {
+	require.NoError(xfail.Mark(t), uploadWithSlowFsyncs(t, 1200*time.Millisecond))
 }
 
 // Five nodes are the fewest whose owner reads a group's unreleased sum from its disk. That read makes the disk slow.

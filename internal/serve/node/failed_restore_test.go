@@ -12,26 +12,32 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
+
+const largeBackupParameterCount = 100_000
+
+func writeLargeBackup(t *testing.T) *bytes.Buffer {
+	source := startCluster(t)
+	definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), largeBackupParameterCount, 1)}}))
+	_, _, err := source.nodes[1].CreateTask(source.ctx, source.taskName, definition)
+	require.NoError(t, err)
+	var backup bytes.Buffer
+	require.NoError(t, source.getCoordinator(1).WriteBackup(source.ctx, &backup))
+	source.stopNodes()
+	return &backup
+}
 
 func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const parameterCount = 100_000
-		source := startCluster(t)
-		definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), parameterCount, 1)}}))
-		_, _, err := source.nodes[1].CreateTask(source.ctx, source.taskName, definition)
-		require.NoError(t, err)
-		var backup bytes.Buffer
-		require.NoError(t, source.getCoordinator(1).WriteBackup(source.ctx, &backup))
-		source.stopNodes()
-
+		backup := writeLargeBackup(t)
 		c := startCluster(t)
-		_, err = c.nodes[1].RestoreTask(c.ctx, c.taskName, bytes.NewReader(backup.Bytes()[:backup.Len()-1]))
+		_, err := c.nodes[1].RestoreTask(c.ctx, c.taskName, bytes.NewReader(backup.Bytes()[:backup.Len()-1]))
 		require.ErrorContains(t, err, "truncated")
 		time.Sleep(30 * time.Second)
 		options := c.options[1]
 		blobBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
-		require.True(t, blobBytes < 4*parameterCount, "node 1 has %d bytes of blobs, expected less than one model", blobBytes)
+		require.True(t, blobBytes < 4*largeBackupParameterCount, "node 1 has %d bytes of blobs, expected less than one model", blobBytes)
 
 		// The collection continues during a slow restore, and deletes none of its blobs.
 		reader, writer := io.Pipe()
@@ -43,5 +49,30 @@ func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
 		}()
 		require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, reader))
 		require.NoError(t, c.getCoordinator(2).WriteBackup(c.ctx, io.Discard))
+	})
+}
+
+func TestRestoreWhoseNodeIsCutOffLeavesNoBlobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := writeLargeBackup(t)
+		c := startCluster(t)
+		reader, writer := io.Pipe()
+		go func() {
+			_, _ = writer.Write(backup.Next(backup.Len() - 1))
+			time.Sleep(time.Second)
+			// As after a crash, the node cannot propose the abort.
+			c.network.Isolate("host1")
+			writer.CloseWithError(io.ErrClosedPipe)
+		}()
+		_, err := c.nodes[1].RestoreTask(c.ctx, c.taskName, reader)
+		require.True(t, err != nil, "the truncated backup was restored")
+		c.stopNode(1)
+		time.Sleep(3 * time.Minute)
+		var blobBytes int64
+		for id := range c.nodes {
+			options := c.options[id]
+			blobBytes += storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
+		}
+		require.True(xfail.Mark(t), blobBytes < 4*largeBackupParameterCount, "nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
 	})
 }

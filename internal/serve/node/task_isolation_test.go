@@ -9,18 +9,25 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
+
+// addStalledTask adds the task "stalled", and removes every copy of its only payload.
+func (c *testCluster) addStalledTask() *testCluster {
+	stalled := c.addNamedTask("stalled")
+	stalled.contributeUpdate(1, 0, 0)
+	for id, options := range c.options {
+		c.stopNode(id)
+		require.NoError(c, options.FS.RemoveAll(options.FS.PathJoin(options.getPath(tasksDirectory), "1-stalled", payloadDirectory)))
+		c.startNode(id)
+		time.Sleep(startupDuration)
+	}
+	return stalled
+}
 
 func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		stalled := c.addNamedTask("stalled")
-		stalled.contributeUpdate(1, 0, 0)
-		for id, options := range c.options {
-			c.stopNode(id)
-			require.NoError(c, options.FS.RemoveAll(options.FS.PathJoin(options.getPath(tasksDirectory), "1-stalled", payloadDirectory)))
-			c.startNode(id)
-			time.Sleep(startupDuration)
-		}
+		stalled := c.addStalledTask()
 		c.contributeUpdate(1, 0, 0)
 		require.ErrorContains(c, c.nodes[1].EraseClient(c.ctx, "client0"), `task "stalled"`)
 		if tasks := require.Value(c.nodes[2].ListTasks(c.ctx)).Tasks; tasks[0].ClientCount != 0 || tasks[1].StalledEpoch == 0 {
@@ -39,6 +46,19 @@ func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
 		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "stalled"))
 		time.Sleep(startupDuration)
 		require.NoError(c, c.nodes[3].CheckReady())
+	})
+}
+
+func TestStalledTaskDoesNotKeepEmptyNodeFromVoting(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.addStalledTask()
+		c.stopNode(3)
+		require.NoError(c, c.options[3].FS.RemoveAll(c.options[3].DataDirectory))
+		c.startNode(3)
+		time.Sleep(2 * startupDuration)
+		tasks := require.Value(c.nodes[1].ListTasks(c.ctx)).Tasks
+		require.True(c, tasks[0].StalledEpoch == 0 && tasks[1].StalledEpoch != 0, "the tasks are %+v, expected a stalled epoch only in the second", tasks)
+		require.NoError(xfail.Mark(c), c.nodes[3].CheckReady())
 	})
 }
 

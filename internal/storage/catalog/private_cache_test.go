@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/privacy"
+	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// A cached body is served without an encoding, so the latency of a download reveals the cache's content.
+func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
+	state := &State{
+		State:          &engine.State{Privacy: &privacy.Mechanism{}},
+		View:           &ledger.View{Control: &ledgerpb.Control{Task: &ledgerpb.Task{Id: "private"}}},
+		Task:           require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))),
+		releasedModels: map[string]releasedModel{},
+	}
+	addServedModel := func(fraction float32) (name string) {
+		model := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction}
+		state.releasedModels[formatNameStem(state.View, model)] = releasedModel{vector: model, isCurrent: true}
+		return state.FormatModelName(model, api.EncodingF32)
+	}
+	requested, other := addServedModel(0.25), addServedModel(0.5)
+	store := &Store{bodies: newBodyCache(NewBaseCache())}
+	require.Value(store.GetNamedModel(t.Context(), state, requested, ""))
+	_, isRequestedCached := store.bodies.findModel(bodyKey{name: requested})
+	_, isOtherCached := store.bodies.findModel(bodyKey{name: other})
+	require.True(xfail.Mark(t), isRequestedCached == isOtherCached, "only the model that a client requested is cached")
+}
