@@ -56,6 +56,9 @@ const (
 	MetadataBase = "base"
 	// MetadataTaskOptions is a JSON TaskOptions object in the body of PUT /v1/task.
 	MetadataTaskOptions = "acfl"
+	// MetadataSharedStatistics is a JSON array in the body of PUT /v1/task. It names frozen running statistics
+	// that a new task averages instead, unless it is private.
+	MetadataSharedStatistics = "acfl_shared_statistics"
 )
 
 // Limits of the client protocol.

@@ -147,6 +147,10 @@ func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error)
 			ClipNorm: cmp.Or(privacy.ClipNorm, stored.Privacy.ClipNorm),
 		}
 	}
+	// An explicit list of frozen tensors has no exceptions.
+	if len(overrides.Frozen) > 0 {
+		delete(file.Metadata, api.MetadataSharedStatistics)
+	}
 	encodedOverrides, err := json.Marshal(overrides)
 	if err != nil {
 		return nil, err

@@ -1,5 +1,7 @@
 """The running statistics that TorchLearner deploys with trained weights."""
 
+import subprocess
+
 import pytest
 import torch
 from torch import nn
@@ -62,6 +64,22 @@ def export_parameters(module):
 def test_local_statistics_are_frozen(cluster):
     task = cluster.create_task(encode_task(nn.BatchNorm1d(4), local_tensors=["running_*"]))
     assert {schema.name for schema in task.tensors if schema.trainable} == {"weight", "bias"}
+
+
+def test_task_matches_existing_one_with_frozen_statistics(cluster):
+    module = nn.BatchNorm1d(4)
+    frozen = ["running_mean", "running_var", "num_batches_tracked"]
+    existing = cluster.create_task(acfl.encode_task(export_parameters(module), frozen=frozen))
+    assert cluster.create_task(encode_task(module)).task_id == existing.task_id
+
+
+@pytest.mark.parametrize("flag", ["--privacy-clip-norm=1", "--frozen=running_mean,running_var"])
+def test_command_line_flag_freezes_statistics(executable, node_url, cluster, tmp_path, flag):
+    path = tmp_path / "task.safetensors"
+    path.write_bytes(encode_task(nn.BatchNorm1d(4)))
+    subprocess.run([executable, "task", "create", path, "--endpoints", node_url, flag], check=True)
+    trainable = {schema.name for schema in cluster.get_task().tensors if schema.trainable}
+    assert trainable == {"weight", "bias"}
 
 
 def test_layer_that_never_trains_keeps_its_statistics():

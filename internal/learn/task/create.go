@@ -20,6 +20,38 @@ func ParseNew(body []byte) (_ *Task, definition []byte, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	var sharedNames []string
+	if text, found := file.Metadata[api.MetadataSharedStatistics]; found {
+		if err := json.Unmarshal([]byte(text), &sharedNames); err != nil {
+			return nil, nil, api.NewProblem(api.CodeInvalidMetadata, "metadata key %q: %.300v", api.MetadataSharedStatistics, err)
+		}
+	}
+	created, definition, err := parseWithTiedWeights(body)
+	if err != nil || len(sharedNames) == 0 || created.Privacy != nil {
+		return created, definition, err
+	}
+	// Statistics that cannot be averaged, such as a variance above MaxStatisticValue, stay frozen.
+	if shared, sharedDefinition, err := parseWithTiedWeights(unfreezeTensors(file, sharedNames)); err == nil {
+		shared.earlierIDs = slices.Concat(shared.earlierIDs, created.earlierIDs, []string{created.ID})
+		return shared, sharedDefinition, nil
+	}
+	return created, definition, nil
+}
+
+// unfreezeTensors encodes file, whose options are valid, without names in the option Frozen.
+func unfreezeTensors(file *tensor.File, names []string) []byte {
+	options, _ := parseOptions(file.Metadata[api.MetadataTaskOptions])
+	options.Frozen = slices.DeleteFunc(options.Frozen, func(name string) bool { return slices.Contains(names, name) })
+	encoded, _ := json.Marshal(options)
+	return EncodeWithOptions(file, encoded)
+}
+
+// parseWithTiedWeights is ParseNew without api.MetadataSharedStatistics.
+func parseWithTiedWeights(body []byte) (_ *Task, definition []byte, _ error) {
+	file, err := parseFile(body, MaxTaskBytes)
+	if err != nil {
+		return nil, nil, err
+	}
 	candidates := findTiedWeights(file)
 	aliases := maps.Clone(candidates)
 	// A tensor that is named by its index belongs to a list, so an entry such as "version": "1" is no other name for it.
@@ -95,7 +127,7 @@ func roundSignatureScales(file *tensor.File) (hasScales bool) {
 }
 
 // MatchesID reports whether the body that ParseNew made t from also defines the stored task id.
-// Releases up to 0.2.0 did not round its scales, and 0.3.0 took more of its metadata for aliases.
+// Releases up to 0.2.0 did not round its scales, and 0.3.0 took more of its metadata for aliases and kept shared statistics frozen.
 func (t *Task) MatchesID(id string) bool { return id == t.ID || slices.Contains(t.earlierIDs, id) }
 
 // findTiedWeights returns the aliases that safetensors.torch.save_model records: it stores one name of a shared

@@ -87,3 +87,34 @@ func TestOnlyALargeNewTaskRoundsItsScales(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedStatisticsAreAveragedWhenPossible(t *testing.T) {
+	const frozen = `"frozen":["norm.running_var"]`
+	for name, test := range map[string]struct {
+		options        string
+		variance       float32
+		statisticCount int
+	}{
+		"ordinary task":  {frozen, 1, 1},
+		"private task":   {frozen + `,"privacy":{"clip_norm":1}`, 1, 0},
+		"large variance": {frozen, 2 * MaxStatisticValue, 0},
+	} {
+		builder := tensor.Builder{Metadata: map[string]string{
+			api.MetadataTaskOptions: "{" + test.options + "}", api.MetadataSharedStatistics: `["norm.running_var"]`,
+		}}
+		builder.AddFloats("norm.running_var", []int{1}, []float32{test.variance}, tensor.F32)
+		builder.AddFloats("norm.weight", []int{1}, []float32{1}, tensor.F32)
+		body := builder.Encode()
+		created, definition, err := ParseNew(body)
+		require.NoError(t, err)
+		if len(created.Statistics) != test.statisticCount {
+			t.Errorf("%s: statistics = %v, expected %d", name, created.Statistics, test.statisticCount)
+		}
+		if id := require.Value(Parse(definition)).ID; id != created.ID {
+			t.Errorf("%s: the stored definition has ID %s, expected %s", name, id, created.ID)
+		}
+		if stored := require.Value(Parse(body)); len(stored.Statistics) > 0 || !created.MatchesID(stored.ID) {
+			t.Errorf("%s: the body does not match the stored task with frozen statistics", name)
+		}
+	}
+}

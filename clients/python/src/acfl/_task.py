@@ -211,6 +211,30 @@ def encode_task(
         signature_size: The number of elements in a signature. The default is the cluster's.
         client_config: Any JSON value. Operators can change it while the task runs.
     """
+    return encode_tensors(
+        *build_task_file(
+            parameters,
+            frozen=frozen,
+            aliases=aliases,
+            statistics=statistics,
+            signature_scales=signature_scales,
+            signature_size=signature_size,
+            client_config=client_config,
+        )
+    )
+
+
+def build_task_file(
+    parameters: Mapping[str, Array | BFloat16],
+    *,
+    frozen: Collection[str],
+    aliases: Mapping[str, str] | None,
+    statistics: Mapping[str, str] | None,
+    signature_scales: Parameters | None,
+    signature_size: int | None,
+    client_config: Any,
+) -> tuple[dict[str, Array | BFloat16], dict[str, str]]:
+    """Return the tensors and the metadata of the file that encode_task returns."""
     aliases = dict(aliases or {})
     tensors: dict[str, Array | BFloat16] = {}
     for name, tensor in parameters.items():
@@ -234,4 +258,4 @@ def encode_task(
         "client_config": client_config,
     }
     options = {key: value for key, value in options.items() if value is not None}
-    return encode_tensors(tensors, {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)})
+    return tensors, {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)}

@@ -1,6 +1,7 @@
 """PyTorch support: a task from a torch.nn.Module, and a Learner that trains one."""
 
 import hashlib
+import json
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
@@ -13,6 +14,8 @@ import torch
 import acfl
 from acfl._autocast import disable_autocast_cache
 from acfl._round import match_names
+from acfl._safetensors import encode_tensors
+from acfl._task import build_task_file
 from acfl._torch_adam import prepare_optimizer
 from acfl._torch_losses import (
     LossFunction,
@@ -48,15 +51,15 @@ def encode_task(
     """Return the task file for Cluster.create_task, with module as the initial model.
 
     Tied weights are stored once. The cluster averages the running statistics of BatchNorm and
-    InstanceNorm. Other buffers, and parameters without requires_grad, are frozen.
+    InstanceNorm, unless the task is private. Other buffers, and parameters without requires_grad,
+    are frozen.
 
     Args:
         module: The initial model. A pre-trained one separates groups better than a random one.
         loss_function: Required with public_batches.
         public_batches: Batches of the operator's own data, from which the signature scales are
             estimated. Each should be about as large as one device's data.
-        local_tensors: Glob patterns of tensors that stay on the device; see run_round. A private
-            task needs its running statistics among them.
+        local_tensors: Glob patterns of tensors that stay on the device; see run_round.
         signature_size: The number of elements in a signature. The default is the cluster's.
         client_config: Any JSON value. TorchLearner reads "learning_rate" and "epoch_count".
     """
@@ -72,25 +75,31 @@ def encode_task(
         }
         frozen = {aliases.get(name, name) for name in match_names(state, local_tensors)}
         buffers = {name for name, tensor in state.items() if not tensor.requires_grad}
-        frozen |= {name for name in buffers if state[name] not in statistics}
+        shared = {name for name in buffers if state[name] in statistics} - frozen - aliases.keys()
+        frozen |= buffers
         tensors = {name: export_task_tensor(state[name], name in frozen) for name in state}
         signature_scales = None
         if public_batches is not None and loss_function is not None:
-            names = sorted(state.keys() - aliases.keys() - frozen - buffers)
+            names = sorted(state.keys() - aliases.keys() - frozen)
             trainable = {name: state[name] for name in names}
             gradients = (
                 compute_mean_gradient(module, loss_function, [batch], trainable)
                 for batch in public_batches
             )
             signature_scales = acfl.compute_signature_scales(filter(None, gradients))
-    return acfl.encode_task(
+    file_tensors, metadata = build_task_file(
         tensors,
         frozen=frozen,
         aliases=aliases,
+        statistics=None,
         signature_scales=signature_scales,
         signature_size=signature_size,
         client_config=client_config,
     )
+    # Only the cluster knows whether the task is private, or exists with frozen statistics.
+    if shared:
+        metadata["acfl_shared_statistics"] = json.dumps(sorted(shared))
+    return encode_tensors(file_tensors, metadata)
 
 
 class TorchLearner(acfl.Learner):
