@@ -24,3 +24,9 @@ it raises an alarm and keeps its store: see [the diverged node](diverged-node-ke
 ## Tests
 
 Failing without the fix: `TestBadChecksumWaitsForPeersThatIntersectEveryMajority`.
+
+## A torn write made a bare majority wait
+
+The independent reviewer `check-docs` (a model) pointed out that the wait after a torn write in a recycled WAL breaks the promise that a majority on intact disks
+restarts. The store now deletes a WAL instead of reusing it, so only zeros or the file's end follow a torn write (`TestNewWALHasNoEarlierContent`, which fails
+without that). Each fsync then also extends the file; [the benchmark](cost-of-fixes-0.3.1.md) includes that.

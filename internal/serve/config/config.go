@@ -52,7 +52,7 @@ type HTTP struct {
 // Peer is the [peer] section.
 type Peer struct {
 	ListenAddress string   `toml:"listen_address" comment:"HOST:PORT for the other nodes."`
-	Members       []Member `toml:"members" comment:"Every node, this one included. Used only while the data directory is empty."`
+	Members       []Member `toml:"members" comment:"Every node, this one included. The node polls these at each start, and joins through them if its data directory is empty."`
 }
 
 // Member is one [[peer.members]] entry.

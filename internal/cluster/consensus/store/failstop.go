@@ -96,8 +96,14 @@ func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return f.openForWrite(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
+// ReuseForWrite starts an empty file: in a recycled WAL, a write that a power loss tears would look like a bad checksum.
 func (f *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openForWrite(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+	return f.openForWrite(func() (vfs.File, error) {
+		if err := f.FS.Remove(oldName); err != nil {
+			return nil, err
+		}
+		return f.FS.Create(newName, category)
+	})
 }
 
 func (f *failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

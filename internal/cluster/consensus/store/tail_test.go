@@ -127,3 +127,18 @@ func TestFlippedBitAfterBlockPaddingIsBadChecksum(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A torn write that is followed by earlier content, and not by zeros, cannot be told from a bad checksum.
+func TestNewWALHasNoEarlierContent(t *testing.T) {
+	const dataBytes = 10 << 10
+	disk := vfs.NewMem()
+	s, _ := createStore(t, disk)
+	defer s.Close()
+	for index := uint64(2); index < 8; index++ {
+		require.NoError(t, appendEntries(s, 2, index, index, dataBytes))
+		require.NoError(t, s.db.Flush())
+		file := findNewestLogFiles(require.Value(disk.List(testDirectory)))[0]
+		size := require.Value(disk.Stat(disk.PathJoin(testDirectory, file.name))).Size()
+		require.True(t, size < dataBytes, "the new WAL %s has %d bytes", file.name, size)
+	}
+}
