@@ -13,6 +13,8 @@ Found by an independent review (a model): N2.11. The last section is K6.
 | That workload | 26 | 1 | 4.374 | 4.369 |
 | With three dialects, of which both versions recover the same two | 26 | 3 | 4.381 | 4.375 |
 
+On a real node, three runs of the first workload ended with 1, 2 and 5 groups, so the original script can still fail.
+
 **Cost.** Among such features, a dialect that is less than twice as distinct, and saves under 0.1 nats, gets no group.
 
 ## What remains

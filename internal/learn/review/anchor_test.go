@@ -49,3 +49,22 @@ func TestAnchoringWaitsForTheGroupsOwnCommunity(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondGroupOfACommunityIsMergedIntoItsInheritedOne(t *testing.T) {
+	const newID, inheritedID = 1, 2
+	for formerCount, expectedSuccessor := range map[uint64]uint64{100: inheritedID, 20: newID} {
+		g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
+		r.Observe(g.drawSamples(120, nil), 0)
+		inherited := grouping.NewInheritedSeed(pool.GetSeed(newID), formerCount, pool.GetConfig(), testSignatureSize, 0)
+		inherited.ID = inheritedID
+		samples := g.drawSamples(20, nil)
+		for index := range samples {
+			samples[index].Group, samples[index].Winner = inheritedID, inheritedID
+		}
+		r.Observe(samples, 0)
+		current := r.newRound(grouping.NewPool(pool.GetConfig(), []*grouping.Seed{pool.GetSeed(newID), inherited}), 0)
+		if current.mergeGroup(inherited, pool.GetSeed(newID), evidence{}); current.intents[0].Successor != expectedSuccessor {
+			t.Errorf("with %d former clients the intent is %+v, expected the successor %d", formerCount, current.intents[0], expectedSuccessor)
+		}
+	}
+}

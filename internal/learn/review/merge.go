@@ -93,6 +93,8 @@ func (r *round) mergeGroup(group, successor *grouping.Seed, result evidence) {
 	if activeCount, threshold := r.countActiveClients(group); activeCount < threshold {
 		intent.Type = api.EventRetire
 		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": activeCount, "threshold": threshold})
+	} else if result.PredictedLossGain == 0 && r.isSecondGroup(successor, group) {
+		intent.Group, intent.Successor = successor.ID, group.ID
 	}
 	r.addRemoval(intent)
 }
