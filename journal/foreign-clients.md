@@ -5,17 +5,16 @@
 Seven devices of an unrelated language, too few for a group, reported in other hours than a community of 30. Its error rose from 0.06 to 0.3 or 0.5.
 Their updates had full weight, and their offers made the group checked by their own votes.
 
-**Fix.** A client is unrelated if its signature projects below 0.25 on its group's centroid, and no coverage includes it. The projection must also be 4 standard deviations low,
-both by the spread of the group's other clients and if all of its own distance is noise.
+**Fix.** The ingress marks an update as unrelated if it was trained from its group's model, and all of these hold:
 
-- Its ticket marks its update, which has a hundredth of its weight and does not count in the share of evaluators. An update that reaches a group split off since then is not marked.
-- The child of an unchecked group is routed like a new group if the inherited model does not cover its centroid, and its first release steps from the model that its clients got.
-- The rule lapses for a day when most of the group's last 32 clients return as unrelated, so a drift is followed as before. It never applies to a noisy, merged or anchored centroid, or in a private task.
+- Its signature projects below 0.25 on the centroid. That is also 4 standard deviations low, both by the spread of the group's other clients and if all of its own distance is noise.
+- Its delta points along the centroid, and so back toward the initial model, by 4 times what chance explains.
+- The centroid is not noisy, merged or anchored, the task is not private, and most of the group's last 32 clients have not become unrelated within a day. So a drift is followed as before.
 
-Tests: `TestForeignClientsDoNotDegradeModel`, `TestUnrelatedChildOfAnUncheckedGroupStartsFromTheInitialModel`, `TestNoisySignatureDoesNotMakeAClientUnrelated`,
-`TestWideSpreadOfSignaturesMakesNoDeviceUnrelated`, and `TestReleasesFollowDriftOfAllSignatures` without reports.
+Such an update has a hundredth of its weight, and does not count in the share of evaluators.
+Tests: `TestForeignClientsDoNotDegradeModel`, `TestOnlyAClearOutlierThatOpposesItsGroupIsUnrelated`, and `TestReleasesFollowDriftOfAllSignatures` without reports.
 
-**Cost.** One dot product in each check-in, and one for each update in its epoch.
+**Cost.** Two dot products of a signature's length for each upload, and one more in its epoch.
 
 ## Routing in unchecked groups was undone
 
@@ -34,4 +33,10 @@ The old harm ends with a split, and the new one did not. `TestUncheckedModelReac
 ## Other failed attempts
 
 Treating unrelated updates as maximally stale lengthened the optimizer's round, and the error 16 hours after a drift was 0.58 instead of 0.09.
-Restarting an unrelated child on its signature alone raised honest losses in 6 of 17 random histories, hence the condition on its updates.
+
+The same tester showed two more bugs of the first version, which are gone:
+
+- By its signature alone, a minority of 7 with another vocabulary was unrelated and never learned (`disjoint_minority_never_learns.py`). Hence the condition on the delta.
+  That script still shows in some runs, as it does on 0.3.0: in 1 of 3 runs now, and 1 of 2 there. That cause is not known.
+- The child of an unchecked group restarted from the initial model if the inherited one did not cover its centroid. That lowered the worst excess of `languages` from 0.86 to 0.51,
+  but took a good model from a community with a smaller vocabulary: 0.05 to 1.02 (`split_withdraws_trained_model.py`). It was undone.

@@ -25,17 +25,12 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 	if deployment.route.Deployed != check.OwnSource {
 		assignment.TrainingModel = group.Vectors[ServedModel]
 	}
-	if deployment.isUnrelated {
-		assignment.Base.Mass = unrelatedMass
-	}
 	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
 		return assignment
 	}
 	if assignment.Base.IsLagging {
 		assignment.TrainingModel, assignment.Base.IsLagging = group.Vectors[CandidateModel], false
-		if !deployment.isUnrelated {
-			assignment.Base.Mass = s.getCandidateMass(id)
-		}
+		assignment.Base.Mass = s.getCandidateMass(id)
 	}
 	assignment.Request = new(group.Check.BuildRequest(id, applicant.Client, s.TaskTime))
 	if assignment.Request.Trial != 0 {

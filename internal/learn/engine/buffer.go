@@ -48,12 +48,12 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 	if update.BaseGroup == seed.ID && update.BaseMass > 0 {
 		staleness = max(staleness-update.BaseMass, 0)
 	}
-	// A later split may have given those clients this group. A maximal staleness would slow the optimizer's adaptation for the others.
-	isUnrelated := update.BaseMass == unrelatedMass && e.previous.Groups[seed.ID].CreatedVersion <= update.BaseVersion
+	// A maximal staleness would slow the optimizer's adaptation for the others.
+	isUnrelated := update.BaseMass == unrelatedMass
 	if isUnrelated {
 		staleness = 0
 	}
-	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging) || update.BaseMass == unrelatedMass && update.BaseGroup == 0
+	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging)
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
 		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: isUnrelated || e.plan.IsMisaligned(update),

@@ -152,9 +152,6 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 			return nil, fmt.Errorf("split group %d: %w", change.Group, err)
 		}
 		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion, Check: parent.Check.NewChild()}
-		if err := e.checkInheritedModel(ctx, previous.GetSeed(change.Group), change.Child); err != nil {
-			return nil, fmt.Errorf("split group %d: %w", change.Group, err)
-		}
 	case change.Successor != 0:
 		folded := e.state.Groups[change.Group]
 		if err := e.foldGroup(ctx, previous, change, intent.ByOperator); err != nil {

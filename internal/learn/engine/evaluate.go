@@ -5,9 +5,6 @@ import "github.com/acfl/acfl/internal/learn/grouping"
 // initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
 const initialModelMass = -1
 
-// unrelatedMass is the Base.Mass of a client that is unrelated to its group, whatever it trains from. Its update has little weight there.
-const unrelatedMass = -2
-
 // IsInitialMass reports whether a Base with that Mass is the initial model.
 func IsInitialMass(mass float64) bool { return mass == initialModelMass }
 
@@ -73,6 +70,9 @@ func (s *State) EvaluateUpdate(upload Upload, outcome grouping.Outcome) grouping
 	}
 	if upload.DeltaSketch != nil {
 		update.Alignment = new(s.Pool.MeasureAlignment(outcome.Group, upload.Signature, upload.DeltaSketch))
+		if upload.Base.Group == outcome.Group && s.isUnrelated(outcome.Group, upload.Signature, upload.DeltaSketch) {
+			update.BaseMass = unrelatedMass
+		}
 	}
 	return update
 }

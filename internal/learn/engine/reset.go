@@ -11,7 +11,9 @@ import (
 // resetCandidate returns the candidate to the last model that passed. It drops the former candidates and the
 // momentum, since an update moves the candidate toward the model that it was trained from.
 func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
-	g.dropSnapshots(seed)
+	state := seed.GetState().Optimizer
+	state.Snapshots = nil
+	g.dropUnlistedSnapshots(g.getCandidateHistory(state))
 	delete(g.Vectors, trailingModel)
 	delete(g.Vectors, statisticsSum)
 	g.Check.CandidateVersion, g.Check.ResetVersion = version, version
@@ -19,13 +21,6 @@ func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
 	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
 		g.Vectors[CandidateModel], g.Check.Lag = g.Vectors[ServedModel], nil
 	}
-}
-
-// dropSnapshots drops the former candidates.
-func (g *Group) dropSnapshots(seed *grouping.Seed) {
-	state := seed.GetState().Optimizer
-	state.Snapshots = nil
-	g.dropUnlistedSnapshots(g.getCandidateHistory(state))
 }
 
 // countDroppedUpdates counts the updates that the last model that passed lacks.

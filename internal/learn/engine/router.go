@@ -2,10 +2,8 @@ package engine
 
 import (
 	"context"
-	"math"
 
 	"github.com/acfl/acfl/internal/learn/check"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -31,15 +29,13 @@ const (
 //  2. The substitute, which is the nearest other model that covers the client, unless the reports reject it. A folded group's model still counts.
 //  3. The initial model.
 //
-// A model that was released without a check has no coverage, and all clients of its group get it, unless that group has inherited it from unrelated ones.
+// A model that was released without a check has no coverage, and all clients of its group get it.
 type Router struct {
 	state   *State
 	traffic check.Traffic
 	models  []*routedModel
 	// servedModels has the elements of models that live groups serve.
 	servedModels map[uint64]*routedModel
-	// squaredNorms has that of each group's current centroid, without its estimation noise, if that can show a client as unrelated.
-	squaredNorms map[uint64]float64
 	// hasPin is set for the groups whose check.Pin is valid.
 	hasPin map[uint64]bool
 	// centroids has a row for each of models. It excludes most of them as substitutes at a quarter of the cost of their scores.
@@ -58,7 +54,7 @@ type routedModel struct {
 
 // NewRouter reads the coverage of the served and the retained models.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
-	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, squaredNorms: s.measureReliableNorms(), hasPin: map[uint64]bool{}}
+	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, hasPin: map[uint64]bool{}}
 	reader := &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
@@ -90,42 +86,6 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	return router, nil
 }
 
-// measureReliableNorms returns the result of measureReliableNorm for each group.
-func (s *State) measureReliableNorms() map[uint64]float64 {
-	squaredNorms := map[uint64]float64{}
-	for _, seed := range s.Pool.ListGroups() {
-		squaredNorms[seed.ID] = s.measureReliableNorm(seed)
-	}
-	return squaredNorms
-}
-
-// measureReliableNorm returns the squared norm of the centroid without its estimation noise, or 0 if the centroid does not locate the group's clients.
-func (s *State) measureReliableNorm(seed *grouping.Seed) float64 {
-	state := seed.GetState()
-	if s.Privacy != nil || state.CentroidMass == 0 || state.Composite || seed.HasDominantClient() || s.Pool.IsAnchored(seed) || s.Groups[seed.ID].Check.HasDrifted(s.TaskTime) {
-		return 0
-	}
-	squaredNorm := float64(tensor.Dot(seed.GetCentroid(), seed.GetCentroid())) - state.CentroidNoise
-	if squaredNorm < max(maxNoisyNormShare*state.SquaredRadius.GetValue(), state.CentroidNoise) {
-		return 0
-	}
-	return squaredNorm
-}
-
-func (r *Router) isUnrelated(id uint64, signature []float32) bool {
-	squaredNorm, centroid := r.squaredNorms[id], r.state.Pool.GetSeed(id).GetCentroid()
-	if squaredNorm == 0 {
-		return false
-	}
-	similarity := float64(tensor.Dot(signature, centroid)) / squaredNorm
-	if similarity >= r.state.Groups[id].Check.ComputeUnrelatedThreshold() {
-		return false
-	}
-	// This is the similarity's variance if the client's whole distance from the centroid is isotropic noise.
-	variance := float64(tensor.SquaredDistance(signature, centroid)) / squaredNorm / float64(min(len(signature), r.state.Layout.ParameterCount))
-	return 1-similarity > check.UnrelatedDeviations*math.Sqrt(variance)
-}
-
 // Deployment is the model that a check-in returns to a client of Group.
 type Deployment struct {
 	Group uint64
@@ -133,7 +93,6 @@ type Deployment struct {
 	Base Base
 	// PinnedVersion is a version at which Base.Group served the model, if it has since released another, and otherwise 0.
 	PinnedVersion uint64
-	isUnrelated   bool
 	route         check.Route
 	models        [check.SourceCount]Vector
 }
@@ -146,23 +105,12 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	group, own := r.state.Groups[id], r.servedModels[id]
 	deployment := Deployment{Group: id, Base: r.state.GetBase(id)}
 	deployment.models[check.OwnSource], deployment.models[check.InitialSource] = group.Vectors[ServedModel], r.state.InitialModel
-	isUnchecked := own == nil && group.ReleasedVersion > 0
-	if signature == nil {
-		return deployment
-	}
-	if isUnchecked && !group.hasForeignModel() {
-		// The model can still suit an unrelated client, and no report would return it to one that had lost it.
-		if deployment.isUnrelated = r.isUnrelated(id, signature); deployment.isUnrelated {
-			deployment.Base.Mass, deployment.route.IsForeign = unrelatedMass, true
-		}
+	if signature == nil || own == nil && group.ReleasedVersion > 0 {
 		return deployment
 	}
 	// ownScore stays 0 for a client that the group's model does not cover.
 	route, ownScore := &deployment.route, 0.0
-	if isUnchecked {
-		deployment.isUnrelated = r.isUnrelated(id, signature)
-		route.Position, route.Deployed, route.IsForeign = check.Uncovered, check.InitialSource, deployment.isUnrelated
-	} else if own != nil {
+	if own != nil {
 		similarity := own.measureSimilarity(signature)
 		route.Similarity, ownScore = float32(similarity), own.computeScore(signature, check.DefaultThreshold)
 		if seed := r.state.Pool.GetSeed(id); !seed.GetState().Composite {
@@ -171,7 +119,6 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 		switch {
 		case similarity < own.threshold:
 			route.Position, route.Deployed, ownScore = check.Uncovered, check.InitialSource, 0
-			deployment.isUnrelated = route.IsForeign && r.isUnrelated(id, signature)
 		case ownScore <= 0:
 			route.Position = check.Remote
 		case similarity < check.TypicalSimilarity:
@@ -193,9 +140,6 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 		}
 	case check.InitialSource:
 		deployment.Base = Base{Version: r.state.Version, Mass: initialModelMass}
-	}
-	if deployment.isUnrelated {
-		deployment.Base.Mass = unrelatedMass
 	}
 	return deployment
 }

@@ -43,35 +43,10 @@ func (e *Epoch) stepPin(group *Group) {
 	}
 }
 
-// checkInheritedModel marks the unchecked model of a new child as unproven if it does not cover the child's centroid. parent is the seed before the split.
-func (e *Editor) checkInheritedModel(ctx context.Context, parent *grouping.Seed, childID uint64) error {
-	child, squaredNorm := e.state.Groups[childID], e.state.measureReliableNorm(parent)
-	if child.Vectors[servedCoverage] != nil || child.ReleasedVersion == 0 || squaredNorm == 0 {
-		return nil
-	}
-	var descent []float32
-	if sketchDescent := e.state.Layout.SketchDescent; sketchDescent != nil {
-		model, err := child.Vectors[ServedModel].ReadValues(ctx)
-		if err != nil {
-			return err
-		}
-		descent = sketchDescent(model)
-	}
-	if newCoverage(parent, squaredNorm, descent).measureSimilarity(e.state.Pool.GetSeed(childID).GetCentroid()) < check.DefaultThreshold {
-		child.Check.Unproven = true
-	}
-	return nil
-}
-
-// hasForeignModel reports whether the group has inherited an unchecked model that does not cover its clients, and has not replaced it yet.
-func (g *Group) hasForeignModel() bool {
-	return g.Check.Unproven && g.Vectors[servedCoverage] == nil && g.ReleasedVersion <= g.CreatedVersion
-}
-
 // adoptSubstitute precedes a group's first release. If most of its updates were trained from another model than its own, it makes
 // the one that its clients get the candidate, since a step from the group's own would be far worse. It reports whether it did.
 func (e *Epoch) adoptSubstitute(ctx context.Context, seed *grouping.Seed, group *Group) (bool, error) {
-	if e.previous.Privacy != nil || group.Check.CandidateVersion > group.CreatedVersion || group.ReleasedVersion != 0 && !group.hasForeignModel() {
+	if e.previous.Privacy != nil || group.Check.CandidateVersion != 0 || group.ReleasedVersion != 0 {
 		return false, nil
 	}
 	for _, index := range e.batchIndexes[seed.ID] {
@@ -93,7 +68,6 @@ func (e *Epoch) adoptSubstitute(ctx context.Context, seed *grouping.Seed, group 
 		return false, nil
 	}
 	// No snapshot is kept, so every base but the initial model counts as this one.
-	group.dropSnapshots(seed)
 	group.Vectors[CandidateModel], group.Check.CandidateVersion = deployment.GetModel(), e.version
 	return true, nil
 }

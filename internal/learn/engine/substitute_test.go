@@ -61,35 +61,3 @@ func TestFirstUncheckedReleaseStartsFromTheSubstitute(t *testing.T) {
 	c.runEpoch(updates)
 	c.expectModelOf(follower, 2)
 }
-
-func TestUnrelatedChildOfAnUncheckedGroupStartsFromTheInitialModel(t *testing.T) {
-	for name, test := range map[string]struct {
-		centroid      []float32
-		expectedGroup uint64
-	}{"unrelated": {[]float32{1, 10}, 0}, "related": {[]float32{10, 3}, 2}} {
-		t.Run(name, func(t *testing.T) {
-			c := newRoutedTraining(t, []float32{10, 0})
-			c.runEpochs(10, func() []testUpdate { return c.trainClients(12, 1) }, func() int { return 0 })
-			c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, test.centroid)
-			child := c.addCommunity(2, 0, nil, test.centroid...)
-			deployment := c.checkIn(child)
-			require.True(t, deployment.Base.Group == test.expectedGroup, "the child's clients get the model of group %d, expected %d", deployment.Base.Group, test.expectedGroup)
-
-			c.runEpoch(c.newUpdates(6, 2, deployment.Base, Values(tensor.DrawNormal(c.random, trainingParameterCount, 0.01))))
-			distance := tensor.SquaredDistance(c.checkIn(child).GetModel().(Values), deployment.GetModel().(Values)) / trainingParameterCount
-			require.True(t, distance > 0 && distance < 0.01, "the first release has the mean squared distance %v from the clients' base, expected a small step", distance)
-		})
-	}
-}
-
-func TestPausedUnrelatedChildDoesNotServeTheInheritedModel(t *testing.T) {
-	c := newRoutedTraining(t, []float32{10, 0})
-	c.runEpochs(10, func() []testUpdate { return c.trainClients(12, 1) }, func() int { return 0 })
-	c.applyOperation(api.Operation{Type: api.EventPause})
-	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{1, 10})
-	child := c.addCommunity(2, 0, nil, 1, 10)
-	c.runEpoch(c.newUpdates(6, 2, c.checkIn(child).Base, Values(tensor.DrawNormal(c.random, trainingParameterCount, 0.01))))
-	c.expectModelOf(child, 0)
-	c.applyOperation(api.Operation{Type: api.EventApprove})
-	require.True(t, c.checkIn(child).Base.Group == 2, "the approved model is not deployed")
-}

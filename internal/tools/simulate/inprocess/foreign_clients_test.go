@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"slices"
 	"testing"
 )
 
@@ -9,6 +10,7 @@ func TestForeignClientsDoNotDegradeModel(t *testing.T) {
 	for name, evaluatorCounts := range map[string][2]int{"few loss reports": {4, 7}, "no loss reports": {0, 0}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t)
+			f.backend.options.SketchDelta = slices.Clone
 			community, foreign := f.addCommunity(f.drawPoint(nil, 1), 30, evaluatorCounts[0]), f.addCommunity(f.drawPoint(nil, 1), 7, evaluatorCounts[1])
 			f.trainUntilGrouped(community)
 			f.runRounds(10, 1, community)

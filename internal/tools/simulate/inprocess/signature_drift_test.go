@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -14,6 +15,7 @@ func TestReleasesFollowDriftOfAllSignatures(t *testing.T) {
 
 func runSignatureDrift(t *testing.T, evaluatorCount int) {
 	f := newFleet(t)
+	f.backend.options.SketchDelta = slices.Clone
 	community := f.addCommunity(f.drawPoint(nil, 1), 30, evaluatorCount)
 	f.runRounds(30, 1, community)
 	requireBetterThanLocalOnly(t, f.measureError(community))
