@@ -43,6 +43,6 @@ func (r *round) hasForeignMajority(group *grouping.Seed, members []*member) bool
 // Its community has then got it while the inherited group was anchored, and keeps its ID if the merge is reversed.
 func (r *round) isSecondGroup(other, inherited *grouping.Seed) bool {
 	sample := r.getSample(other.ID)
-	return other.GetState().Transition == nil && r.isComplete(sample) && r.canFold(other.ID, inherited.ID) && !r.isChanged[other.ID] &&
+	return inherited.GetState().Transition != nil && other.GetState().Transition == nil && r.isComplete(sample) && r.canFold(other.ID, inherited.ID) && !r.isChanged[other.ID] &&
 		uint64(len(sample.members)) < 2*inherited.GetState().Transition.GetFormerClientCount()
 }
