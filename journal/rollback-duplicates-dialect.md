@@ -6,3 +6,4 @@ Found by the independent tester `tester-learning` (a model). It was a regression
 - **Cause.** Only a descendant of the rolled-back group could count as the folded one.
 - **Fix.** Any group that was created since the fold also counts, if the two centroids differ by no more than their noise and the shift that `group_cost` requires (`Pool.IsSameCommunity`).
 - **Test.** `TestRollbackAddsNoGroupForClientsThatAThirdGroupHasSplitOff`. The tester's script ends with 3 groups instead of 4, and the scripts for unrelated groups still pass.
+- **A regression of that fix.** The independent tester `check-learning` (a model) showed that the noise of a one-client centroid made an unrelated community count as the same (error 0.07 to 0.47). The folded centroid must now have the precision of 4 clients: `TestRollbackDoesNotTakeAThirdGroupsChildForAGroupOfOneClient`.

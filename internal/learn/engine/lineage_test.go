@@ -133,3 +133,15 @@ func TestRollbackAddsNoGroupForClientsThatAThirdGroupHasSplitOff(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackDoesNotTakeAThirdGroupsChildForAGroupOfOneClient(t *testing.T) {
+	c := newTestTask(t, Values{0}, []float32{-30, 0}, []float32{10, 0}, []float32{0, -30})
+	stray := c.Pool.GetSeed(2).GetState()
+	stray.CentroidMass, stray.CentroidNoise, stray.SquaredRadius = 1, 100, &grouping.RunningMedian{Value: 100, Count: 1}
+	c.applyOperation(api.Operation{Type: api.EventRetire, Group: 2, Successor: 1})
+	version := c.Version
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 3}, []float32{0, -30}, []float32{0, 4})[0].Child
+	c.Groups[child].Vectors = newVectors(Values{4})
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: version})
+	c.expectVector(child, ServedModel, 4)
+}

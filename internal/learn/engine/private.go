@@ -126,7 +126,6 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 		Model:    reader.readVector(group.Vectors[ServedModel]),
 		Velocity: reader.readVector(velocity, make(Values, e.previous.Layout.ParameterCount)),
 		Backoff:  state.Backoff, NoiseEnergy: state.NoiseEnergy,
-		NoiseWeight: float64(e.previous.Privacy.NoiseDeviation) / privacy.MaxContributionNorm,
 	}
 	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
 		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Vectors[ServedModel]), reader.readVector(group.Vectors[formerParentModel])

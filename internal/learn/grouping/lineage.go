@@ -9,6 +9,9 @@ import (
 // LossPerSquaredShift converts a squared distance between two centroids, relative to that of their clients, to nats an example.
 const LossPerSquaredShift = 2
 
+// minCentroidClients is the number of clients from which a centroid identifies their community.
+const minCentroidClients = 4
+
 // Split records that a group was split off from Parent at Version.
 type Split struct{ Parent, Version uint64 }
 
@@ -67,6 +70,10 @@ func (p *Pool) FindCoincidentGroup(saved, otherSide *Seed) *Seed {
 
 // IsSameCommunity reports whether the centroid of other is too near to that of saved for the reviewer to keep a group for each.
 func (p *Pool) IsSameCommunity(saved, other *Seed) bool {
+	// The noise of a few signatures would explain the distance to any community.
+	if minCentroidClients*saved.state.CentroidNoise > saved.state.SquaredRadius.GetValue() {
+		return false
+	}
 	limit := p.config.GroupCost / LossPerSquaredShift * saved.state.SquaredRadius.GetValue()
 	// The noise of a running mean is underrated if its clients report repeatedly.
 	return estimateSquaredDistance(saved, other) <= limit+saved.state.CentroidNoise+other.state.CentroidNoise

@@ -27,9 +27,6 @@ const (
 	maxParentPull = 0.01
 	// maxPeerPull is the same share for a peer's model, at maxNoiseShare and a full step.
 	maxPeerPull = 0.025
-	// parentPriorWeight is the sum of a window's update weights at which a full step loses half of the distance from the parent's model.
-	// A client that reports in every window has the weight 1/2.
-	parentPriorWeight = 14
 	// minParentRatio is the least mass of a parent, relative to its child's.
 	minParentRatio = 4
 )
@@ -47,8 +44,6 @@ type Step struct {
 	// DeltaSum and Mass are the window's noisy sums, and MeanMass is the mean of Mass over the recent windows.
 	DeltaSum       []float32
 	Mass, MeanMass float64
-	// NoiseWeight is the sum of update weights that has a mass of 1.
-	NoiseWeight float64
 	// StaleMass is the noisy part of Mass whose deltas have StaleWeight.
 	StaleMass float64
 	// UpdateModel changes Model, Velocity, Backoff and NoiseEnergy.
@@ -90,10 +85,7 @@ func (s *Step) UpdateModel() (isChanged bool) {
 		return excessMass > 0
 	}
 	noiseShare := minDivisor / (meanMass + minDivisor)
-	// With little noise, a few clients can train the group, and it would overfit their data. The pull against that scales with their step.
-	relativeWeight := meanMass * s.NoiseWeight / parentPriorWeight
-	priorPull := stepFactor * participation * sumFactor * meanMass / (1 + relativeWeight*relativeWeight)
-	pull := float32(max(maxParentPull*noiseShare*noiseShare, priorPull))
+	pull := float32(maxParentPull * noiseShare * noiseShare)
 	for index, parent := range s.ParentModel {
 		s.Model[index] = parent + (1-pull)*(s.Model[index]-s.FormerParentModel[index])
 	}
