@@ -10,5 +10,6 @@
 A private task refuses it with `ticket_expired`. The range is the task's and not a group's, since it also covers the groups that were created after the backup.
 
 **Cost.** The rule goes by version, so it also discounts an update whose group had not changed since the backup.
+The independent tester `check-storage` (a model) showed that on processes. It is open: `TestUpdateFromUnchangedModelKeepsItsWeightAfterRestore` is an expected failure.
 
 **Tests.** `TestUpdatesFromModelsThatRestoreDiscardedHardlyMoveRestoredModel`, `TestPrivateRestoreKeepsOnlyTicketsOfRestoredModels`.

@@ -53,10 +53,16 @@ func TestTaskAndSettingsCommands(t *testing.T) {
 
 func TestExportedModelKeepsTaskOptions(t *testing.T) {
 	t.Parallel()
+	t.Run("ordinary", func(t *testing.T) { checkExportedOptions(t) })
+	t.Run("private", func(t *testing.T) { checkExportedOptions(t, "--privacy-clip-norm", 0.5, "--privacy-epsilon", 2) })
+}
+
+func checkExportedOptions(t *testing.T, extraArguments ...any) {
+	t.Parallel()
 	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
 	model := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
-	expected := queryCluster[api.Task](source, "task", "create", model,
-		"--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`, "--privacy-clip-norm", 0.5, "--privacy-epsilon", 2)
+	arguments := []any{"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`}
+	expected := queryCluster[api.Task](source, append(arguments, extraArguments...)...)
 	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
 	if created := queryCluster[api.Task](target, "task", "create", exported.File); !reflect.DeepEqual(created, expected) {
 		t.Errorf("the exported model created %+v, expected %+v", created, expected)

@@ -69,6 +69,8 @@ func (c *testCluster) replaceFromBackup(backup []byte) *testCluster {
 	return restored
 }
 
+const privateMomentum = 0.87
+
 // sumObserver inverts the step of a group without a parent and without a backoff, as any client can.
 type sumObserver struct{ model, velocity []float32 }
 
@@ -78,7 +80,7 @@ func newSumObserver(parameterCount int) *sumObserver {
 
 // recoverSum takes each release in turn, and returns a positive multiple of its noisy sum: about the mean delta, in a large group.
 func (o *sumObserver) recoverSum(model []float32) []float32 {
-	const deltaGain, velocityGain, momentum = 4, 3.5, 0.87
+	const deltaGain, velocityGain, momentum = 4, 3.5, privateMomentum
 	sum := make([]float32, len(model))
 	for index := range sum {
 		sum[index] = (model[index] - o.model[index] - velocityGain*momentum*o.velocity[index]) / (deltaGain + velocityGain)
@@ -265,7 +267,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			raceUploads(marker)
 			var backup bytes.Buffer
 			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-			modelAtBackup := observer.model
+			modelAtBackup, velocityAtBackup := observer.model, slices.Clone(observer.velocity)
 			c.closeWindows(1)
 			c.restartLeaderDuringEpoch()
 			expectRelease(observer, marker)
@@ -280,6 +282,13 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 					c.Fatalf("the restored task moved marker %d from %v to %v, and released %d of %d updates", marker, modelAtBackup[marker], model[marker], record.ReleasedUpdateCount, receiptCount.Load())
 				}
 				observer = &sumObserver{model, require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[record.Id].Vectors["velocity"].ReadValues(c.ctx))}
+				// That factor does not scale the velocity. The noisier sum has about half of the usual weight in it.
+				for index, velocity := range observer.velocity {
+					value := velocity - privateMomentum*velocityAtBackup[index]
+					if index == marker && (value < 0.25 || value > 0.75) || index != marker && math.Abs(float64(value)) > 0.025 {
+						c.Fatalf("the restored task released %v at index %d, expected only marker %d, once", value, index, marker)
+					}
+				}
 			}
 			if status, expected := c.getCoordinator(1).GetStatus(), uint64(privateClientCount*(round+1)); receiptCount.Load() != expected || status.AppliedUpdateCount != expected {
 				c.Fatalf("%d updates were acknowledged and %d applied, expected %d", receiptCount.Load(), status.AppliedUpdateCount, expected)

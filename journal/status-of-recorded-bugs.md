@@ -1,0 +1,86 @@
+# Status of the bugs that were recorded before the last round
+
+K1 to K70 come from the journal, the manual and the closed issues of 0.3.0. A test beside "open" is an expected failure.
+
+An entry on grouping or model quality is a **bug** if a community is served worse than local-only training or the initial model, or loses a group that it needed, or if the group count keeps growing.
+Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures, which were not measured again.
+"Not reproduced" refers to runs of 0.3.0 by the independent tester `known` (a model), and proves nothing beyond them.
+
+| ID | Entry | Status | Evidence |
+|---|---|---|---|
+| K1 | A bad model spreads as a substitute | Partly fixed; open, no test | [Fixed](bad-substitutes.md) for a group's main substitute. A minority with another one, and a group without reports, still get the latest release. Four variants of the fix's test without reports did not show that |
+| K2 | A first release replaces a better substitute | Fixed | [bad-substitutes.md](bad-substitutes.md) |
+| K3 | A private restore drops updates | Fixed | [private-restore-drops-updates.md](private-restore-drops-updates.md). Impossible for backups of 0.3.0, whose original spent the whole budget |
+| K4 | Small dialects with little data get no group | Limit | They share their parent's model, and the run met `no_harm` |
+| K5 | A close dialect among topics gets no group | Limit | It shares its parent's model |
+| K6 | One strong topic for each client raises the group count | Open | [No rule can tell such topics from dialects](sparse-features-fragment-community.md). `TestPersonalVocabulariesDoNotFragmentCommunity` shows the related case of vocabularies; topics have no test of their own |
+| K7 | An elongated community's tail fills other groups | Fixed in a synthetic copy | [elongated-community-tail.md](elongated-community-tail.md). A group gets a boundary against one such community only |
+| K8 | No release check or routing without loss reports | Open | [Routing was tried and undone](foreign-clients.md). `TestUncheckedModelIsNotServedToUnrelatedClients` |
+| K9 | A served loss rises above its earlier best | Limit | The worst case, Norwegian, was never above the initial model. K10 and K26 have the cases that are bugs |
+| K10 | A community is served worse than the initial model | Reduced; open | [harm-without-a-group.md](harm-without-a-group.md). `TestCoveredNewcomersAreNotWorseOffThanWithInitialModel` |
+| K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; 12 nodes at 667 were not tried |
+| K12 | A suspended task blocks membership changes | Fixed | [suspended-task-blocks-the-cluster.md](suspended-task-blocks-the-cluster.md) |
+| K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Partly fixed; open | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
+| K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry` |
+| K15 | A rolling restart fails a backup | Fixed | [backup-is-cut.md](backup-is-cut.md), which does not cover an upgrade from 0.2.0 |
+| K16 | A suspended task's epochs stall with free space | Open, no test | [The fix of K12](suspended-task-blocks-the-cluster.md) bounds such an epoch's wait, but this case was not rerun |
+| K17 | A stalled task keeps empty nodes from voting | Open | [stalled-task-blocks-voting.md](stalled-task-blocks-voting.md). `TestStalledTaskDoesNotKeepEmptyNodeFromVoting` |
+| K18 | Random histories fail | Fixed | [harmful-random-histories.md](harmful-random-histories.md) |
+| K19 | An erased client dominates a release | Fixed | [erased-client-dominates-merge.md](erased-client-dominates-merge.md) |
+| K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). It has no test |
+| K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
+| K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
+| K23 | Unprepared Adam sends biased deltas | Open | `test_mean_flower_update_raises_rare_token` shows a Flower step with a closure. Other frameworks have no test. No fix was attempted |
+| K24 | Nothing detects overfitting without loss reports | Open | `TestUncheckedGroupDoesNotOverfit` |
+| K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
+| K26 | A minority has no veto | Open | [Three attempts](harm-without-a-group.md). `TestReleasesDoNotHarmMinority` |
+| K27 | Foreign clients pass a community's trials | Fixed | [foreign-clients.md](foreign-clients.md). The model that the foreign clients get is K8 |
+| K28 | A drift stops releases for a day | Fixed for a drift of all signatures | [trial-quorums.md](trial-quorums.md). A drift of only some clients was not rerun |
+| K29 | Group losses include the untrained model | Fixed | [group-losses-include-untrained-model.md](group-losses-include-untrained-model.md) |
+| K30 | A private model oscillates | Fixed | [private-momentum.md](private-momentum.md). A private task still has no trials |
+| K31 | A private dialect is worse with its own group | Fixed | [private-dialect-overfits.md](private-dialect-overfits.md) |
+| K32 | Splits are undone with a million clients | Cause fixed; not rerun | [elongated-community-tail.md](elongated-community-tail.md) |
+| K33 | A faint dialect is found late | Limit | It shares its parent's model until then |
+| K34 | Collinear communities are not split | Fixed | [collinear-communities.md](collinear-communities.md). Closer ones, with half the error of local training, are a limit |
+| K35 | A transition never ends | Fixed if a majority migrates | [transition-never-ends.md](transition-never-ends.md). Otherwise the group is kept on purpose, since departed clients cannot be told from late ones |
+| K36 | More updates applied than acknowledged in two benchmarks | Not reproduced | The counts were exact in 2 of 2 overloaded runs on 3 nodes. Overlapping benchmarks, which the manual forbids, gave both symptoms in 2 of 2. 12 and 48 nodes were not tried |
+| K37 | Receipts without a majority | Not reproduced | No new upload got a receipt in 2 of 2 runs. Resends got `duplicate` for 0.9 s, which is safe. The recorded 3 s remain unexplained |
+| K38 | A Flower client without `evaluate` is grouped by its amount of data | Open | [flower-client-without-pytorch.md](flower-client-without-pytorch.md). `test_signature_without_evaluation_does_not_depend_on_amount_of_data` |
+| K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
+| K40 | Repeated splits and merges after operator merges | Not examined | Suspected causes were fixed before 0.3.0, and the soak was not rerun |
+| K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
+| K42 | The dominance bound is approximate | Open, no test | [limits-without-a-fix.md](limits-without-a-fix.md). From reading only |
+| K43 | An erased signature stays in a checkpoint | Fixed for new data | [erased-signature-remains.md](erased-signature-remains.md). A checkpoint of 0.3.0 can keep a repeated signature, which has no test |
+| K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedGroup` |
+| K45 | Certificates and tokens cannot be revoked singly | Partly fixed; open | [Fixed for a removed member](removed-member-certificate.md). `TestReplacedMachineCannotReadData`. Tokens and a blocked client's downloads are as documented |
+| K46 | The disk reserve does not cover every epoch | Open, no test | From calculation only. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs and changes of owners were not examined |
+| K47 | Membership changes fill full disks | Not examined | Mitigated before 0.3.0, and not rerun |
+| K48 | A new base model restarts every group, and some clients change their group | Restart: no bug. Changes: not examined | acfl cannot tell whether a parameter has kept its meaning. [A staged rollout](staged-rollout-mixes-groups.md) is fixed |
+| K49 | A reset drops acknowledged updates | Now reported; impossible to avoid | [The honest part cannot be taken out of a diverged sum](reset-drops-updates.md) |
+| K50 | Some check-ins get a model that nothing checked for them | Not examined | From reading only; no harm is recorded |
+| K51 | Tied losses reach no quorum | Fixed | [trial-quorums.md](trial-quorums.md) |
+| K52 | Small logistic regressions are worse than under 0.1.1 | Not reproduced as harm | With 6, 16 and 40 devices the test loss was within 0.002 of centralized training, and 0.07 to 0.10 below local-only. 0.1.1 was not run |
+| K53 | A flattened model has no spectral trust region | Not reproduced | The largest rise of a transformer of 46,000 parameters was 0.08 nats, and it ended 0.4 to 0.5 below local-only. Larger models were not tried |
+| K54 | A private task without a cohort keeps its initial groups | Limit | Grouping needs signatures, which only the cohort gives |
+| K55 | Flower clients of 0.2.0 and 0.3.0 get separate groups | Impossible in a client | [Both signatures are released, and differ](flower-client-without-pytorch.md) |
+| K56 | A restore with an earlier clock lowers versions | Fixed within a cluster | [restore-with-earlier-clock.md](restore-with-earlier-clock.md). Impossible in another cluster, which has only the backup and its clock |
+| K57 | Java resends an upload that a proxy refuses | Partly fixed; open | [java-refusal-before-body.md](java-refusal-before-body.md). `EarlyReplyTest.refusalAfterContinueIsFinal` |
+| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless the former leader restarted](floor-of-partitioned-leader.md): `TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection`. Slow disks, not attempted: `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
+| K59 | A failed restore keeps its blobs; an update after the end | Partly fixed; open | [The end](lagging-task-end.md) is fixed, and [the blobs](failed-restore-keeps-blobs.md) unless the restoring node stops: `TestRestoreWhoseNodeIsCutOffLeavesNoBlobs` |
+| K60 | A repeated epoch attempt draws noise again | No bug | [No client sees the unpublished draw](privacy.md) |
+| K61 | Documented platforms were never run | Open, no test | CUDA, macOS, Android, systemd, Docker, a kubelet and the real `flwr` have no recorded run |
+| K62 | The race detector crashes on expired timers | Cause removed | [raft-ticker-under-race-detector.md](raft-ticker-under-race-detector.md). The crash itself was not reproduced |
+| K63 | `acfl verify` has gaps | Partly fixed; open, no test | [It sends packed updates](verify-packed-and-slow-reads.md), but knows no change of the base model, and cannot tell a repeated buffer from momentum |
+| K64 | Checkers were loosened | Partly restored | [`communities` is stricter again](weakened-tests.md). `reads` and `releases` were not examined |
+| K65 | No fault audit of the final code on real machines | Open, no test | This round's histories ran on one machine, with up to 12 nodes |
+| K66 | Flaky tests were changed until they passed | Partly restored | [The split test asserts its trials, and the alignment test stays pooled](weakened-tests.md). The private split's retries and the larger inputs were not examined |
+| K67 | Planted bugs can escape | Open, no test | [None escaped in 3 runs of 19 cases](leads-that-are-no-bugs.md), which is too few to bound the rate |
+| K68 | The in-memory disk deadlocks | Fixed | [memory-disk-deadlock.md](memory-disk-deadlock.md) |
+| K69 | `acfl verify` fails on a correct cluster | Fixed | [verify-packed-and-slow-reads.md](verify-packed-and-slow-reads.md) |
+| K70 | Tests skip without their tools | No bug | `.ci/run` supplies the tools. The slow fsync that was removed from the simulated schedules was not examined |
+
+## Without an expected-failure test
+
+- **Open:** the remainders of K1 and K43, topics in K6, other frameworks in K23, and K16, K42 and K46.
+- **Open, but gaps in testing that no test can show:** K61, K63, K65 and K67.
+- **Not examined:** K40, K47 and K50, and parts of K28, K48, K64, K66 and K70.
