@@ -10,3 +10,15 @@ Three nodes are the worst case of the further payload fragment. Every run verifi
 | Processor time, s | 134.0, 121.4, 125.5 | 130.6, 131.0, 131.2 |
 
 The median processor time is 4% higher, within the range of 0.3.0's runs. Named tasks, larger models and 12 nodes were not timed.
+
+## Without the reuse of log files
+
+The same method, later and with 9a2247d:
+
+| | 0.3.0 | 9a2247d |
+|---|---|---|
+| p50, ms | 12.5, 12.5, 11.6 | 12.9, 13.2, 12.3 |
+| p99, ms | 26.1, 21.4, 20.7 | 26.8, 23.4, 30.3 |
+| Processor time, s | 144.5, 133.8, 141.1 | 141.9, 143.5, 142.3 |
+
+The median p99 is 5 ms higher, and the median p50 0.4 ms.

@@ -18,3 +18,5 @@ a later discard, since outcomes are a prefix of the queue.
 **Test.** `TestPrivateUpdateThatIsAcknowledgedAfterARollbackHasWeight`. Before the fix, 14 and 13 of its 32 uploads had weight 0.
 
 **Reruns.** Each of the finders' scripts showed the bug on f8c3822, and passed three times after the fix. The controls passed.
+Since an empty private window releases nothing, the script finds no checkpoint. A copy that first uploads 400 updates showed the bug on 0.3.0, and passed
+in three of five runs; in two it still found no checkpoint.
