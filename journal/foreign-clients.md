@@ -40,3 +40,14 @@ The same tester showed two more bugs of the first version, which are gone:
   That script still shows in some runs, as it does on 0.3.0: in 1 of 3 runs now, and 1 of 2 there. That cause is not known.
 - The child of an unchecked group restarted from the initial model if the inherited one did not cover its centroid. That lowered the worst excess of `languages` from 0.86 to 0.51,
   but took a good model from a community with a smaller vocabulary: 0.05 to 1.02 (`split_withdraws_trained_model.py`). It was undone.
+
+## Workloads
+
+In process, seed 1, before these fixes and with all those of releases and routing. The same 17 communities are recovered.
+
+| Workload without reports | Mean gap | Worst gap | Worst excess |
+|---|---|---|---|
+| `languages` | 0.075, 0.075 | 0.259, 0.260 | 0.86, 1.37 |
+| `languages`, nightly | 0.181, 0.182 | 0.421, 0.434 | 1.33, 1.34 |
+
+The 1.37 is German in its first hour, around its split. It came with the cut in weight: a foreign community no longer adapts its host's model, so it loses more until it has a group.

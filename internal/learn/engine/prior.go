@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -17,11 +18,13 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 	fit := e.getHierarchy().FitPrior(seed, aggregate.Mass)
 	prior := &optimizer.Prior{Model: reader.readVector(group.Vectors[priorModel], group.Vectors[CandidateModel]), Precision: fit.Precision}
 	prior.IsChecked = e.previous.isChecked(group) && group.Check.HeldCount == 0 && seed.GetState().Optimizer.Backoff == 0
+	// Trials stop overfitting without slowing the group.
+	if !e.previous.isChecked(group) {
+		prior.InitialModel, prior.ClientCount = reader.readVector(e.previous.InitialModel), max(float64(e.previous.ClientCount), aggregate.Mass)
+		prior.NoiseRatio = measureNoiseRatio(seed)
+	}
 	if 1-fit.OwnShare < minPriorShare {
-		// Trials stop overfitting without slowing the group.
-		if prior.Prediction = prior.Model; !e.previous.isChecked(group) {
-			prior.InitialModel, prior.ClientCount = reader.readVector(e.previous.InitialModel), max(float64(e.previous.ClientCount), aggregate.Mass)
-		}
+		prior.Prediction = prior.Model
 		return prior
 	}
 	prior.Prediction, prior.Share = make([]float32, e.previous.Layout.ParameterCount), 1-fit.OwnShare
@@ -29,6 +32,15 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 	e.addModels(reader, append(fit.Relatives, grouping.Term{Group: seed.ID, Coefficient: -fit.OwnShare}), prior.Prediction)
 	tensor.Scale(float32(1/prior.Share), prior.Prediction)
 	return prior
+}
+
+// measureNoiseRatio returns the variance of the group's signatures over the squared norm of their mean, or 0 if it has no signatures.
+func measureNoiseRatio(seed *grouping.Seed) float64 {
+	state := seed.GetState()
+	if state.CentroidMass == 0 || state.Composite {
+		return 0
+	}
+	return state.SquaredRadius.GetValue() / max(float64(tensor.Dot(seed.GetCentroid(), seed.GetCentroid()))-state.CentroidNoise, math.SmallestNonzeroFloat32)
 }
 
 func (e *Epoch) addModels(reader *vectorReader, terms []grouping.Term, sum []float32) {

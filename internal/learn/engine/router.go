@@ -147,7 +147,8 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 // applyPin replaces the deployed substitute with the version that the group's clients have accepted.
 func (r *Router) applyPin(group *Group, deployment *Deployment) {
 	pin := group.Check.Pin
-	if r.state.Groups[pin.Group].ReleasedVersion <= pin.Version {
+	// The model that a folded group has left can be a release that was never accepted.
+	if r.state.Groups[pin.Group] != nil && !r.state.hasReleasedSince(pin.Group, pin.Version) {
 		return
 	}
 	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedModel]

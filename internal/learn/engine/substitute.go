@@ -10,9 +10,14 @@ import (
 // A substitute's releases are checked by its own group only. So a group whose reporters get one keeps it in the version
 // that they have accepted, and they evaluate each later version before any of its clients gets it.
 
-// isPinValid reports whether the pinned model is of a live group, and no rollback has withdrawn it.
+// isPinValid reports whether the pinned model is of a live group or one whose model is retained, and no rollback has withdrawn it.
 func (s *State) isPinValid(pin *check.Pin) bool {
-	return pin != nil && s.Groups[pin.Group] != nil && !pin.IsExpired(s.TaskTime) && !s.Pool.IsModelDiscarded(pin.Group, pin.Version)
+	return pin != nil && pin.Version != 0 && (s.Groups[pin.Group] != nil || s.findHolder(pin.Group) != 0) && !pin.IsExpired(s.TaskTime) && !s.Pool.IsModelDiscarded(pin.Group, pin.Version)
+}
+
+// hasReleasedSince reports whether the live group id has released a model after version.
+func (s *State) hasReleasedSince(id, version uint64) bool {
+	return s.Groups[id] != nil && s.Groups[id].ReleasedVersion > version
 }
 
 // stepPin follows the epoch's reports. It stores the model of a new pin, and begins or ends the evaluation of a later one.
@@ -27,10 +32,9 @@ func (e *Epoch) stepPin(group *Group) {
 		delete(group.Vectors, pendingModel)
 		return
 	}
-	source := s.Groups[pin.Group]
 	if pin.PendingVersion != 0 {
 		isDecided, isAccepted := group.Check.DecidePin(e.taskTime)
-		if !isDecided || len(pin.Votes) == 0 && source.ReleasedVersion <= pin.PendingVersion {
+		if !isDecided || len(pin.Votes) == 0 && !s.hasReleasedSince(pin.Group, pin.PendingVersion) {
 			return
 		}
 		if isAccepted {
@@ -38,8 +42,8 @@ func (e *Epoch) stepPin(group *Group) {
 		}
 	}
 	pin.PendingVersion, pin.Votes = 0, nil
-	if delete(group.Vectors, pendingModel); source.ReleasedVersion > pin.Version {
-		pin.PendingVersion, pin.PendingSince, group.Vectors[pendingModel] = s.Version, e.taskTime, source.Vectors[ServedModel]
+	if delete(group.Vectors, pendingModel); s.hasReleasedSince(pin.Group, pin.Version) {
+		pin.PendingVersion, pin.PendingSince, group.Vectors[pendingModel] = s.Version, e.taskTime, s.Groups[pin.Group].Vectors[ServedModel]
 	}
 }
 

@@ -61,3 +61,20 @@ func TestFirstUncheckedReleaseStartsFromTheSubstitute(t *testing.T) {
 	c.runEpoch(updates)
 	c.expectModelOf(follower, 2)
 }
+
+func TestPinOutlastsTheMergeOfItsGroup(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{0, -10})
+	follower := c.addCommunity(2, 3, c.addCommunity(1, 12, nil, 10, 0).optimum, 10, 1)
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
+	c.runRoutedEpochs(40)
+	faulty := c.addCommunity(1, 12, tensor.DrawNormal(c.random, trainingParameterCount, 4), 10, 0)
+	c.communities = []*community{faulty, follower}
+	for range 30 {
+		faulty.lowestError = math.Inf(1)
+		c.runRoutedEpochs(1)
+	}
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 1, Successor: 3})
+	c.communities = []*community{follower}
+	c.expectModelOf(follower, 1)
+	c.runRoutedEpochs(3)
+}

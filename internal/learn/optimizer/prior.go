@@ -16,6 +16,8 @@ const (
 	chanceMultiple, maxChanceCosine = 3, 0.5
 	// maxProjectionMultiple is the multiple of a target's projection at which a model is again as far from that target as it started.
 	maxProjectionMultiple = 2
+	// maxInitialClients bounds the number of clients that the initial model counts as.
+	maxInitialClients = 20
 	// minPredictionShare is the smallest step of FollowPrediction.
 	minPredictionShare = 1.0 / 128
 )
@@ -33,15 +35,17 @@ type Prior struct {
 	// IsChecked lifts that limit for a plausible prediction. It is set while the group's candidates pass their trials,
 	// since held-out losses then protect the served model, and also show a gain that the deltas of overfitted clients deny.
 	IsChecked bool
-	// InitialModel can be set if Share is 0. The group, which then has all ClientCount clients of the task, is pulled toward it instead.
+	// InitialModel is set in a group without trials, which is pulled toward it as well. ClientCount is that of the task.
 	InitialModel []float32
 	ClientCount  float64
+	// NoiseRatio is the variance of the clients' gradients at InitialModel over the squared norm of their mean.
+	NoiseRatio float64
 }
 
 // advancePrior moves the prior's model toward the prediction. It returns the model that this release is pulled toward, its weight, and the movement that the group copies.
 func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32, precision float64, movement []float32) {
 	prior := r.Prior
-	if prior.InitialModel != nil {
+	if prior.InitialModel != nil && prior.Share == 0 {
 		// As in the James-Stein estimator, the pull is the part of the squared distance that the noise of so few clients explains.
 		// Twice that is the most that does not raise the expected error.
 		variance, squaredDistance := r.measureSpread(stepSize, prior.InitialModel)
@@ -63,6 +67,23 @@ func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32,
 	tensor.Axpy(float32(acceptedShare), movement, prior.Model)
 	tensor.Scale(float32(copiedShare), movement)
 	return prior.Model, plausibility * prior.Share * prior.Precision, movement
+}
+
+// addInitialPull returns the combination of a pull toward anchor with one toward the initial model, which counts as NoiseRatio clients.
+// Clients that repeat the same data lead a model ever further from it, so this weight must not fall with that distance while it is plausible.
+func (r *Release) addInitialPull(stepSize float64, anchor []float32, precision float64) ([]float32, float64) {
+	prior := r.Prior
+	if prior.NoiseRatio == 0 {
+		return anchor, precision
+	}
+	added := min(prior.NoiseRatio, maxInitialClients) / max(prior.ClientCount, 1) * r.measurePlausibility(stepSize, prior.InitialModel)
+	if !(added > 0) {
+		return anchor, precision
+	}
+	anchor = slices.Clone(anchor)
+	tensor.Scale(float32(precision/(precision+added)), anchor)
+	tensor.Axpy(float32(added/(precision+added)), prior.InitialModel, anchor)
+	return anchor, precision + added
 }
 
 // measureProjection returns the multiple of direction that is nearest to step in the metric of the moments, or 0 if direction is zero.

@@ -66,6 +66,7 @@ func (s *State) Release(settings Settings, r *Release) {
 	if deltaScale := s.updateMoments(r); deltaScale > 0 {
 		stepSize := s.selectStepSize(settings, r, deltaScale)
 		anchor, priorPrecision, priorMovement := r.advancePrior(stepSize, r.computeMaxRowScale(gain))
+		anchor, priorPrecision = r.addInitialPull(stepSize, anchor, priorPrecision)
 		step := r.computeStep(stepSize, anchor, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass, s.Expansion)
 		r.limitPriorMovement(step, priorMovement)

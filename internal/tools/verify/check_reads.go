@@ -90,7 +90,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 	}
 	for _, read := range history.Reads {
 		id := read.getModelGroup()
-		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.Version) == id {
+		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.getModelVersion()) == id {
 			continue
 		}
 		if finalDigests[id] = cmp.Or(finalDigests[id], read.BodyDigest); finalDigests[id] != read.BodyDigest {
