@@ -31,14 +31,14 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
 | K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
 | K23 | Unprepared Adam sends biased deltas | Open | `test_mean_flower_update_raises_rare_token` shows a Flower step with a closure. Other frameworks have no test. No fix was attempted |
-| K24 | Nothing detects overfitting without loss reports | Open | `TestUncheckedGroupDoesNotOverfit` |
+| K24 | Nothing detects overfitting without loss reports | Reduced; open | [unchecked-overfitting.md](unchecked-overfitting.md). The smallest case of `TestUncheckedGroupsDoNotOverfit` |
 | K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
 | K26 | A minority has no veto | Open | [Three attempts](harm-without-a-group.md). `TestReleasesDoNotHarmMinority` |
 | K27 | Foreign clients pass a community's trials | Fixed | [foreign-clients.md](foreign-clients.md). The model that the foreign clients get is K8 |
 | K28 | A drift stops releases for a day | Fixed for a drift of all signatures | [trial-quorums.md](trial-quorums.md). A drift of only some clients was not rerun |
 | K29 | Group losses include the untrained model | Fixed | [group-losses-include-untrained-model.md](group-losses-include-untrained-model.md) |
 | K30 | A private model oscillates | Fixed | [private-momentum.md](private-momentum.md). A private task still has no trials |
-| K31 | A private dialect is worse with its own group | Fixed | [private-dialect-overfits.md](private-dialect-overfits.md) |
+| K31 | A private dialect is worse with its own group | Open | [A fix caused a worse bug, and was undone](private-dialect-overfits.md). `TestSmallDialectWithLittleNoiseDoesNotOverfit` |
 | K32 | Splits are undone with a million clients | Cause fixed; not rerun | [elongated-community-tail.md](elongated-community-tail.md) |
 | K33 | A faint dialect is found late | Limit | It shares its parent's model until then |
 | K34 | Collinear communities are not split | Fixed | [collinear-communities.md](collinear-communities.md). Closer ones, with half the error of local training, are a limit |
