@@ -43,11 +43,13 @@ The same tester showed two more bugs of the first version, which are gone:
 
 ## Workloads
 
-In process, seed 1, before these fixes and with all those of releases and routing. The same 17 communities are recovered.
+In process, seed 1, before these fixes and with all those of releases and routing. The same numbers of communities are recovered: 17 of `languages`, and 30 of `dialects-hard`. The later runs also have the grouping fixes of that time.
 
-| Workload without reports | Mean gap | Worst gap | Worst excess |
+| Workload | Mean gap | Worst gap | Worst excess |
 |---|---|---|---|
-| `languages` | 0.075, 0.075 | 0.259, 0.260 | 0.86, 1.37 |
-| `languages`, nightly | 0.181, 0.182 | 0.421, 0.434 | 1.33, 1.34 |
+| `languages` | 0.057, 0.056 | 0.233, 0.263 | 0.00, 0.00 |
+| `dialects-hard` | 0.047, 0.048 | 0.100, 0.103 | 0.086, 0.055 |
+| `languages`, no reports | 0.075, 0.075 | 0.259, 0.260 | 0.86, 1.37 |
+| `languages`, nightly, no reports | 0.181, 0.182 | 0.421, 0.434 | 1.33, 1.34 |
 
 The 1.37 is German in its first hour, around its split. It came with the cut in weight: a foreign community no longer adapts its host's model, so it loses more until it has a group.
