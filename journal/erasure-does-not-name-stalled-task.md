@@ -7,3 +7,6 @@
 **Fix.** Erasures and blocks wait at least 150 s for a reply. With a single endpoint that is silent, they therefore fail 90 s later.
 
 **Test.** `TestErasureErrorNamesStalledTask`, which failed before the fix.
+
+**Rerun.** The finder's script passed. Since `acfl cluster status` [waits for a restarted node's updates](rolled-back-node-lacks-data.md), its set-up no longer
+succeeds with a stalled task; a copy without that wait is used.

@@ -17,3 +17,6 @@ schedulers and modules afterwards. Restoring the state only at the end would mis
 **Test.** `test_flower_isolation.py`, with an expected failure for what is left.
 
 Revised for [optimizer state](flower-fit-reads-optimizer-state.md) and [`fine_tune`](fine-tuning-reverted-personal-layers.md).
+
+A wrapper optimizer that skips `Optimizer.__init__` failed every round, since it has no hooks for `state_dict` (the independent tester `check-second`, a model).
+The hook is now skipped for it (`test_optimizer_that_skips_its_base_constructor_does_not_fail_round`).

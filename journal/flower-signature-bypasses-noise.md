@@ -22,3 +22,6 @@ that is not weight decay or momentum is noise. Without PyTorch's `backward`, two
 **Tests.** `test_flower_noise.py`, with seven kinds of noise. `test_undetected_noise_is_not_bypassed` is the expected failure of what is left.
 
 The detection has since been replaced: see [compression](compression-counted-as-noise.md) and [minibatches](minibatches-counted-as-noise.md).
+
+The independent tester `check-second` (a model) showed that noise followed by sparsification or a sign is not detected either. That stays open, as in 0.3.0:
+a sign cannot be told from stochastic rounding by this rule, and the wider rule misjudged honest clients.

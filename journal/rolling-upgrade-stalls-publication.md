@@ -21,3 +21,4 @@ of this release would stop that node while it may still be needed for the quorum
 
 With a full disk, or unable to dial, it took no leadership, and the upgraded majority offered it for ever (the same tester). After 30 offers, an upgraded majority
 now publishes, which stops that node until it is upgraded (`TestGateOpensIfEarlierVoterCannotLead`).
+The independent tester `check-second` (a model) showed the same stall with two impaired nodes. Several get 180 offers (`TestGateOpensIfSeveralEarlierVotersCannotLead`).

@@ -14,8 +14,9 @@ import (
 // upgradePollInterval is also the time for a stopping node, which has just handed over its leadership, to exit.
 const upgradePollInterval = 500 * time.Millisecond
 
-// maxOfferCount offers of the leadership take at least 15 s. The last earlier voter cannot lead if it accepts none, as with a full disk.
-const maxOfferCount = 30
+// The earlier voters cannot lead, as with full disks, if they accept none of this many offers: 15 s for the last one,
+// and 90 s for several, since the first publication stops them all.
+const maxOfferCount, maxOfferCountForSeveral = 30, 180
 
 // upgradeGate keeps a cluster available during a rolling upgrade. The first Publish of this release stops every replica
 // of an earlier one (see ledger.View.IsFormatActive). So until then, a leader of this release passes the leadership to an
@@ -29,10 +30,15 @@ type upgradeGate struct {
 
 // waitUntilOpen returns once the upgraded voters are an available majority and no other can lead, or ctx has ended.
 func (g upgradeGate) waitUntilOpen(ctx context.Context) {
+	var previous []uint64
 	for attempt, offerCount := 0, 0; ctx.Err() == nil; attempt++ {
 		available, voterCount := g.listVoters()
 		outdated := slices.DeleteFunc(slices.Clone(available), func(node uint64) bool { return g.isUpgraded(ctx, node) })
-		if (len(outdated) == 0 || len(outdated) == 1 && offerCount >= maxOfferCount) && 2*(len(available)-len(outdated)) > voterCount {
+		if !slices.Equal(outdated, previous) {
+			previous, offerCount = outdated, 0
+		}
+		isRefused := offerCount >= maxOfferCountForSeveral || len(outdated) == 1 && offerCount >= maxOfferCount
+		if (len(outdated) == 0 || isRefused) && 2*(len(available)-len(outdated)) > voterCount {
 			return
 		}
 		if len(outdated) > 0 && attempt > 0 {

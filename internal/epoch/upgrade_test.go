@@ -51,3 +51,18 @@ func TestGateOpensIfEarlierVoterCannotLead(t *testing.T) {
 		})
 	}
 }
+
+func TestGateOpensIfSeveralEarlierVotersCannotLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		upgradeGate{
+			listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
+			isUpgraded:      func(_ context.Context, node uint64) bool { return node <= 3 },
+			offerLeadership: func(context.Context, uint64) {},
+		}.waitUntilOpen(ctx)
+		if ctx.Err() != nil {
+			t.Error("the gate is closed after two minutes, expected the upgraded majority to publish")
+		}
+	})
+}

@@ -152,3 +152,16 @@ def test_isolation_does_not_fail_round(cluster, client_type):
     assert result.receipt.sequence == 1
     if client_type is GrowingBufferClient:
         assert app.meter.values.tolist() == [1]
+
+
+def test_optimizer_that_skips_its_base_constructor_does_not_fail_round(cluster):
+    class WrapperOptimizer(torch.optim.SGD):
+        def __init__(self, weights):
+            super().__init__(weights, lr=LEARNING_RATE)
+            del self._optimizer_state_dict_post_hooks
+
+    class WrapperClient(ConfigurableClient):
+        def create_optimizer(self):
+            return WrapperOptimizer(self.module.parameters())
+
+    test_isolation_does_not_fail_round(cluster, WrapperClient)

@@ -206,9 +206,19 @@ class SeededNoiseClient(OutputNoiseClient):
         return super().fit(arrays, config)
 
 
+class SignNoiseClient(OutputNoiseClient):
+    def perturb_result(self, initial, trained):
+        noisy = super().perturb_result(initial, trained)
+        return [
+            start + np.float32(0.1) * np.sign(end - start)
+            for start, end in zip(initial, noisy, strict=True)
+        ]
+
+
 @expect_failure("^the signature bypasses")
 @pytest.mark.parametrize(
-    "client_type", [ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient]
+    "client_type",
+    [ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient],
 )
 def test_undetected_noise_is_not_bypassed(reference, client_type):
     assert_signature_of_result(reference, client_type())

@@ -211,6 +211,12 @@ func (s *shard) printProgress(ctx context.Context) {
 	}
 }
 
+// isSameReceipt ignores the fields that describe one reply.
+func isSameReceipt(actual, expected api.Receipt) bool {
+	actual.Duplicate, actual.IsEvaluationRequested = expected.Duplicate, expected.IsEvaluationRequested
+	return actual == expected
+}
+
 // verifyLastReceipts requires that no check-in is in flight.
 func (s *shard) verifyLastReceipts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultRetryTimeout)
@@ -224,7 +230,7 @@ func (s *shard) verifyLastReceipts(ctx context.Context) {
 				return err
 			}
 			actual, err := participant.GetLatestReceipt(ctx)
-			if actual.Duplicate = expected.Duplicate; err == nil && actual != expected {
+			if err == nil && !isSameReceipt(actual, expected) {
 				s.recorder.recordViolation("client %s: latest receipt is %+v, but %+v was acknowledged", id, actual, expected)
 			}
 			return err

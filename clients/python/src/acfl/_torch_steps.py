@@ -83,9 +83,11 @@ class _StateIsolator(StepObserver):
             return
         original = self._originals[optimizer] = optimizer.state
         self._stack.callback(setattr, optimizer, "state", original)
-        self._stack.enter_context(
-            optimizer.register_state_dict_post_hook(self._export_original_state, prepend=True)
-        )
+        # A wrapper, such as Lookahead, may skip Optimizer.__init__.
+        if hasattr(optimizer, "_optimizer_state_dict_post_hooks"):
+            self._stack.enter_context(
+                optimizer.register_state_dict_post_hook(self._export_original_state, prepend=True)
+            )
         states = {key: copy.deepcopy(state) for key, state in original.items()}
         optimizer.state = defaultdict(dict, states)
 

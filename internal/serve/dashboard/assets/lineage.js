@@ -59,7 +59,8 @@ export function renderLineage(events, groups) {
   const endTime = startTime + (lastTime - startTime) * 1.2;
   const toX = createScale([startTime, endTime], CHART.left, right);
 
-  const ticks = changes.length > 0 ? listTicks(startTime, lastTime, Math.max(1, Math.floor(toX(lastTime) / CHART.tickSpacing))) : [];
+  const ticks = changes.length > 0 ? listTicks(startTime, lastTime, Math.max(1, Math.floor(toX(lastTime) / CHART.tickSpacing)))
+    .filter((time) => right - toX(time) >= CHART.tickSpacing / 2 + CHART.left) : [];
   setChildren("lineage-axis", changes.length > 0
     ? [...ticks.map((time) => createSvg("text", { x: toX(time), y: "50%" }, formatDuration(time))), createSvg("text", { x: right, y: "50%" }, "… now")]
     : [createSvg("text", { x: "50%", y: "50%" }, "No merge, split or retirement is among the listed events.")]);
