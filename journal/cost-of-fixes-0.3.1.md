@@ -22,3 +22,16 @@ The same method, later and with 9a2247d:
 | Processor time, s | 144.5, 133.8, 141.1 | 141.9, 143.5, 142.3 |
 
 The median p99 is 5 ms higher, and the median p50 0.4 ms.
+
+## With the weight of opposing updates
+
+The same method with e521ab7, whose upload path has two more dot products:
+
+| | 0.3.0 | e521ab7 |
+|---|---|---|
+| p50, ms | 12.4, 11.3, 12.7 | 12.0, 12.6, 12.6 |
+| p99, ms | 26.1, 21.2, 23.3 | 22.4, 22.7, 21.1 |
+| Processor time, s | 149.4, 136.3, 134.3 | 146.7, 139.0, 143.3 |
+| Groups after 25 s, of 30 communities | 31, 32, 34 | 33, 39, 35 |
+
+The median processor time is 5% higher, within the range of 0.3.0's runs. The latencies do not differ.
