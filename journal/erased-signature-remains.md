@@ -8,3 +8,4 @@ Found by the independent testers `access` and `known` (models): N4.6 and K43.
 - **Tests.** `TestErasureRemovesSignatureAndLossesAfterRandomHistories` searches the bytes of a backup after each erasure. Also `TestErasureRemovesSignatureOfOnlyClient`, `TestErasureRemovesLossesOfOnlyClient` and `TestCoverageDoesNotCopyTheSignatureOfOneClient`. The four scripts no longer show it.
 - **Cost.** About 80 bytes for each seed. A group of one client has no coverage and no loss history.
 - **What remains.** Data of 0.3.0 has no record. A centroid of one signature of an unknown client is reset by any erasure, but one of repeated signatures in a checkpoint stays until it is displaced, as do the history's samples. The share also counts a payload that an operator discarded.
+  `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` is an expected failure. It removes the record from a new checkpoint, and reads no file of 0.3.0.

@@ -37,7 +37,10 @@ Treating unrelated updates as maximally stale lengthened the optimizer's round, 
 The same tester showed two more bugs of the first version, which are gone:
 
 - By its signature alone, a minority of 7 with another vocabulary was unrelated and never learned (`disjoint_minority_never_learns.py`). Hence the condition on the delta.
-  That script still shows in some runs, as it does on 0.3.0: in 1 of 3 runs now, and 1 of 2 there. That cause is not known.
+  That script still shows in some runs, as it does on 0.3.0: in 1 of 3 runs now, and 1 of 2 there.
+  `TestMinorityWithDisjointVocabularyLearns`, an expected failure, shows that symptom in process, with a workload of its own. It needs loss reports and a minority that joins a converged group:
+  after 60 rounds, 16 of 20 such runs were worse than local-only training, and none of 60 others. In the test the minority's error is 0.68 with the served model and 0.17 with the candidate,
+  and the last 75 epochs released nothing. So the release check holds back a candidate that has learned; the majority's error is 0.05 with both.
 - The child of an unchecked group restarted from the initial model if the inherited one did not cover its centroid. That lowered the worst excess of `languages` from 0.86 to 0.51,
   but took a good model from a community with a smaller vocabulary: 0.05 to 1.02 (`split_withdraws_trained_model.py`). It was undone.
 

@@ -12,6 +12,7 @@ Even a limit at the typical norm leaves ten times the honest error, and would cl
 A median over directions needs each delta until the release, and a group keeps only their sum. `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` is an expected failure.
 
 **Regression over many releases (K20)** has no fix without noise. A release without noise is a function of its deltas, so enough releases with varying members determine a repeated one. A private task is the remedy.
+`TestRegressionOverReleasesDoesNotIsolateUpdate` is an expected failure: from the served models alone, it recovers the delta of one of 16 clients with a cosine of 1.00.
 
 **A colluding fifth (K41)** cannot be excluded by any sample that it can fill: `n` unanimous reports are all false with a probability of 0.2ⁿ. Certainty needs the votes of two fifths of a group for each release.
 The quorum only sets the rate; [release-check.md](release-check.md) has its price.
@@ -19,3 +20,4 @@ The quorum only sets the rate; [release-check.md](release-check.md) has its pric
 **The approximate dominance bound (K42).** The exact norm of a client's several deltas needs one model-sized vector for each slot, 16 for each group.
 Bounding it by the parallel case against the measured sum passed 40 random histories. It was not kept: it leaves the limit by rows as it is, and overstates a client with `k` orthogonal deltas `k` times, which delays releases.
 A buffer of 0.2.0 never stored rows. The 3 bits of a small group's move are its choice of a step, which any use of its updates reveals.
+`TestClientWithParallelDeltasDoesNotDominateRelease` is an expected failure: a client with 12 parallel deltas, beside 8 with 12 orthogonal ones in the same row, supplies 60% of a release. With a row for each client, the bound held.

@@ -8,7 +8,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 | ID | Entry | Status | Evidence |
 |---|---|---|---|
-| K1 | A bad model spreads as a substitute | Partly fixed; open, no test | [Fixed](bad-substitutes.md) for a group's main substitute. A minority with another one, and a group without reports, still get the latest release. Four variants of the fix's test without reports did not show that |
+| K1 | A bad model spreads as a substitute | Partly fixed; open | [Fixed](bad-substitutes.md) for a group's main substitute. A minority with another one, and a group without reports, still get the latest release. `TestBadSubstituteDoesNotReachGroupWithoutReports`, `TestBadSubstituteDoesNotReachMinorityOfGroup`, `TestBadSubstituteDoesNotReachIdleGroup` |
 | K2 | A first release replaces a better substitute | Fixed | [bad-substitutes.md](bad-substitutes.md) |
 | K3 | A private restore drops updates | Fixed | [private-restore-drops-updates.md](private-restore-drops-updates.md). Impossible for backups of 0.3.0, whose original spent the whole budget |
 | K4 | Small dialects with little data get no group | Limit | They share their parent's model, and the run met `no_harm` |
@@ -23,11 +23,11 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Partly fixed; open | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
 | K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry` |
 | K15 | A rolling restart fails a backup | Fixed | [backup-is-cut.md](backup-is-cut.md), which does not cover an upgrade from 0.2.0 |
-| K16 | A suspended task's epochs stall with free space | Open, no test | [The fix of K12](suspended-task-blocks-the-cluster.md) bounds such an epoch's wait, but this case was not rerun |
+| K16 | A suspended task's epochs stall with free space | Open | [The fix of K12](suspended-task-blocks-the-cluster.md) bounds such an epoch's wait at 13 s. `TestEpochOfSuspendedTaskDoesNotStall` |
 | K17 | A stalled task keeps empty nodes from voting | Open | [stalled-task-blocks-voting.md](stalled-task-blocks-voting.md). `TestStalledTaskDoesNotKeepEmptyNodeFromVoting` |
 | K18 | Random histories fail | Fixed | [harmful-random-histories.md](harmful-random-histories.md) |
 | K19 | An erased client dominates a release | Fixed | [erased-client-dominates-merge.md](erased-client-dominates-merge.md) |
-| K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). It has no test |
+| K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). `TestRegressionOverReleasesDoesNotIsolateUpdate` |
 | K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
 | K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
 | K23 | Unprepared Adam sends biased deltas | Open | `test_mean_flower_update_raises_rare_token` shows a Flower step with a closure. Other frameworks have no test. No fix was attempted |
@@ -49,11 +49,11 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Not examined | Suspected causes were fixed before 0.3.0, and the soak was not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Open, no test | [limits-without-a-fix.md](limits-without-a-fix.md). From reading only |
-| K43 | An erased signature stays in a checkpoint | Fixed for new data | [erased-signature-remains.md](erased-signature-remains.md). A checkpoint of 0.3.0 can keep a repeated signature, which has no test |
+| K42 | The dominance bound is approximate | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestClientWithParallelDeltasDoesNotDominateRelease` |
+| K43 | An erased signature stays in a checkpoint | Fixed for new data | [erased-signature-remains.md](erased-signature-remains.md). A checkpoint of 0.3.0 can keep a repeated signature: `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedGroup` |
 | K45 | Certificates and tokens cannot be revoked singly | Partly fixed; open | [Fixed for a removed member](removed-member-certificate.md). `TestReplacedMachineCannotReadData`. Tokens and a blocked client's downloads are as documented |
-| K46 | The disk reserve does not cover every epoch | Open, no test | From calculation only. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs and changes of owners were not examined |
+| K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs were not examined |
 | K47 | Membership changes fill full disks | Not examined | Mitigated before 0.3.0, and not rerun |
 | K48 | A new base model restarts every group, and some clients change their group | Restart: no bug. Changes: not examined | acfl cannot tell whether a parameter has kept its meaning. [A staged rollout](staged-rollout-mixes-groups.md) is fixed |
 | K49 | A reset drops acknowledged updates | Now reported; impossible to avoid | [The honest part cannot be taken out of a diverged sum](reset-drops-updates.md) |
@@ -81,6 +81,6 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 ## Without an expected-failure test
 
-- **Open:** the remainders of K1 and K43, topics in K6, other frameworks in K23, and K16, K42 and K46.
+- **Open:** topics in K6, other frameworks in K23, buffers of 0.2.0 and a small group's moves in K42, and long epochs in K46.
 - **Open, but gaps in testing that no test can show:** K61, K63, K65 and K67.
 - **Not examined:** K40, K47 and K50, and parts of K28, K48, K64, K66 and K70.

@@ -16,3 +16,6 @@ A repair of a suspended task's blob now needs only the space beyond the other ta
 **Cost.** Each epoch of such a task takes over 10 s until it has space.
 
 **Open.** A private task that is still without space when its next window ends stalls as before, because two windows cannot share one release.
+
+**The stall with free space (K16)** also remains. `TestEpochOfSuspendedTaskDoesNotStall` is an expected failure: with 483 MiB free, each epoch waits 13 s for a release of a few kilobytes.
+The refusal of uploads has no test. On three simulated nodes it lasted while the reserve did not fit, as documented, and ended 2 s after the space had returned.

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"math"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// releaseBadModel moves the optimum of faulty, and runs epochs until its group serves a model far from the former one.
+// It exempts the unprotected communities from expectNoRise.
+func (c *routedTraining) releaseBadModel(faulty *community, unprotected ...*community) {
+	c.t.Helper()
+	former := *faulty
+	faulty.optimum = tensor.DrawNormal(c.random, trainingParameterCount, 4)
+	for range 30 {
+		for _, m := range append(unprotected, faulty) {
+			m.lowestError = math.Inf(1)
+		}
+		c.runRoutedEpochs(1)
+	}
+	require.True(c.t, former.measureError(c.Groups[faulty.group].Vectors[ServedModel]) > 2, "group %d serves no bad model", faulty.group)
+}
+
+// uploadWithoutReports runs an epoch in which clientCount clients of m train their deployed model, and report no losses.
+func (c *routedTraining) uploadWithoutReports(m *community, clientCount int) {
+	deployment := c.checkIn(m)
+	updates := c.newUpdates(clientCount, m.group, deployment.Base, nil)
+	for index := range updates {
+		delta := tensor.DrawNormal(c.random, trainingParameterCount, 0.3)
+		tensor.Axpy(1, m.optimum, delta)
+		tensor.Axpy(-1, deployment.GetModel().(Values), delta)
+		updates[index].delta, updates[index].Client = Values(delta), grouping.ClientKey{0xff, byte(index)}
+		updates[index].scaleDelta(c.clientRate)
+	}
+	c.runEpoch(updates)
+}
+
+func (c *routedTraining) requireTrainedModel(t require.TestingT, m *community) {
+	t.Helper()
+	deployment := c.checkIn(m)
+	actualError := m.measureError(deployment.GetModel())
+	require.True(t, actualError < 0.4, "a client of group %d gets the model of group %d with the error %.2f, expected less than 0.4", m.group, deployment.Base.Group, actualError)
+}
+
+func TestBadSubstituteDoesNotReachGroupWithoutReports(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
+	leader := c.addCommunity(1, 12, nil, 10, 0)
+	follower := c.addCommunity(2, 0, leader.optimum, 10, 1)
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
+	c.runRoutedEpochs(40)
+	c.uploadWithoutReports(follower, 6)
+	c.requireTrainedModel(t, follower)
+
+	c.releaseBadModel(leader, follower)
+	c.requireTrainedModel(xfail.Mark(t), follower)
+}
+
+// Most clients of the paused group 2 get the model of group 1, and the minority gets that of group 3.
+func TestBadSubstituteDoesNotReachMinorityOfGroup(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, -2}, []float32{10, 0}, []float32{10, 2})
+	first, second := c.addCommunity(1, 12, nil, 10, -2), c.addCommunity(3, 12, nil, 10, 2)
+	minority, majority := c.addCommunity(2, 1, second.optimum, 10, 0.9), c.addCommunity(2, 6, first.optimum, 10, -0.9)
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
+	c.runRoutedEpochs(40)
+	c.expectModelOf(majority, 1)
+	c.expectModelOf(minority, 3)
+
+	// The minority's reports would reject the substitute, but only after their clients have deployed it.
+	minority.clientCount = 0
+	c.releaseBadModel(second, minority)
+	c.requireTrainedModel(t, majority)
+	c.requireTrainedModel(xfail.Mark(t), minority)
+}
+
+func TestBadSubstituteDoesNotReachIdleGroup(t *testing.T) {
+	c, leader, follower := newFollowerTraining(t)
+	follower.clientCount = 0
+	c.releaseBadModel(leader)
+	advanceTwoDays := func() {
+		c.TaskTime += 2 * secondsPerDay
+		c.runEpoch(nil)
+	}
+	advanceTwoDays()
+	c.requireTrainedModel(t, follower)
+	advanceTwoDays()
+	c.requireTrainedModel(xfail.Mark(t), follower)
+}

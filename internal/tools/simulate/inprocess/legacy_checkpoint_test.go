@@ -1,0 +1,51 @@
+package inprocess
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+	"github.com/acfl/acfl/internal/tools/simulate"
+)
+
+func listFolds(state *engine.State) (folds []*engine.Fold) {
+	for _, group := range state.Groups {
+		for _, checkpoint := range group.Checkpoints {
+			if checkpoint.Fold != nil {
+				folds = append(folds, checkpoint.Fold)
+			}
+		}
+	}
+	return folds
+}
+
+// The only client of a group sends its signature twice, and the group is then retired.
+func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
+	f := newFleet(t)
+	f.backend.options.AssignGroup = func(simulate.CheckIn) int { return 0 }
+	community := f.addCommunity(f.drawPoint(nil, 1), 1, 0)
+	device := community.devices[0]
+	f.runRounds(2, 1, community)
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(community)}))
+	isKeptAfterErasure := func() bool {
+		editor := engine.NewEditor(f.backend.state)
+		editor.EraseClient(grouping.ClientKey{byte(device.Client)})
+		return slices.ContainsFunc(listFolds(editor.GetState()), func(fold *engine.Fold) bool {
+			return tensor.SquaredDistance(require.Value(fold.Seed.LoadSeed(t.Context())).GetCentroid(), device.Signature) < 1e-6
+		})
+	}
+	require.True(t, !isKeptAfterErasure(), "a checkpoint in the current format contains the erased client's signature")
+
+	// Release 0.3.0 stored the seed without CentroidClient.
+	for _, fold := range listFolds(f.backend.state) {
+		seed := require.Value(fold.Seed.LoadSeed(t.Context()))
+		seed.GetState().CentroidClient = nil
+		fold.Seed = engine.SaveSeed(seed)
+	}
+	require.True(xfail.Mark(t), !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+}
