@@ -9,12 +9,19 @@
 **Fix.** With an odd number, one more healthy voter gets a fragment in the same flush. The upload does not wait for it, so one slow node delays nothing.
 The fault injector again damages the next disk without waiting for two publications. With ledger-damage-found-late.md and open-repeats-failed-flush.md, 40 schedules of rollbacks, bit flips, wipes and replacements on three nodes pass.
 
-**Limit.** A payload that was acknowledged while the third node was down has two copies until its epoch is published.
-
-**Open.** The third copy is best effort, and nothing repairs it. The independent tester `check-storage` (a model) paused a follower for 1.5 s, after which 36 of 64 payloads had two copies;
+**Second symptom.** The third copy was best effort, and nothing repaired it. The independent tester `check-storage` (a model) paused a follower for 1.5 s, after which 36 of 64 payloads had two copies;
 with 64 concurrent uploads and no fault, 2 had. A lost disk and a flipped bit then stalled the epoch, although `acfl cluster status` had succeeded.
-The sender drops a queued fragment once the upload is durable, and does not ask a node that it takes for slow. No fix was attempted. Expected failure: `TestPayloadsRegainThirdCopyAfterShortAbsence`.
+The sender drops a queued fragment once the upload is durable, and does not ask a node that it takes for slow.
+
+**Second fix.** The ingress records which voters have synced each durable payload, and sends a missing margin fragment until the payload is deleted.
+`acfl cluster status` waits for the fragments that a reachable voter has yet to receive. On processes, with a follower paused during 64 uploads, then a lost disk and a flipped bit:
+before, the follower lacked 64 payloads and none was applied; now it lacks none and all are applied.
+
+**Limit.** A payload has two copies while the third node is down or refuses fragments. The record is in memory, so a restart of the ingress ends the repair;
+`acfl cluster status` then fails until the epoch is published.
 
 **Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
+A slow or returning node also receives the fragments that it missed, about 2 MiB of payloads at a time from each ingress. `acfl cluster status` fails while that takes over 1 s.
 
 **Test.** `TestHealthyOddClusterStoresOneMoreFragment`. `TestEncodingFollowsReachableCount` expects the further request.
+`TestPayloadsRegainThirdCopyAfterShortAbsence`, `TestUncachedPayloadsRegainMarginAfterFailedSyncs`, `TestWaitForMarginCoversFragmentsThatSenderDropped` and `TestDeletedPayloadsAreNotRepaired` cover the repair.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -73,5 +74,7 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
 		return nil, err
 	}
-	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.checkRepaired()
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout/2)
+	defer cancel()
+	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), cmp.Or(n.checkRepaired(ctx), n.checkMargins(ctx))
 }

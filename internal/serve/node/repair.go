@@ -34,11 +34,21 @@ func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) checkRepaired() error {
+func (n *Node) checkRepaired(ctx context.Context) error {
 	select {
 	case <-n.repaired:
 		return nil
-	case <-time.After(memberProbeTimeout / 2):
+	case <-ctx.Done():
 		return errors.New("it has restarted, and the earlier updates are not published or its blobs not restored yet")
 	}
+}
+
+// checkMargins waits, until ctx ends, for the payload fragments that this node has yet to deliver as their ingress.
+func (n *Node) checkMargins(ctx context.Context) error {
+	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, ctx context.Context) error {
+		if t.coordinator.Payloads.WaitForMargin(ctx) != nil {
+			return errors.New("it is still sending payload fragments that a slow or returning node lacks")
+		}
+		return nil
+	})
 }

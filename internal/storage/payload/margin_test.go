@@ -1,11 +1,14 @@
 package payload
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
@@ -24,6 +27,53 @@ func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
 				missingCount++
 			}
 		}
-		require.True(xfail.Mark(t), missingCount == 0, "node 3 lacks %d of %d payloads", missingCount, len(c.keys))
+		require.True(t, missingCount == 0, "node 3 lacks %d of %d payloads", missingCount, len(c.keys))
+	})
+}
+
+func TestUncachedPayloadsRegainMarginAfterFailedSyncs(t *testing.T) {
+	for _, nodeCount := range []uint64{3, 5, 7} {
+		runWithCluster(t, nodeCount, func(t *testing.T, c *testCluster) {
+			ingress := c.Nodes[1].Store
+			c.Nodes[nodeCount].Disk.FailOperations(errorfs.OpFileSyncData)
+			c.replicatePayloads(1, 8)
+			ingress.cache.dropPayloads(func(Key) bool { return true })
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			require.NoError(t, ingress.WaitForMargin(ctx))
+			c.Nodes[nodeCount].Disk.SetFault(nil)
+			time.Sleep(2 * repairBackoff)
+			c.expectSurvivalOfLosses(len(c.Voters)/2 + 1)
+		})
+	}
+}
+
+// The sender drops the fragments that are queued behind maxRequestsInFlight requests once their payloads are durable.
+func TestWaitForMarginCoversFragmentsThatSenderDropped(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		delaySyncs(c.Nodes[3].Disk, 2*time.Second)
+		c.replicatePayloads(1, 4*maxRequestsInFlight)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := c.Nodes[1].Store.WaitForMargin(ctx)
+		require.True(t, errors.Is(err, context.DeadlineExceeded), "WaitForMargin returned %v before the first sync of node 3, expected a timeout", err)
+		c.Nodes[3].Disk.SetFault(nil)
+		require.NoError(t, c.Nodes[1].Store.WaitForMargin(t.Context()))
+		c.expectSurvivalOfLosses(2)
+	})
+}
+
+func TestDeletedPayloadsAreNotRepaired(t *testing.T) {
+	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
+		c.CrashNodes(3)
+		require.NoError(t, errors.Join(c.tryReplicate(1, 1), c.tryReplicate(1, 2), c.tryReplicate(1, 2)))
+		c.Nodes[1].Store.Collect(1)
+		c.Nodes[1].Store.Delete(c.keys[1:2])
+		c.StartNodes(3)
+		time.Sleep(time.Minute)
+		for index, expected := range []bool{false, false, true} {
+			isStored := len(c.fetchLocal(c.keys[index])[2]) > 0
+			require.True(t, isStored == expected, "presence of payload %d on node 3 is %t, expected %t", index, isStored, expected)
+		}
 	})
 }

@@ -29,11 +29,10 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	defer s.sender.payloadCount.Add(-1)
 	id := key.computeID(data)
 	request := quorum.Request{Voters: voters, DataBytes: len(data), MaxDataShardCount: s.dataShardLimit}
-	request.StartTransfer = func(round *quorum.Round) (_ quorum.Transfer, err error) {
-		t := &transfer{sender: s.sender, round: round, stamp: key.Stamp, encoding: erasure.Encoding{Code: round.Code, ID: id, DataBytes: len(data)}}
-		t.referenceCount.Store(1)
-		t.shards, t.scratch, err = round.EncodeShards(data)
-		return t, err
+	request.StartTransfer = func(round *quorum.Round) (quorum.Transfer, error) {
+		encoding := erasure.Encoding{Code: round.Code, ID: id, DataBytes: len(data)}
+		d := &distribution{Layout: round.Layout, key: key, encoding: encoding, syncedNodes: make([]uint64, 0, len(voters))}
+		return s.newTransfer(d, data, round.ReportOutcome)
 	}
 	if len(data) <= maxLightPayloadBytes && !s.sender.isHeavilyLoaded() {
 		request.Fanout = quorum.FanoutRedundant
@@ -51,29 +50,42 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 
 // A transfer holds the shards of one encoding of a payload until the sender has delivered them.
 type transfer struct {
-	sender   *sender
-	round    *quorum.Round
-	stamp    uint64
-	encoding erasure.Encoding
-	shards   [][]byte
-	isClosed atomic.Bool
+	*distribution
+	sender  *sender
+	margins *marginTracker
+	// reportOutcome must not block.
+	reportOutcome func(node uint64, err error)
+	shards        [][]byte
+	isClosed      atomic.Bool
 	// scratch returns to the pool when Close and every delivery have released it.
 	scratch        []byte
 	referenceCount atomic.Int32
 }
 
+func (s *Store) newTransfer(d *distribution, data []byte, reportOutcome func(node uint64, err error)) (t *transfer, err error) {
+	t = &transfer{distribution: d, sender: s.sender, margins: s.margins, reportOutcome: reportOutcome}
+	t.referenceCount.Store(1)
+	t.shards, t.scratch, err = d.encoding.EncodeShards(data)
+	return t, err
+}
+
 func (t *transfer) SendFragments(nodes []uint64) {
+	t.margins.beginDeliveries(t.distribution, len(nodes))
 	t.referenceCount.Add(int32(len(nodes)))
 	t.sender.enqueueTransfer(t, nodes)
 }
 
-func (t *transfer) Close(bool) {
+func (t *transfer) Close(isDurable bool) {
+	if isDurable {
+		t.margins.trackPayload(t.distribution)
+	}
 	t.isClosed.Store(true)
 	t.releaseScratch()
 }
 
 func (t *transfer) finishDelivery(node uint64, err error) {
-	t.round.ReportOutcome(node, err)
+	t.margins.finishDelivery(t.distribution, node, err)
+	t.reportOutcome(node, err)
 	t.releaseScratch()
 }
 

@@ -167,7 +167,7 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, b
 	headers := make([]byte, 0, len(batch)*erasure.HeaderBytes)
 	parts := make([][]byte, 0, 2*len(batch))
 	for _, t := range batch {
-		shardIndex := t.round.GetShardIndex(node)
+		shardIndex := t.GetShardIndex(node)
 		headers = t.encoding.AppendHeader(headers, shardIndex)
 		parts = append(parts, headers[len(headers)-erasure.HeaderBytes:], t.shards[shardIndex])
 	}
@@ -178,7 +178,7 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, b
 		err = errors.New("payload store reply is malformed")
 	}
 	for _, t := range batch {
-		if stamp := t.stamp; err == nil && stamp < binary.LittleEndian.Uint64(reply) {
+		if stamp := t.key.Stamp; err == nil && stamp < binary.LittleEndian.Uint64(reply) {
 			t.finishDelivery(node, fmt.Errorf("node %d has already collected stamp %d", node, stamp))
 		} else {
 			t.finishDelivery(node, err)

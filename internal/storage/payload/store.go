@@ -71,6 +71,7 @@ type Store struct {
 	dataShardLimit int
 	writer         *quorum.Writer
 	sender         *sender
+	margins        *marginTracker
 	fetchSelector  *placement.Selector
 	metrics        metrics
 	ctx            context.Context
@@ -98,6 +99,7 @@ func Open(options Options) (*Store, error) {
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
 		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport.IsHeavilyLoaded),
+		margins:        newMarginTracker(options.Transport.IsReachable),
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}
@@ -108,6 +110,7 @@ func Open(options Options) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.writer = quorum.NewWriter(s.ctx.Done(), s.sender.selector, s.sender.getHedgeDelay)
 	s.goroutines.Go(func() { s.sender.runFlushes(s.ctx) })
+	s.goroutines.Go(func() { s.runRepairs(s.ctx) })
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
 	options.Transport.Handle(fetchReadableMethod, s.handleFetchReadable)
@@ -127,7 +130,7 @@ func (s *Store) Delete(keys []Key) {
 	for _, key := range keys {
 		isDeleted[key], lastStamp = true, max(lastStamp, key.Stamp)
 	}
-	s.cache.dropPayloads(func(key Key) bool { return isDeleted[key] })
+	s.dropPayloads(func(key Key) bool { return isDeleted[key] })
 	s.records.CollectFunc(lastStamp, func(key segment.Key) bool { return isDeleted[decodeKey([keyBytes]byte(key[:]))] })
 }
 
@@ -138,8 +141,14 @@ func (s *Store) Collect(throughStamp uint64) {
 	s.mutex.Lock()
 	s.collectedBelow = max(s.collectedBelow, throughStamp+1)
 	s.mutex.Unlock()
-	s.cache.dropPayloads(func(key Key) bool { return key.Stamp <= throughStamp })
+	s.dropPayloads(func(key Key) bool { return key.Stamp <= throughStamp })
 	s.records.Collect(throughStamp, nil)
+}
+
+// dropPayloads removes the payloads that isDropped selects from memory.
+func (s *Store) dropPayloads(isDropped func(Key) bool) {
+	s.margins.dropPayloads(isDropped)
+	s.cache.dropPayloads(isDropped)
 }
 
 func (s *Store) getCollectedBelow() uint64 {

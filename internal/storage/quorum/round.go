@@ -17,9 +17,18 @@ type Transfer interface {
 	Close(isDurable bool)
 }
 
+// A Layout describes where the fragments of one Round belong.
+type Layout struct {
+	// Voters is sorted, and must not be modified.
+	Voters []uint64
+	// TargetNodeCount storage nodes make the data durable and give it its margin. Write does not wait for the margin of an odd number of voters.
+	TargetNodeCount int
+}
+
 // A Round tries to make data durable with one code. Acknowledgments of different rounds are never added together.
 type Round struct {
 	erasure.Code
+	Layout
 	write             *write
 	startTime         time.Time
 	majority          int
@@ -43,8 +52,8 @@ type outcome struct {
 }
 
 // GetShardIndex returns the index of the shard that the voter node stores.
-func (r *Round) GetShardIndex(node uint64) int {
-	return slices.Index(r.write.voters, node)
+func (l Layout) GetShardIndex(node uint64) int {
+	return slices.Index(l.Voters, node)
 }
 
 // ReportOutcome records that node has synced its fragment, or has failed with err. It never blocks.

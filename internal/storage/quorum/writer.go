@@ -154,9 +154,10 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	case w.request.Fanout == FanoutRedundant && len(w.rounds) == 0:
 		dataShardCount -= dataShardCount * 2 / 5
 	}
-	askedCount = max(askedCount, min(rule.countStorageNodes(dataShardCount)+countMarginNodes(len(w.voters)), ranking.HealthyCount))
+	layout := Layout{Voters: w.voters, TargetNodeCount: min(rule.countStorageNodes(dataShardCount)+countMarginNodes(len(w.voters)), len(w.voters))}
+	askedCount = max(askedCount, min(layout.TargetNodeCount, ranking.HealthyCount))
 	r := &Round{
-		Code: erasure.Code{DataShardCount: dataShardCount, ShardCount: len(w.voters)}, write: w, candidates: ranking.Nodes,
+		Code: erasure.Code{DataShardCount: dataShardCount, ShardCount: len(w.voters)}, Layout: layout, write: w, candidates: ranking.Nodes,
 		majority: rule.majority, storageNodeCount: rule.countStorageNodes(dataShardCount),
 	}
 	if r.transfer, err = w.request.StartTransfer(r); err != nil {

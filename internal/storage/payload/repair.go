@@ -1,0 +1,80 @@
+package payload
+
+import (
+	"context"
+	"time"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+)
+
+const (
+	repairInterval = 250 * time.Millisecond
+	// repairBatchBytes bounds the payloads under repair, so that they delay the fragments of new uploads little.
+	repairBatchBytes   = 2 << 20
+	marginPollInterval = 20 * time.Millisecond
+)
+
+// WaitForMargin returns once each payload that this node replicated before the call has its margin fragment, or is deleted.
+// It does not wait for a voter that is unreachable or refuses fragments.
+func (s *Store) WaitForMargin(ctx context.Context) error {
+	for _, key := range s.margins.listKeys() {
+		for s.margins.isRepairable(key) {
+			if !syncutil.Sleep(ctx, marginPollInterval) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// runRepairs sends the margin fragments that Replicate did not deliver, until ctx ends.
+func (s *Store) runRepairs(ctx context.Context) {
+	for syncutil.Sleep(ctx, repairInterval) {
+		for ctx.Err() == nil {
+			repairs := s.margins.selectRepairs(repairBatchBytes)
+			if len(repairs) == 0 {
+				break
+			}
+			s.repairPayloads(ctx, repairs)
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.margins.hasWork:
+		}
+	}
+}
+
+// repairPayloads sends a fragment of each payload of repairs to the best of its candidates, and waits for the outcomes.
+func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]uint64) {
+	finished, startedCount := make(chan struct{}, len(repairs)), 0
+	reportOutcome := func(node uint64, err error) {
+		s.margins.recordRepairOutcome(node, err)
+		finished <- struct{}{}
+	}
+	for d, candidates := range repairs {
+		t, err := s.newRepairTransfer(ctx, d, reportOutcome)
+		if err != nil {
+			s.margins.recordReadFailure(d)
+			continue
+		}
+		t.SendFragments(s.sender.selector.RankNodes(candidates).Nodes[:1])
+		t.releaseScratch()
+		startedCount++
+	}
+	for range startedCount {
+		select {
+		case <-ctx.Done():
+		case <-finished:
+		}
+	}
+}
+
+func (s *Store) newRepairTransfer(ctx context.Context, d *distribution, reportOutcome func(node uint64, err error)) (_ *transfer, err error) {
+	data, isCached := s.cache.getPayload(d.key)
+	if !isCached {
+		if data, err = s.fetchPayload(ctx, d.key, d.Voters); err != nil {
+			return nil, err
+		}
+	}
+	return s.newTransfer(d, data, reportOutcome)
+}
