@@ -27,6 +27,19 @@ func (s *State) GetBase(group uint64) Base {
 	return Base{Group: group, Version: s.Version, Mass: s.getCandidateMass(group)}
 }
 
+// GetFirstVersion returns a version since which the model of base, which s assigns to a client of group, has not changed.
+func (s *State) GetFirstVersion(group uint64, base Base) uint64 {
+	switch source := s.Groups[base.Group]; {
+	case source == nil:
+		return base.Version
+	// A substitute is a served model, even if it lags.
+	case base.IsLagging || base.Group != group:
+		return source.ReleasedVersion
+	default:
+		return source.Check.CandidateVersion
+	}
+}
+
 func (s *State) getCandidateMass(group uint64) float64 {
 	return selectBaseMass(s.Pool.GetSeed(group).GetReleasedMass(), s.Groups[group].Check.CandidateVersion)
 }

@@ -76,7 +76,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		}
 		base = assignment.Base
 	}
-	reply.Ticket, err = c.issueTicket(state, base, request.ClientID)
+	reply.Ticket, err = c.issueTicket(state, deployment.Group, base, request.ClientID)
 	if locale != "" && state.View.IsFormatActive(ledger.Format3) {
 		reply.Ticket += ticketLocaleSeparator + locale
 	}
@@ -116,11 +116,17 @@ func (c *Coordinator) computeCost() uint64 {
 	return uint64(cost.Microseconds())
 }
 
-func (c *Coordinator) issueTicket(state *catalog.State, base engine.Base, clientID string) (string, error) {
+func (c *Coordinator) issueTicket(state *catalog.State, group uint64, base engine.Base, clientID string) (string, error) {
+	var modelAge uint64
+	// A private task refuses every ticket of a version that a restore discarded.
+	if state.Privacy == nil && state.View.IsFormatActive(ledger.Format4) {
+		modelAge = base.Version - state.GetFirstVersion(group, base)
+	}
 	return c.TicketKeys.Sign(ticket.Ticket{
 		Base:                 base,
 		TaskTimeMilliseconds: state.View.Catalog.TaskTimeMilliseconds,
 		IssueTimeUnixSeconds: c.Now().Unix(),
+		ModelAge:             modelAge,
 	}, state.Task.ID, clientID)
 }
 

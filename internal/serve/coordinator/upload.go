@@ -124,6 +124,10 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	if err := checkPrivateBase(state, base); err != nil {
 		return err
 	}
+	// The backup can hold the model of a later check-in. The epoch discounts the update only if the model's first version is discarded too.
+	if state.View.IsVersionDiscarded(base.Version) {
+		base.Version -= base.ModelAge
+	}
 	update.CohortMember = state.Privacy != nil && request.IsCohortMember
 	sketch := state.Task.SketchUpdate(parsed)
 	defer bufferpool.PutFloats(sketch)

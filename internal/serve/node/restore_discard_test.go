@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) releaseSixUpdates(firstMarker int) (group uint64) {
@@ -34,6 +33,21 @@ func TestUpdatesFromModelsThatRestoreDiscardedHardlyMoveRestoredModel(t *testing
 	})
 }
 
+func TestUpdateFromModelThatChangedBetweenBackupAndCheckInIsDiscounted(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.releaseSixUpdates(0)
+		backup := c.writeBackupBytes()
+		c.releaseSixUpdates(6)
+		c.flushEpoch(1)
+		request := c.prepareUpload(1, 0, 20)
+		c = c.replaceFromBackup(backup)
+		c.sendUpload(1, request)
+		c.releaseSixUpdates(12)
+		model := c.readWorkingModel(group)
+		require.True(c, model[20] > 0 && model[20] < model[12]/1000, "the coefficient is %v, and %v for a fresh update", model[20], model[12])
+	})
+}
+
 func TestUpdateFromUnchangedModelKeepsItsWeightAfterRestore(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.releaseSixUpdates(0)
@@ -46,6 +60,6 @@ func TestUpdateFromUnchangedModelKeepsItsWeightAfterRestore(t *testing.T) {
 		c.releaseSixUpdates(12)
 		model := c.readWorkingModel(group)
 		require.True(c, model[20] > 0, "the update was not applied")
-		require.True(xfail.Mark(c), model[20] > model[12]/2, "the coefficient is %v, and %v for a fresh update", model[20], model[12])
+		require.True(c, model[20] > model[12]/2, "the coefficient is %v, and %v for a fresh update", model[20], model[12])
 	})
 }

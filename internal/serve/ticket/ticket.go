@@ -3,6 +3,7 @@
 // A ticket is the unpadded base64url form of these little-endian fields:
 //
 //	upload      kind (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
+//	aged upload kind (1) | the fields of an upload ticket (40) | model age (8) | tag (16)
 //	evaluation  kind (1) | group (8) | trial (8) | comparison (8) | neighbor (8) | task time (8) | route (15) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
@@ -23,6 +24,7 @@ import (
 // The first byte of a signed message is its kind. That of an upload ticket also holds two flags.
 const (
 	uploadKind, evaluationKind, drawKind = 1, 2, 3
+	agedUploadKind                       = 4
 	laggingFlag, evaluatorFlag           = 1 << 7, 1 << 6
 	tagLength                            = 16
 )
@@ -35,6 +37,8 @@ type Ticket struct {
 	engine.Base
 	TaskTimeMilliseconds uint64
 	IssueTimeUnixSeconds int64
+	// ModelAge is the number of versions before Version that had the same model. Release 0.3.0 verifies a ticket only if it is 0.
+	ModelAge uint64
 }
 
 type uploadFields struct {
@@ -42,6 +46,11 @@ type uploadFields struct {
 	Mass                 float64
 	TaskTimeMilliseconds uint64
 	IssueTimeUnixSeconds int64
+}
+
+type agedUploadFields struct {
+	Upload   uploadFields
+	ModelAge uint64
 }
 
 // Evaluation names the models that a client was asked to evaluate.
@@ -62,22 +71,30 @@ func computeTag(key, message []byte, taskID, clientID string) []byte {
 
 // Sign returns the text of ticket.
 func (k Keys) Sign(ticket Ticket, taskID, clientID string) (string, error) {
-	header := byte(uploadKind)
+	var flags byte
 	if ticket.IsLagging {
-		header |= laggingFlag
+		flags |= laggingFlag
 	}
 	if ticket.IsEvaluator {
-		header |= evaluatorFlag
+		flags |= evaluatorFlag
 	}
-	return k.signFields(header, uploadFields{ticket.Group, ticket.Version, ticket.Mass, ticket.TaskTimeMilliseconds, ticket.IssueTimeUnixSeconds}, taskID, clientID)
+	fields := uploadFields{ticket.Group, ticket.Version, ticket.Mass, ticket.TaskTimeMilliseconds, ticket.IssueTimeUnixSeconds}
+	if ticket.ModelAge == 0 {
+		return k.signFields(uploadKind|flags, fields, taskID, clientID)
+	}
+	return k.signFields(agedUploadKind|flags, agedUploadFields{fields, ticket.ModelAge}, taskID, clientID)
 }
 
 // Verify returns the ticket that text holds, or ErrInvalid.
 func (k Keys) Verify(text, taskID, clientID string) (Ticket, error) {
-	var fields uploadFields
-	header, err := k.verifyFields(text, uploadKind, &fields, taskID, clientID)
+	var aged agedUploadFields
+	fields := &aged.Upload
+	header, err := k.verifyFields(text, uploadKind, fields, taskID, clientID)
+	if err != nil {
+		header, err = k.verifyFields(text, agedUploadKind, &aged, taskID, clientID)
+	}
 	base := engine.Base{Group: fields.Group, Version: fields.Version, Mass: fields.Mass, IsLagging: header&laggingFlag != 0, IsEvaluator: header&evaluatorFlag != 0}
-	return Ticket{base, fields.TaskTimeMilliseconds, fields.IssueTimeUnixSeconds}, err
+	return Ticket{base, fields.TaskTimeMilliseconds, fields.IssueTimeUnixSeconds, aged.ModelAge}, err
 }
 
 // SignEvaluation returns the text of evaluation.

@@ -10,8 +10,13 @@ import (
 )
 
 func TestVerify(t *testing.T) {
+	t.Run("new model", func(t *testing.T) { checkVerification(t, 0) })
+	t.Run("aged model", func(t *testing.T) { checkVerification(t, 5) })
+}
+
+func checkVerification(t *testing.T, modelAge uint64) {
 	oldKey, newKey := []byte("old key"), []byte("new key")
-	issued := Ticket{Base: engine.Base{Group: 7, Version: 9, Mass: 1.5}, TaskTimeMilliseconds: 11, IssueTimeUnixSeconds: 13}
+	issued := Ticket{Base: engine.Base{Group: 7, Version: 9, Mass: 1.5}, TaskTimeMilliseconds: 11, IssueTimeUnixSeconds: 13, ModelAge: modelAge}
 	text, err := Keys{oldKey}.Sign(issued, "task", "client")
 	require.NoError(t, err)
 	if verified, err := (Keys{newKey, oldKey}).Verify(text, "task", "client"); err != nil || verified != issued {
