@@ -7,10 +7,18 @@ import "math"
 // A window stays open until the sums of the previous one are released. Two windows cannot share a sum, so the
 // epoch that closes it would have to release them all, beyond its budget, and would stall if one of them failed.
 func (s *State) LimitElapsedMilliseconds(elapsedMilliseconds uint64) uint64 {
-	for id := range s.Groups {
-		if s.getClosedWindow(id) != nil {
-			return min(elapsedMilliseconds, s.Privacy.CountRemainingMilliseconds(uint64(math.Round(1000*s.TaskTime)))-1)
-		}
+	if s.CountUnreleasedSums() > 0 {
+		return min(elapsedMilliseconds, s.Privacy.CountRemainingMilliseconds(uint64(math.Round(1000*s.TaskTime)))-1)
 	}
 	return elapsedMilliseconds
+}
+
+// CountUnreleasedSums returns the number of groups whose closed window awaits its release.
+func (s *State) CountUnreleasedSums() (count int) {
+	for id := range s.Groups {
+		if s.getClosedWindow(id) != nil {
+			count++
+		}
+	}
+	return count
 }

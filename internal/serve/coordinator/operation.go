@@ -118,7 +118,7 @@ func (c *Coordinator) Flush(ctx context.Context, request api.FlushRequest) (api.
 	if _, err := c.readTaskView(ctx); err != nil {
 		return api.FlushReply{}, err
 	}
-	view, err := c.Ledger.Flush(ctx, time.Duration(request.AdvanceSeconds*float64(time.Second)))
+	view, err := c.flushEpoch(ctx, time.Duration(request.AdvanceSeconds*float64(time.Second)))
 	if err != nil {
 		return api.FlushReply{}, err
 	}

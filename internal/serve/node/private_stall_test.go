@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A task without disk space for a release fails in the same way.
@@ -47,14 +46,22 @@ func TestAdvanceStallsNoPrivateTaskWhoseReleaseFails(t *testing.T) {
 		var err error
 		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}))
 		require.NoError(c, err)
-		private.contributeUpdate(1, 0, 0)
+		group := private.contributeUpdate(1, 0, 0).Group
 		private.closeWindows(1)
 		for id := range c.nodes {
 			c.areBlobsFailing[id].Store(true)
 		}
 		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
 		defer cancel()
-		_, _ = private.getCoordinator(1).Flush(ctx, api.FlushRequest{AdvanceSeconds: testWindowSeconds})
-		require.True(xfail.Mark(c), private.getCoordinator(1).Ledger.GetView().Control.Sealed == nil, "the epoch that ends the window is stalled")
+		_, err = private.getCoordinator(1).Flush(ctx, api.FlushRequest{AdvanceSeconds: testWindowSeconds})
+		require.True(c, private.getCoordinator(1).Ledger.GetView().Control.Sealed == nil, "the epoch that ends the window is stalled")
+		c.expectCode(err, api.CodeUnavailable)
+		for id := range c.nodes {
+			c.areBlobsFailing[id].Store(false)
+		}
+		private.closeWindows(1)
+		view := private.getCoordinator(1).Ledger.GetView()
+		window, releasedCount := view.GetOpenWindow(), view.FindSeed(group).ReleasedUpdateCount
+		require.True(c, window == 3 && releasedCount == 1, "window %d is open and %d updates are released, expected 3 and 1", window, releasedCount)
 	})
 }

@@ -158,7 +158,7 @@ func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
 		c.areBlobsFailing[first].Store(true)
 		c.areBlobsFailing[second].Store(true)
 		coordinator := c.getCoordinator(leader)
-		epoch, snapshot, err := coordinator.Ledger.SealEpoch(c.ctx, 0)
+		epoch, snapshot, err := coordinator.Ledger.SealEpoch(c.ctx, 0, nil)
 		require.NoError(c, err)
 		require.NoError(c, snapshot.Close())
 		for _, expected := range []uint64{0, epoch} {

@@ -196,20 +196,23 @@ func (l *Ledger) CountSealDelay() time.Duration {
 }
 
 // SealEpoch seals the open epoch once the previous one is published, adding elapsed to the task time.
-// It returns the sealed epoch and the state exactly after the seal. The caller closes the snapshot.
-func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration) (uint64, consensus.Snapshot, error) {
-	return l.proposeSeal(ctx, &ledgerpb.Seal{ElapsedMilliseconds: uint64(elapsed.Milliseconds())})
+// It returns the sealed epoch and the state exactly after the seal. The caller closes the snapshot. checkView is that of AdvanceTime.
+func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
+	return l.proposeSeal(ctx, &ledgerpb.Seal{ElapsedMilliseconds: uint64(elapsed.Milliseconds())}, checkView)
 }
 
 // SealBackupEpoch is SealEpoch for an epoch whose catalog is written to a backup. A private task must have ledger.Format4.
 func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapshot, error) {
-	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()})
+	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()}, nil)
 }
 
-// proposeSeal sets seal.Epoch.
-func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal) (uint64, consensus.Snapshot, error) {
+// proposeSeal sets seal.Epoch. checkView may be nil.
+func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
 	for {
 		view, err := l.waitToSeal(ctx)
+		if err == nil && checkView != nil {
+			err = checkView(view)
+		}
 		if err != nil {
 			return 0, nil, err
 		}
@@ -259,7 +262,13 @@ func (l *Ledger) Flush(ctx context.Context, elapsed time.Duration) (*ledger.View
 	if elapsed == 0 {
 		return l.PublishOpenEpoch(ctx, 0)
 	}
-	epoch, snapshot, err := l.SealEpoch(ctx, elapsed)
+	return l.AdvanceTime(ctx, elapsed, nil)
+}
+
+// AdvanceTime publishes an epoch that adds elapsed to the task time. Unless checkView is nil, it gets
+// the view whose open epoch would be sealed. If it returns an error, AdvanceTime returns that and has no effect.
+func (l *Ledger) AdvanceTime(ctx context.Context, elapsed time.Duration, checkView func(*ledger.View) error) (*ledger.View, error) {
+	epoch, snapshot, err := l.SealEpoch(ctx, elapsed, checkView)
 	if err != nil {
 		return nil, err
 	}
