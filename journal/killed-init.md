@@ -12,4 +12,6 @@
 
 **Cost.** One more sync of the directory.
 
-**Open.** A killed `acfl init node` leaves its node's directory, which the next call names and refuses. Expected failure: `TestAdditionOfNodeThatWasKilledIsRepeated`.
+**`acfl init node`** had the same bug. It now writes to a staging directory, saves the inventory, and commits with one rename. It also replaces an empty node directory.
+After a kill that follows the rename, the directory is complete, and the next call reports that it exists.
+Tests: `TestAdditionOfNodeThatWasKilledIsRepeated`, `TestAdditionOfNodeThatFailedAfterItsFilesIsRepeated`.

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
@@ -58,7 +59,7 @@ func writeCluster(directory string, inventory *Inventory, configs []config.Confi
 		return err
 	}
 	for index, node := range inventory.Nodes {
-		if err := inventory.writeNode(directory, node, configs[index]); err != nil {
+		if err := inventory.writeNode(directory, GetNodeDirectory(directory, node.ID), node, configs[index]); err != nil {
 			return err
 		}
 		// Reading the file back resolves the data directory exactly as the node will.
@@ -74,6 +75,7 @@ func writeCluster(directory string, inventory *Inventory, configs []config.Confi
 }
 
 // AddNode writes the directory of an added or replacement node. It has no data, so the node joins as a learner.
+// A call whose process was killed leaves either the complete directory, or none, and can then be repeated.
 func AddNode(directory string, node Node, configure Configure) (*Inventory, error) {
 	operatorDirectory := filepath.Join(directory, OperatorDirectory)
 	inventory, err := LoadInventory(operatorDirectory)
@@ -81,14 +83,18 @@ func AddNode(directory string, node Node, configure Configure) (*Inventory, erro
 		return nil, err
 	}
 	inventory.setNode(node)
+	// Rmdir removes only an empty directory. planNode reports any other entry.
+	_ = syscall.Rmdir(GetNodeDirectory(directory, node.ID))
 	settings, err := inventory.planNode(directory, node, configure)
 	if err != nil {
 		return nil, err
 	}
-	if err := inventory.writeNode(directory, node, settings); err != nil {
-		return nil, err
-	}
-	return inventory, inventory.saveFile(operatorDirectory)
+	return inventory, createDirectoryAtomically(GetNodeDirectory(directory, node.ID), func(stagingDirectory string) error {
+		if err := inventory.writeNode(directory, stagingDirectory, node, settings); err != nil {
+			return err
+		}
+		return inventory.saveFile(operatorDirectory)
+	})
 }
 
 // generateSecrets returns the files of a new operator directory.
@@ -169,7 +175,7 @@ func selectListenAddress(address string) string {
 	return ":" + port
 }
 
-func (i *Inventory) writeNode(directory string, node Node, settings config.Config) error {
+func (i *Inventory) writeNode(directory, nodeDirectory string, node Node, settings config.Config) error {
 	files, err := readSharedFiles(filepath.Join(directory, OperatorDirectory))
 	if err != nil {
 		return err
@@ -178,14 +184,14 @@ func (i *Inventory) writeNode(directory string, node Node, settings config.Confi
 		return err
 	}
 	if i.Secure {
-		if err := i.writeCertificate(directory, node); err != nil {
+		if err := i.writeCertificate(directory, nodeDirectory, node); err != nil {
 			return err
 		}
 	}
-	return writeFiles(GetNodeDirectory(directory, node.ID), files)
+	return writeFiles(nodeDirectory, files)
 }
 
-func (i *Inventory) writeCertificate(directory string, node Node) error {
+func (i *Inventory) writeCertificate(directory, nodeDirectory string, node Node) error {
 	operatorDirectory := filepath.Join(directory, OperatorDirectory)
 	authority, err := auth.LoadAuthority(filepath.Join(operatorDirectory, authorityFile), filepath.Join(operatorDirectory, authorityKeyFile))
 	if err != nil {
@@ -195,5 +201,5 @@ func (i *Inventory) writeCertificate(directory string, node Node) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(GetNodeDirectory(directory, node.ID), map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
+	return writeFiles(nodeDirectory, map[string][]byte{certificateFile: pair.Certificate, certificateKeyFile: pair.Key})
 }

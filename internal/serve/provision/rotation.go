@@ -32,7 +32,9 @@ func updateNodes(directory string, prepare func(*Inventory) error, update func(*
 
 // RenewCertificates writes a new certificate and key into the directory of every node.
 func RenewCertificates(directory string) (*Inventory, error) {
-	return updateNodes(directory, nil, func(inventory *Inventory, node Node) error { return inventory.writeCertificate(directory, node) })
+	return updateNodes(directory, nil, func(inventory *Inventory, node Node) error {
+		return inventory.writeCertificate(directory, GetNodeDirectory(directory, node.ID), node)
+	})
 }
 
 // RotateAuthority replaces the issuing authority. Every ca.pem then lists the new one first, and the earlier ones after it.

@@ -45,6 +45,23 @@ func createAtomically(directory string, create func(stagingDirectory string) err
 	return FinishCreation(directory)
 }
 
+// createDirectoryAtomically creates path with the entries that create writes. One rename commits it, so it needs no FinishCreation.
+// It replaces the staging directory that a killed call for the same path has left.
+func createDirectoryAtomically(path string, create func(stagingDirectory string) error) error {
+	stagingDirectory := filepath.Join(filepath.Dir(path), stagingPrefix+filepath.Base(path))
+	if err := errors.Join(os.RemoveAll(stagingDirectory), os.Mkdir(stagingDirectory, 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(stagingDirectory)
+	if err := create(stagingDirectory); err != nil {
+		return err
+	}
+	if err := os.Rename(stagingDirectory, path); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(path))
+}
+
 // FinishCreation moves a committed cluster into place, if there is one, and removes the staging directories of killed processes.
 func FinishCreation(directory string) error {
 	source := filepath.Join(directory, createdDirectory)

@@ -9,7 +9,6 @@ import (
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/provision"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func prepareDirectory(directory string) (*provision.Inventory, error) {
@@ -60,11 +59,30 @@ func TestAdditionOfNodeThatWasKilledIsRepeated(t *testing.T) {
 	directory := t.TempDir()
 	require.Value(prepareDirectory(directory))
 	node := provision.Node{ID: 3, Host: loopbackHost, HTTPPort: 1, PeerPort: 2}
-	// AddNode writes in place, so a SIGKILL can leave this directory without a file.
-	require.NoError(t, os.Mkdir(provision.GetNodeDirectory(directory, node.ID), 0o700))
-	_, err := provision.AddNode(directory, node, nil)
-	if err != nil {
-		require.ErrorContains(t, err, "node-3 already exists")
+	// A SIGKILL can leave a staging directory, and with release 0.3.0 an empty node directory.
+	nodeDirectory, stagingDirectory := provision.GetNodeDirectory(directory, node.ID), filepath.Join(directory, ".acfl-staging-node-3")
+	require.NoError(t, os.Mkdir(nodeDirectory, 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(stagingDirectory, "stale"), 0o700))
+	require.Value(provision.AddNode(directory, node, nil))
+	require.Value(config.Load(filepath.Join(nodeDirectory, provision.ConfigFile)))
+	for _, path := range []string{stagingDirectory, filepath.Join(nodeDirectory, "stale")} {
+		_, err := os.Stat(path)
+		require.ErrorIs(t, err, os.ErrNotExist)
 	}
-	require.NoError(xfail.Mark(t), err)
+}
+
+func TestAdditionOfNodeThatFailedAfterItsFilesIsRepeated(t *testing.T) {
+	directory := t.TempDir()
+	require.Value(prepareDirectory(directory))
+	node := provision.Node{ID: 3, Host: loopbackHost, HTTPPort: 1, PeerPort: 2}
+	inventoryPath := filepath.Join(directory, provision.OperatorDirectory, "inventory.json")
+	_, err := provision.AddNode(directory, node, func(*config.Config) {
+		// The inventory is written after the node's files, and cannot replace a directory.
+		require.NoError(t, os.Rename(inventoryPath, inventoryPath+".saved"))
+		require.NoError(t, os.Mkdir(inventoryPath, 0o700))
+	})
+	require.ErrorContains(t, err, "inventory.json")
+	require.NoError(t, os.Remove(inventoryPath))
+	require.NoError(t, os.Rename(inventoryPath+".saved", inventoryPath))
+	require.Value(provision.AddNode(directory, node, nil))
 }
