@@ -863,8 +863,8 @@ components:
         node_id: {type: integer}
         leader_id: {type: integer, description: 0 if there is none}
         cluster_id: {type: string}
-        state: {type: string, enum: [starting, recovering, serving, unavailable, draining, removed, failed]}
-        unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is serving}
+        state: {type: string, enum: [starting, recovering, repairing, serving, unavailable, draining, removed, failed]}
+        unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is repairing or serving}
         stalled_epoch: {type: integer, description: The epoch whose seal or publication is long overdue; absent otherwise}
         privacy: {$ref: "#/components/schemas/PrivacyStatus"}
         predecessor: {type: string, description: "The task whose groups this one inherited, if any"}

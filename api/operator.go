@@ -192,14 +192,17 @@ type FlushReply struct {
 	Version uint64 `json:"version"`
 }
 
+// StateRepairing is the Status.State of a restarted voter that answers clients, but may still lack payloads or blobs.
+const StateRepairing = "repairing"
+
 // Status is the reply to GET /v1/status. It is the node's local state, so it is served without a quorum.
 type Status struct {
 	NodeID    uint64 `json:"node_id"`
 	LeaderID  uint64 `json:"leader_id"`
 	ClusterID string `json:"cluster_id"`
-	// State is "starting", "recovering", "serving", "unavailable", "draining", "removed" or "failed".
+	// State is "starting", "recovering", "repairing", "serving", "unavailable", "draining", "removed" or "failed".
 	State string `json:"state"`
-	// UnavailableReason says why the node refuses clients. It is empty in the state "serving".
+	// UnavailableReason says why the node refuses clients. It is empty in the states "repairing" and "serving".
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
 	ReviewerPaused    bool   `json:"reviewer_paused"`
 	TaskID            string `json:"task_id"`

@@ -8,13 +8,13 @@ and with it 10 acknowledged updates, or a published model.
 **Cause.** Only a node with an empty disk waited for the open epochs and its blobs.
 
 **Fix.** After every start a node waits until the updates accepted so far are published, and restores its share of the blobs. Until then it is an
-unavailable member, so `acfl cluster status`, on which the procedures wait, fails.
+unavailable member, so `acfl cluster status`, on which the procedures wait, fails. Its own status has the state `repairing` instead of `serving`.
 
-**What remains.** The node's own state is `serving` meanwhile, and an unplanned second loss in that time still loses the data. Refusing clients until
+**What remains.** A `repairing` node counts as a lost disk: a second loss in that time can still lose the data. Refusing clients until
 the repair would cost every restart an epoch, and a restart of all nodes could not publish that epoch.
 
-**Cost.** After a restart, `acfl cluster status` succeeds about one epoch later.
+**Cost.** After a restart, `acfl cluster status` succeeds, and the node reports `serving`, about one epoch later. The status has one more state.
 
-**Test.** `TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished`.
+**Test.** `TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished`, `TestNodeWithoutItsPayloadsDoesNotReportServing`.
 
 **Rerun.** The finder's script passed for blobs. For payloads it ends in its set-up, because it expects `acfl cluster status` to succeed before the publication.

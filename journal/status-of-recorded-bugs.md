@@ -20,7 +20,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K10 | A community is served worse than the initial model | Reduced; open | [harm-without-a-group.md](harm-without-a-group.md). `TestCoveredNewcomersAreNotWorseOffThanWithInitialModel` |
 | K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; 12 nodes at 667 were not tried |
 | K12 | A suspended task blocks membership changes | Fixed | [suspended-task-blocks-the-cluster.md](suspended-task-blocks-the-cluster.md) |
-| K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Partly fixed; open | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
+| K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Fixed, except for a second fault before the repair ends | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
 | K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry` |
 | K15 | A rolling restart fails a backup | Fixed | [backup-is-cut.md](backup-is-cut.md), which does not cover an upgrade from 0.2.0 |
 | K16 | A suspended task's epochs stall with free space | Open | [The fix of K12](suspended-task-blocks-the-cluster.md) bounds such an epoch's wait at 13 s. `TestEpochOfSuspendedTaskDoesNotStall` |

@@ -106,7 +106,8 @@ func newClusterStatusCommand() *cobra.Command {
 			if s.Status != nil && s.Status.StalledEpoch != 0 {
 				failure = fmt.Errorf("epoch %d is stalled, so acknowledged updates are not being published", s.Status.StalledEpoch)
 			}
-			if s.Status == nil || s.Status.State != consensus.StateServing || s.Status.LeaderID == 0 {
+			// checkMembers reports a repairing node, with the cause.
+			if s.Status == nil || s.Status.State != consensus.StateServing && s.Status.State != api.StateRepairing || s.Status.LeaderID == 0 {
 				failedEndpoints = append(failedEndpoints, s.Endpoint)
 			}
 		}

@@ -57,6 +57,8 @@ type Options struct {
 	Registerer    prometheus.Registerer
 	// Tasks is shared by the coordinators of a node.
 	Tasks *TaskSet
+	// Repaired is closed once the cluster depends on nothing that this node's disk may have lost before its start.
+	Repaired <-chan struct{}
 }
 
 // Coordinator serves the requests for one task that reach this node.

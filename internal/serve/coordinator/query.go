@@ -173,6 +173,12 @@ func (c *Coordinator) GetStatus() api.Status {
 		} else if status.State == consensus.StateServing {
 			status.State = "unavailable"
 		}
+	} else if status.State == consensus.StateServing {
+		select {
+		case <-c.Repaired:
+		default:
+			status.State = api.StateRepairing
+		}
 	}
 	// The decoded catalog needs blobs, which a node without a quorum may lack. Without a task there are no settings.
 	var settings api.Settings

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRestartedMemberIsUnavailableUntilEarlierUpdatesArePublished(t *testing.T) {
@@ -38,6 +37,12 @@ func TestNodeWithoutItsPayloadsDoesNotReportServing(t *testing.T) {
 		c.startNode(2)
 		time.Sleep(startupDuration)
 		status := c.getCoordinator(2).GetStatus()
-		require.True(xfail.Mark(c), status.State != "serving" || status.AppliedUpdateCount == 1, "the node is serving, and the update is unpublished")
+		require.True(c, status.State != "serving" || status.AppliedUpdateCount == 1, "the node is serving, and the update is unpublished")
+		require.True(c, status.State == "repairing", "the state is %q before the publication, expected repairing", status.State)
+		c.contributeUpdate(2, 0, 1)
+		c.flushEpoch(1)
+		time.Sleep(startupDuration)
+		status = c.getCoordinator(2).GetStatus()
+		require.True(c, status.State == "serving", "the state is %q after the publication, expected serving", status.State)
 	})
 }

@@ -180,7 +180,7 @@ func (c *cluster) changeMembers(change func(context.Context) error, isDone func(
 	defer cancel()
 	isPending := func(founder *machine) bool {
 		status := founder.process.Load().node.Coordinator.GetStatus()
-		return status.State != "serving" || !isDone(status.Members)
+		return status.State != "serving" && status.State != api.StateRepairing || !isDone(status.Members)
 	}
 	for {
 		err := change(ctx)

@@ -7,10 +7,14 @@ const MAX_READING_COUNT = 150;
 // A restore raises the version by at least this much.
 const RESTORE_VERSION_STEP = 2 ** 20;
 
+export function isAnsweringClients(status) {
+  return status?.state === "serving" || status?.state === "repairing";
+}
+
 // ClusterData describes one task of one cluster. The page replaces it as a whole when either changes.
 export class ClusterData {
   status = null;
-  // The last status in the state "serving".
+  // The last status for which isAnsweringClients is true.
   servingStatus = null;
   // Each reading has a status, the node's metrics, a monotonic time in seconds and a clock time.
   readings = [];
@@ -28,7 +32,7 @@ export class ClusterData {
     if (status.cluster_id !== this.status?.cluster_id || status.task_id !== this.status.task_id) return false;
     // A cluster can be created again with the same IDs. Its version and event count then do not continue.
     const previous = this.servingStatus;
-    return previous?.node_id !== status.node_id || status.state !== "serving" ||
+    return previous?.node_id !== status.node_id || !isAnsweringClients(status) ||
       status.event_count >= previous.event_count && status.version >= previous.version && status.version < previous.version + RESTORE_VERSION_STEP;
   }
 
@@ -36,7 +40,7 @@ export class ClusterData {
     // Behind a load balancer the node can change, and the metrics of two nodes are not comparable.
     if (status.node_id !== this.status?.node_id) this.readings = [];
     this.status = status;
-    if (status.state === "serving") this.servingStatus = status;
+    if (isAnsweringClients(status)) this.servingStatus = status;
     this.readings = [...this.readings, { status, metrics, time: performance.now() / 1000, clockTime: Date.now() }].slice(-MAX_READING_COUNT);
   }
 

@@ -1,7 +1,7 @@
 // Polls the node that served this page, and renders the view that the URL selects.
 
 import { requestJson, requestPath, TOKEN_KEY } from "./api.js";
-import { ClusterData } from "./cluster.js";
+import { ClusterData, isAnsweringClients } from "./cluster.js";
 import { getElement } from "./elements.js";
 import { renderEvents, toggleEvidence } from "./events.js";
 import { renderGroupPage } from "./group.js";
@@ -41,7 +41,7 @@ function selectView() {
   if (isTaskUnknown) return "no-task";
   if (cluster.status?.task_id) return getSelectedGroup() ? "group-page" : "overview";
   // A node that is not serving may not have received the task yet.
-  return cluster.status?.state === "serving" ? "no-task" : null;
+  return isAnsweringClients(cluster.status) ? "no-task" : null;
 }
 
 function renderPage() {
@@ -53,7 +53,7 @@ function renderPage() {
   renderTaskSelector(tasks);
   for (const id of ["summary", "nodes"]) getElement(id).hidden = isTaskUnknown;
   if (!status) return;
-  document.body.classList.toggle("outdated", Boolean(errors.nodeError || errors.queryError) || status.state !== "serving");
+  document.body.classList.toggle("outdated", Boolean(errors.nodeError || errors.queryError) || !isAnsweringClients(status));
   renderHeader(status, Boolean(errors.nodeError));
   if (view === "group-page") renderGroupPage(cluster.selection?.reference === getSelectedGroup() ? cluster.selection : null, groups ?? []);
   if (view !== "overview") return;
@@ -74,7 +74,7 @@ async function refreshCluster() {
   isTaskUnknown = false;
   if (!cluster.isSameTask(status)) cluster = new ClusterData();
   cluster.addReading(status, parseMetrics(metrics));
-  const canQuery = status.task_id && status.state === "serving";
+  const canQuery = status.task_id && isAnsweringClients(status);
   errors = canQuery ? { queryError: errors.queryError } : {};
   if (!canQuery) return;
   renderPage();

@@ -1,5 +1,6 @@
 // The overview's key figures, each with its values since the page was opened.
 
+import { isAnsweringClients } from "./cluster.js";
 import { createScale, createSvg, createTile, setChildren } from "./elements.js";
 import { formatDuration, formatNumber } from "./format.js";
 import { computeQuantile } from "./metrics.js";
@@ -37,7 +38,7 @@ function computeFigures(readings) {
   const { status, metrics } = readings.at(-1);
   const computeLatency = (quantile) => computeQuantile(quantile, readings[0].metrics.uploadBuckets, metrics.uploadBuckets);
   // The count of a node that is not serving can be behind, and its rise is then not traffic.
-  const servingReadings = readings.slice(readings.findLastIndex((reading) => reading.status.state !== "serving") + 1);
+  const servingReadings = readings.slice(readings.findLastIndex((reading) => !isAnsweringClients(reading.status)) + 1);
   return {
     groupCount: status.group_count,
     clientCount: status.client_count,
