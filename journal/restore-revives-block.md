@@ -6,5 +6,11 @@
 
 **Cause.** The restored task trusts the flag in its backup.
 
-**Open.** The default task records the unblock, but neither record has a time or names its cluster. Preferring the default task's would also lift a later block in another cluster's backup,
-so that was not built. The manual asks for the unblocks to be repeated after a restore. Expected failure: `TestRestoreKeepsUnblockThatFollowedBackup`.
+**Fix.** From format 4, a client's record holds the wall time of its last block or unblock. A restore clears a block if the default task records a later unblock.
+Always preferring the default task's flag was rejected, because it would also clear a later block in another cluster's backup.
+
+**Limits.** A block from before format 4 has no time, and stays. So does one whose unblock went through a node whose clock was behind the block's time.
+
+**Cost.** 7 bytes in the record of each client that was ever blocked or unblocked.
+
+**Tests.** `TestRestoreKeepsUnblockThatFollowedBackup`, `TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime`.

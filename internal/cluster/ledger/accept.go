@@ -150,6 +150,8 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		ErasedEpoch:  previous.ErasedEpoch,
 		FormerGroup:  previous.FormerGroup,
 		UnblockCount: previous.UnblockCount,
+
+		BlockChangeUnixMilliseconds: previous.BlockChangeUnixMilliseconds,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)
 	l.clientWrites.recordWrite(update.Client, client.Index)

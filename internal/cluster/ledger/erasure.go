@@ -16,6 +16,7 @@ const maxPendingErasures = 1024
 // and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
 	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window, UnblockCount: client.UnblockCount}
+	erased.BlockChangeUnixMilliseconds = client.BlockChangeUnixMilliseconds
 	if l.view.IsFormatActive(Format3) {
 		if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
 			return nil, newRejection("%d erasures are already pending", pendingCount)

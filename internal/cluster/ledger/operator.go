@@ -62,8 +62,11 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) err
 		}
 	} else {
 		isBlocked := change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
-		if client.Blocked && !isBlocked && l.view.IsFormatActive(Format4) {
-			client.UnblockCount++
+		if l.view.IsFormatActive(Format4) {
+			client.BlockChangeUnixMilliseconds = change.UnixMilliseconds
+			if client.Blocked && !isBlocked {
+				client.UnblockCount++
+			}
 		}
 		client.Blocked = isBlocked
 	}

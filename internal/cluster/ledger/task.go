@@ -78,7 +78,7 @@ func (l *Ledger) copyBlocks(store kv.Store, namespace, formatVersion uint32) (er
 		}
 		client := &ledgerpb.Client{}
 		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err == nil {
-			client.Blocked = entry.Client.Blocked
+			client.Blocked, client.BlockChangeUnixMilliseconds = entry.Client.Blocked, entry.Client.BlockChangeUnixMilliseconds
 			writeClient(store, namespace, entry.Key, client)
 		}
 		return err == nil

@@ -39,7 +39,7 @@ func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, 
 	if err := c.requireUpgradedVoters(ctx); err != nil {
 		return api.Event{}, err
 	}
-	switch sequence, err := backup.Restore(ctx, c.Ledger, c.Catalog, c.TaskName, input, c.Now()); {
+	switch sequence, err := backup.Restore(ctx, c.Ledger, c.DefaultLedger, c.Catalog, c.TaskName, input, c.Now()); {
 	case errors.Is(err, backup.ErrInvalid):
 		return api.Event{}, api.NewProblem(api.CodeMalformedBody, "%v", err)
 	case errors.Is(err, ledger.ErrRejected):

@@ -159,11 +159,15 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if _, err := c.readView(ctx); err != nil {
+	view, err := c.readView(ctx)
+	if err != nil {
 		return err
 	}
 	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
-	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
+	if action != ledgerpb.ChangeClient_ACTION_ERASE && view.IsFormatActive(ledger.Format4) {
+		change.UnixMilliseconds = c.Now().UnixMilli()
+	}
+	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
 	return err
 }
 

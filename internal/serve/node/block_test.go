@@ -3,10 +3,10 @@ package node
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBlockHoldsForTheTicketsOfARestoredTask(t *testing.T) {
@@ -63,10 +63,30 @@ func TestRestoreKeepsUnblockThatFollowedBackup(t *testing.T) {
 		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, named.taskName))
 		require.Value(c.nodes[1].RestoreTask(c.ctx, named.taskName, &file))
 		c.contributeUpdate(1, 0, 0)
-		err := named.serveUpload(1, request)
-		if err != nil {
-			c.expectCode(err, api.CodeClientBlocked)
-		}
-		require.NoError(xfail.Mark(c), err)
+		require.NoError(c, named.serveUpload(1, request))
+	})
+}
+
+func TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		source := startCluster(c.T)
+		source.createTask("w")
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", true))
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", false))
+		time.Sleep(time.Second)
+		require.NoError(c, source.nodes[1].SetClientBlocked(c.ctx, "client0", true))
+		require.NoError(c, source.nodes[1].SetClientBlocked(c.ctx, "client1", true))
+		time.Sleep(time.Second)
+		// The time of this unblock must outlast an update and an erasure.
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client1", false))
+		c.contributeUpdate(1, 0, 1)
+		require.NoError(c, c.nodes[1].EraseClient(c.ctx, "client1"))
+
+		restored := c.selectTask("copy")
+		require.Value(c.nodes[1].RestoreTask(c.ctx, restored.taskName, bytes.NewReader(source.writeBackupBytes())))
+		restored.task = require.Value(restored.getCoordinator(1).GetTask(c.ctx))
+		_, err := restored.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "client0", TaskID: restored.task.TaskID, Encoding: api.EncodingF32})
+		c.expectCode(err, api.CodeClientBlocked)
+		restored.contributeUpdate(1, 0, 1)
 	})
 }

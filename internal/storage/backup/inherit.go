@@ -67,7 +67,7 @@ func inheritClients(state *catalog.State, snapshot kv.Reader, importEntries func
 		if group == 0 && !entry.Client.Blocked {
 			return true
 		}
-		entry.Client = &ledgerpb.Client{FormerGroup: group, Blocked: entry.Client.Blocked}
+		entry.Client = &ledgerpb.Client{FormerGroup: group, Blocked: entry.Client.Blocked, BlockChangeUnixMilliseconds: entry.Client.BlockChangeUnixMilliseconds}
 		if entries.Clients = append(entries.Clients, entry); len(entries.Clients) < maxClientsPerRecord {
 			return true
 		}

@@ -33,7 +33,7 @@ const (
 //
 // The original cluster may have issued versions and seed IDs after the backup, and the same backup may be
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
-func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, taskName string, input io.Reader, now time.Time) (eventSequence uint64, err error) {
+func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, store *catalog.Store, taskName string, input io.Reader, now time.Time) (eventSequence uint64, err error) {
 	reader, err := newFrameReader(input)
 	if err != nil {
 		return 0, err
@@ -49,6 +49,9 @@ func Restore(ctx context.Context, replica *replicated.Ledger, store *catalog.Sto
 	}()
 	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
 		if entries := record.GetEntries(); entries != nil {
+			if err := clearLiftedBlocks(defaultLedger, entries.Clients); err != nil {
+				return err
+			}
 			return proposeImport(ctx, replica, namespace, entries)
 		}
 		// No node collects these blobs before an abort or a task, and from then on they are in the catalog.

@@ -1948,12 +1948,14 @@ func (x *Outcome) GetEventSequence() uint64 {
 }
 
 type ChangeClient struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   []byte                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Client        []byte                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
-	Action        ChangeClient_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=acfl.ledger.ChangeClient_Action" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId []byte                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Client      []byte                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	Action      ChangeClient_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=acfl.ledger.ChangeClient_Action" json:"action,omitempty"`
+	// The wall time of a block or an unblock, from format 4.
+	UnixMilliseconds int64 `protobuf:"varint,4,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeClient) Reset() {
@@ -2005,6 +2007,13 @@ func (x *ChangeClient) GetAction() ChangeClient_Action {
 		return x.Action
 	}
 	return ChangeClient_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeClient) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
 }
 
 // Import writes part of a backup before the CreateTask that names the same namespace.
@@ -2192,9 +2201,11 @@ type Client struct {
 	// The client's last group in the predecessor task, or 0. It outlasts later updates.
 	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	// The number of blocks that were lifted, from format 4. It outlasts later updates and an erasure.
-	UnblockCount  uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnblockCount uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
+	// The wall time of the last block or unblock, or 0 if it preceded format 4. It outlasts later updates and an erasure.
+	BlockChangeUnixMilliseconds int64 `protobuf:"varint,11,opt,name=block_change_unix_milliseconds,json=blockChangeUnixMilliseconds,proto3" json:"block_change_unix_milliseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
@@ -2307,6 +2318,13 @@ func (x *Client) GetFormerGroup() uint64 {
 func (x *Client) GetUnblockCount() uint64 {
 	if x != nil {
 		return x.UnblockCount
+	}
+	return 0
+}
+
+func (x *Client) GetBlockChangeUnixMilliseconds() int64 {
+	if x != nil {
+		return x.BlockChangeUnixMilliseconds
 	}
 	return 0
 }
@@ -3444,11 +3462,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aOutcome\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12%\n" +
-	"\x0eevent_sequence\x18\x03 \x01(\x04R\reventSequence\"\xdd\x01\n" +
+	"\x0eevent_sequence\x18\x03 \x01(\x04R\reventSequence\"\x8a\x02\n" +
 	"\fChangeClient\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\fR\x06client\x128\n" +
-	"\x06action\x18\x03 \x01(\x0e2 .acfl.ledger.ChangeClient.ActionR\x06action\"X\n" +
+	"\x06action\x18\x03 \x01(\x0e2 .acfl.ledger.ChangeClient.ActionR\x06action\x12+\n" +
+	"\x11unix_milliseconds\x18\x04 \x01(\x03R\x10unixMilliseconds\"X\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_BLOCK\x10\x01\x12\x12\n" +
@@ -3463,7 +3482,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xe1\x02\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa6\x03\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -3478,7 +3497,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06window\x18\t \x01(\x04R\x06window\x12!\n" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12#\n" +
 	"\runblock_count\x18\n" +
-	" \x01(\x04R\funblockCount\"7\n" +
+	" \x01(\x04R\funblockCount\x12C\n" +
+	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe0\x03\n" +
