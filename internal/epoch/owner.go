@@ -162,6 +162,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
 		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
+		confirmBlobLoss: r.confirmBlobLoss,
 		gatherSum: func(seed uint64) (*seedSum, error) {
 			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
 			return sums.getSum(seed), err

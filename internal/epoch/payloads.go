@@ -53,11 +53,27 @@ func (e *sealedEpoch) listPayloadKeys(updateIndexes []int) []payload.Key {
 // confirmLoss returns an error unless reachableVoters are a majority, and cannot rebuild any payload of updateIndexes.
 // A majority can rebuild every payload, so no fault of the network alone leads to a discard.
 func (r *Runner) confirmLoss(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, reachableVoters []uint64) error {
+	if err := r.checkDiscardQuorum(reachableVoters); err != nil {
+		return err
+	}
+	return r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(updateIndexes), reachableVoters)
+}
+
+// confirmBlobLoss is confirmLoss for the blob that readError names, and the voters that this node reaches.
+func (r *Runner) confirmBlobLoss(ctx context.Context, readError error) error {
+	reachableVoters := r.listReachableVoters()
+	if err := r.checkDiscardQuorum(reachableVoters); err != nil {
+		return err
+	}
+	return r.Catalog.ConfirmBlobLoss(ctx, readError, reachableVoters)
+}
+
+func (r *Runner) checkDiscardQuorum(reachableVoters []uint64) error {
 	voters := r.Ledger.GetView().Control.Voters
 	if unreachable := subtractNodes(voters, reachableVoters); 2*len(unreachable) >= len(voters) {
 		return fmt.Errorf("a discard needs a majority of the voters, but %v are unreachable", unreachable)
 	}
-	return r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(updateIndexes), reachableVoters)
+	return nil
 }
 
 // visitBody returns errCorruptPayload unless the payload data holds the body that the ledger accepted at updateIndex.

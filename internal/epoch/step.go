@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -21,8 +22,9 @@ type stepper struct {
 	// deferralCause, if set, is the failure of an earlier step of these seeds, which is not repeated.
 	deferralCause error
 	// gatherSum returns a seed's sum again, since a step modifies it.
-	gatherSum      func(seed uint64) (*seedSum, error)
-	reportDeferral func(seed uint64, cause error)
+	gatherSum       func(seed uint64) (*seedSum, error)
+	reportDeferral  func(seed uint64, cause error)
+	confirmBlobLoss func(ctx context.Context, readError error) error
 }
 
 // advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
@@ -43,15 +45,33 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*le
 
 func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
 	record, err := s.bufferSeed(ctx, id, sum.vectors)
-	if errors.Is(err, catalog.ErrNonFinite) && s.isDiscardAllowed {
+	if err != nil && s.isDiscardAllowed {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
-		record, err = s.bufferSeed(ctx, id, engine.Sums{})
+		record, err = s.discardUpdates(ctx, id, err)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; buffer the updates instead: %w", stepErr, err)
 	}
 	s.reportDeferral(id, stepErr)
 	return record, sum.tally, nil
+}
+
+// discardUpdates returns the record of the seed id without the epoch's updates, if bufferError is permanent.
+func (s *stepper) discardUpdates(ctx context.Context, id uint64, bufferError error) (*ledgerpb.Seed, error) {
+	if errors.Is(bufferError, catalog.ErrNonFinite) {
+		return s.bufferSeed(ctx, id, engine.Sums{})
+	}
+	if !errors.Is(bufferError, blob.ErrNotFound) {
+		return nil, bufferError
+	}
+	if err := s.confirmBlobLoss(ctx, bufferError); err != nil {
+		return nil, err
+	}
+	seed, group, err := s.plan.SkipSeed(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeSeed(seed, group)
 }
 
 func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {

@@ -12,6 +12,15 @@ import (
 // BufferSeed replaces a StepSeed that has failed. It only adds sums to the group's buffer, so the updates stay due for a later release.
 // The group's models and its trial do not change, and the epoch's reports on them are not counted.
 func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums) (*grouping.Seed, *Group, error) {
+	return e.bufferBatch(ctx, id, sums, e.batchIndexes)
+}
+
+// SkipSeed is BufferSeed for a group whose updates of this epoch are all discarded. It does not read the buffer.
+func (e *Epoch) SkipSeed(ctx context.Context, id uint64) (*grouping.Seed, *Group, error) {
+	return e.bufferBatch(ctx, id, Sums{}, nil)
+}
+
+func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchIndexes map[uint64][]int) (*grouping.Seed, *Group, error) {
 	seed := e.plan.AdvanceSeed(id, sums[centroidSum])
 	if seed.Spare {
 		return seed, nil, nil
@@ -20,7 +29,7 @@ func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums) (*grouping
 	if err != nil {
 		return nil, nil, err
 	}
-	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: e.batchIndexes, batches: e.batches}
+	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: batchIndexes, batches: e.batches}
 	if e.previous.Privacy == nil {
 		err := withoutReleases.stepModel(ctx, seed, group, sums)
 		group.saturateRowSums()

@@ -90,9 +90,13 @@ func (s *Store) handleFetchFragments(d Digest) (reply []byte, err error) {
 	return reply, nil
 }
 
+func newAssembler(d Digest) *erasure.Assembler {
+	return &erasure.Assembler{IsExpected: func(_ erasure.ID, data []byte) bool { return ComputeDigest(data) == d }}
+}
+
 // rebuildBlob decodes d from the fragments of nodes.
 func (s *Store) rebuildBlob(ctx context.Context, d Digest, nodes []uint64) ([]byte, error) {
-	assembler := erasure.Assembler{IsExpected: func(_ erasure.ID, data []byte) bool { return ComputeDigest(data) == d }}
+	assembler := newAssembler(d)
 	err := s.fragmentSources.Gather(ctx, s.fragmentSources.RankNodes(nodes).Nodes, assembler.AddFragments, d[:])
 	return assembler.Data, err
 }

@@ -127,6 +127,7 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Handle(fetchMethod, adaptFetchHandler(s.handleFetch))
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)
 	options.Transport.Handle(fetchFragmentsMethod, adaptFetchHandler(s.handleFetchFragments))
+	options.Transport.Handle(fetchReadableMethod, adaptFetchHandler(s.handleFetchReadable))
 	options.Transport.Handle(leaseMethod, s.handleLease)
 	options.Transport.Handle(inventoryMethod, s.handleInventory)
 	return s, nil
@@ -196,7 +197,7 @@ func (s *Store) fetchBlob(d Digest, voters []uint64) ([]byte, error) {
 	case rebuildError == nil:
 		return rebuilt, nil
 	default:
-		return nil, fmt.Errorf("%w: %s: copies: %w; fragments: %w", ErrNotFound, d, err, rebuildError)
+		return nil, fmt.Errorf("%w: copies: %w; fragments: %w", notFoundError{d}, err, rebuildError)
 	}
 }
 

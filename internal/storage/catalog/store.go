@@ -159,6 +159,11 @@ func (s *Store) ReadBlob(ctx context.Context, digest []byte) ([]byte, error) {
 	return s.blobs.Get(ctx, blob.Digest(digest), s.ledger.GetView().Control.Voters)
 }
 
+// ConfirmBlobLoss is blob.Store.ConfirmLoss for an error of ReadBlob.
+func (s *Store) ConfirmBlobLoss(ctx context.Context, readError error, nodes []uint64) error {
+	return s.blobs.ConfirmLoss(ctx, readError, nodes)
+}
+
 // OpenBlobs returns a reader of the distinct blobs of view, and their number. The caller closes the reader.
 // The checkpoints come last: they stay live for hours, so they seldom hold disk space for a slow caller.
 func (s *Store) OpenBlobs(ctx context.Context, view *ledger.View) (*blob.Reader, int, error) {
