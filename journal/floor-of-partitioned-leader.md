@@ -13,9 +13,21 @@ A former leader reports its commit index at the end of its leadership, and the f
 committed them, a majority holds an entry of the later term, which sets a higher floor. Lowering the floor whenever its reporter lacks a quorum, as
 suggested, would lose entries after a rollback although that peer answered; `TestCommittedEntriesOfPartitionedLeaderSetFloor` covers that history.
 
-The fix is partial. The commit index is not synced, so a leader that has crashed cannot report it. Its entries may then be committed, and the election
-still waits until their holder is silent or reaches a majority.
+The commit index is not synced, so a leader that has crashed cannot report it, and its entries may be committed. The floor must then stay. Instead, the starting node
+copies the entries up to the floor from their holder, and can be elected itself. The copy only extends its log and acknowledges nothing; `models/recovery` has it as a step.
+With up to three voters no copy is made, since the node's vote elects the holder.
+
+The fix is partial. The election still waits if the node's log is no prefix of the holder's, if the missing entries are compacted, exceed 16 MiB or change the membership,
+if a peer still reported a leader at admission, or if the holder runs 0.3.0.
+
+## Cost
+
+One more peer method. A start without a leader makes one more call, of at most 2.5 s, in each poll of the second round, and one more fsync.
 
 ## Tests
 
-Failing without the fix: `TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection`.
+Failing without the fixes: `TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection`, `TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection`,
+`TestRolledBackNodeCopiesCommittedEntriesOfRestartedLeader`. Expected failure: `TestRestartedLeaderWithCompactedLogDoesNotBlockElection`.
+
+`TestCommittedEntriesOfPartitionedLeaderSetFloor` required that no leader is elected, but its history now elects one with every acknowledged key. That history is unchanged in
+`TestRolledBackNodeCopiesCommittedEntriesOfPartitionedLeader`. The former test keeps its assertions, with a compacted log that prevents the copy.

@@ -14,6 +14,7 @@ func (m model) expandState(s state) {
 		m.stepCampaign(s, id)
 		m.stepLeaderLog(s, id)
 		m.stepPoll(s, id)
+		m.stepCopySuffix(s, id)
 		for peer := range uint8(nodeCount) {
 			if peer != id && s.nodes[peer].isRunningRaft() && s.nodes[peer].term <= s.nodes[id].term {
 				m.stepVote(s, id, peer)
@@ -51,6 +52,18 @@ func (m model) stepCopyDisk(s state) {
 	if n := s.nodes[subject]; !s.hasImage && !s.isRolledBack && s.incarnation.nonce < m.restartCount && n.unsyncedCount == 0 {
 		s.image, s.imageIncarnationNumber, s.hasImage = n.disk, s.incarnation.number, true
 		m.emit("copy the subject's disk", s)
+	}
+}
+
+// stepCopySuffix extends the subject's log to a prefix of a peer's. The implementation does that only at admission, and up to the floor.
+func (m model) stepCopySuffix(s state, peerID uint8) {
+	self, peer := s.nodes[subject], s.nodes[peerID]
+	if self.role != follower || self.log.getRank() >= s.floorRank || peer.log.getPrefix(self.log.getLength()) != self.log {
+		return
+	}
+	for length := self.log.getLength() + 1; length <= peer.log.getLength()-peer.unsyncedCount && peer.log[length-1] <= self.term; length++ {
+		s.nodes[subject].log = peer.log.getPrefix(length)
+		m.emit("copy a suffix", s)
 	}
 }
 

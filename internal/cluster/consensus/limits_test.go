@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -22,15 +21,10 @@ func TestRollbackWithSilentPeerLosesNoEntry(t *testing.T) {
 	})
 }
 
-func TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection(t *testing.T) {
-	runClusterTest(t, 5, 74, nil, func(t *testing.T, c *testCluster) {
-		leader, followers := c.findRoles()
-		c.crashNodes(followers[0], followers[1])
-		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
-		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
-		c.crashNodes(leader)
-		c.startNodes(leader, followers[1])
-		require.NoError(xfail.Mark(t), c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
+func TestRestartedLeaderWithCompactedLogDoesNotBlockElection(t *testing.T) {
+	runClusterTest(t, 5, 74, useSmallLog, func(t *testing.T, c *testCluster) {
+		err := c.restartPartitionedLeader(200)
+		require.NoError(xfail.Mark(t), err)
 	})
 }
 

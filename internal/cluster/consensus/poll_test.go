@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -96,20 +98,37 @@ func TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection(t *testing.T) {
 }
 
 // The former leader answers polls without a quorum, and only it has the acknowledged keys.
+// rollBackBehindPartition restarts followers[1] from image. Only leader, which cannot send to followers[2:], then holds the last committed entries.
+func (c *testCluster) rollBackBehindPartition(leader uint64, followers []uint64, image *vfs.MemFS) {
+	c.network.PartitionOneWay(c.listAddresses(leader, followers[0], followers[1]), c.listAddresses(followers[2:]...))
+	time.Sleep(recoveryGrace)
+	c.writeKeys(leader, 3)
+	c.crashNodes(followers[0], followers[1])
+	time.Sleep(recoveryGrace)
+	c.network.Heal()
+	c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+	c.nodes[followers[1]].disk = image
+	c.startNodes(followers[1])
+}
+
 func TestCommittedEntriesOfPartitionedLeaderSetFloor(t *testing.T) {
-	runClusterTest(t, 5, 64, nil, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 5, 64, useSmallLog, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		image := c.copyDisk(followers[1])
-		c.network.PartitionOneWay(c.listAddresses(leader, followers[0], followers[1]), c.listAddresses(followers[2:]...))
-		time.Sleep(recoveryGrace)
-		c.writeKeys(leader, 3)
-		c.crashNodes(followers[0], followers[1])
-		time.Sleep(recoveryGrace)
-		c.network.Heal()
-		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
-		c.nodes[followers[1]].disk = image
-		c.startNodes(followers[1])
+		// The compaction prevents a copy of the entries, so the election must wait.
+		c.writeKeys(leader, 200)
+		c.rollBackBehindPartition(leader, followers, image)
 		require.ErrorIs(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace), context.DeadlineExceeded)
+		c.network.Heal()
+		c.waitForConvergence()
+	})
+}
+
+func TestRolledBackNodeCopiesCommittedEntriesOfPartitionedLeader(t *testing.T) {
+	runClusterTest(t, 5, 64, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.rollBackBehindPartition(leader, followers, c.copyDisk(followers[1]))
+		require.NoError(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
 		c.network.Heal()
 		c.waitForConvergence()
 	})

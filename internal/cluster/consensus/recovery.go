@@ -44,6 +44,7 @@ type recovery struct {
 	isFenced       bool // the first round of polls is complete
 	isAdmitted     bool
 	floor          *wire.Position
+	suffix         logSuffix                    // fetched after the latest round of polls
 	fences         map[uint64]*wire.Incarnation // by Raft ID
 	answers        map[uint64]pollAnswer        // the latest, by node ID
 	// newest is the latest membership known, which may not be applied here yet.
@@ -123,14 +124,17 @@ func (r *recovery) checkHeartbeat(message *raftpb.Message) error {
 func (r *recovery) runPolls() {
 	request := &wire.PollRequest{RaftId: r.raftID, Incarnation: r.incarnation}
 	var replies map[uint64]*wire.PollReply
+	var suffix logSuffix
 	for {
 		var targets []uint64
-		delay := electionTimeout
+		delay, needsSuffix := electionTimeout, false
 		err := r.runOnLoop(r.ctx, func() error {
+			r.suffix = suffix
 			if err := r.processAnswers(replies); err != nil {
 				r.stop(err)
 				return err
 			}
+			needsSuffix = r.isFenced && !r.isAdmitted
 			request.Membership, request.History = r.membership, r.history.describeHistory()
 			if targets = r.listPollTargets(); !r.isAdmitted || r.membership.Index == 0 {
 				delay = heartbeatInterval
@@ -141,6 +145,9 @@ func (r *recovery) runPolls() {
 			return
 		}
 		replies = callPeers[wire.PollReply](r.core, targets, pollMethod, request)
+		if suffix = (logSuffix{}); needsSuffix {
+			suffix = r.fetchSuffix(replies, request.Membership)
+		}
 	}
 }
 
@@ -343,6 +350,9 @@ func (r *recovery) admitDisk(highestTerm uint64) error {
 		if err := r.store.SaveHardState(state); err != nil {
 			return err
 		}
+	}
+	if err := r.appendSuffix(r.suffix); err != nil {
+		return err
 	}
 	r.buildRaft()
 	r.isAdmitted = true

@@ -21,6 +21,8 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
@@ -47,6 +49,7 @@ var (
 	pollMethod     = transport.Method{Name: "consensus.v1.poll"}
 	probeMethod    = transport.Method{Name: "consensus.v1.probe"}
 	changeMethod   = transport.Method{Name: "consensus.v1.change"}
+	suffixMethod   = transport.Method{Name: "consensus.v1.suffix", Bulk: true}
 	snapshotMethod = transport.Method{Name: "consensus.v1.snapshot", Bulk: true}
 )
 
@@ -102,6 +105,9 @@ func (r *Replica) registerHandlers() {
 	t.HandleMessage(raftMethod, r.receiveEnvelope)
 	transport.HandleProto(t, pollMethod, bindHandler(r, func(s *session) handler[wire.PollRequest, wire.PollReply] {
 		return s.recovery.handlePoll
+	}))
+	transport.HandleProto(t, suffixMethod, bindHandler(r, func(s *session) handler[wire.Position, raftpb.Message] {
+		return s.recovery.handleSuffix
 	}))
 	transport.HandleProto(t, probeMethod, bindHandler(r, func(s *session) handler[wire.ProbeRequest, wire.ProbeReply] {
 		return s.auditor.handleProbe
