@@ -131,7 +131,9 @@ func TestNodeWithFullDiskFreesPublishedPayloadsAndStarts(t *testing.T) {
 			c.Fatalf("the node is %s on a full disk", state)
 		}
 		time.Sleep(startupDuration)
-		if status := c.getCoordinator(full).GetStatus(); status.State != consensus.StateServing || status.AppliedUpdateCount != c.uploadCount {
+		// The node answers clients, but lacks the space to restore the blobs that it missed.
+		require.NoError(c, c.nodes[full].CheckReady())
+		if status := c.getCoordinator(full).GetStatus(); status.State != api.StateRepairing || status.AppliedUpdateCount != c.uploadCount {
 			c.Errorf("the node is %s with %d applied updates and the alarms %q", status.State, status.AppliedUpdateCount, status.Alarms)
 		}
 	})
