@@ -22,3 +22,8 @@ of this release would stop that node while it may still be needed for the quorum
 With a full disk, or unable to dial, it took no leadership, and the upgraded majority offered it for ever (the same tester). After 30 offers, an upgraded majority
 now publishes, which stops that node until it is upgraded (`TestGateOpensIfEarlierVoterCannotLead`).
 The independent tester `check-second` (a model) showed the same stall with two impaired nodes. Several get 180 offers (`TestGateOpensIfSeveralEarlierVotersCannotLead`).
+
+Counting offers was not enough. The independent tester `operator` (a model) gave two nodes of five slow disks: they accepted each offer and returned the leadership, and the count began again.
+The limits are now 15 s and 90 s without a publication, across a node's leaderships (`TestGateOpensIfEarlierVotersReturnLeadershipWithoutPublishing`).
+With two full disks, the constant offers also made Raft drop every proposal. Repeated offers are now 4 s apart (`TestRefusedOffersLeaveMostTimeForProposals`).
+Both tests fail without their fix, and the tester's script passes with slow and with full disks. The cost: a failed first offer delays an epoch by up to 4 s, and uploads are still refused for part of the 90 s.

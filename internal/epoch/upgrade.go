@@ -14,9 +14,31 @@ import (
 // upgradePollInterval is also the time for a stopping node, which has just handed over its leadership, to exit.
 const upgradePollInterval = 500 * time.Millisecond
 
-// The earlier voters cannot lead, as with full disks, if they accept none of this many offers: 15 s for the last one,
-// and 90 s for several, since the first publication stops them all.
-const maxOfferCount, maxOfferCountForSeveral = 30, 180
+// The earlier voters cannot lead, as with full or slow disks, if they publish nothing for this long after an offer.
+// Several get more time than the last one, since the first publication stops them all.
+const offerTimeout, offerTimeoutForSeveral = 15 * time.Second, 90 * time.Second
+
+// A leader drops proposals while its offer is pending. So once each earlier voter has had one, only every pollsPerOffer-th poll makes another.
+const pollsPerOffer = 8
+
+// offerPeriod is a time in which the published version and the earlier voters did not change.
+// It outlasts a leadership, because a voter with a slow disk accepts an offer and then returns the leadership.
+type offerPeriod struct {
+	startTime time.Time
+	version   uint64
+	outdated  []uint64
+	// nextIndex selects the voter of the next offer.
+	nextIndex int
+}
+
+// hasExpired starts a new period unless version and outdated are those of the current one.
+func (p *offerPeriod) hasExpired(version uint64, outdated []uint64) bool {
+	if version != p.version || !slices.Equal(outdated, p.outdated) {
+		*p = offerPeriod{startTime: time.Now(), version: version, outdated: outdated}
+	}
+	elapsed := time.Since(p.startTime)
+	return elapsed >= offerTimeoutForSeveral || len(outdated) == 1 && elapsed >= offerTimeout
+}
 
 // upgradeGate keeps a cluster available during a rolling upgrade. The first Publish of this release stops every replica
 // of an earlier one (see ledger.View.IsFormatActive). So until then, a leader of this release passes the leadership to an
@@ -26,23 +48,24 @@ type upgradeGate struct {
 	listVoters      func() (available []uint64, voterCount int)
 	isUpgraded      func(ctx context.Context, node uint64) bool
 	offerLeadership func(ctx context.Context, node uint64)
+	getVersion      func() uint64
+	period          *offerPeriod
 }
 
 // waitUntilOpen returns once the upgraded voters are an available majority and no other can lead, or ctx has ended.
 func (g upgradeGate) waitUntilOpen(ctx context.Context) {
-	var previous []uint64
 	for attempt, offerCount := 0, 0; ctx.Err() == nil; attempt++ {
 		available, voterCount := g.listVoters()
 		outdated := slices.DeleteFunc(slices.Clone(available), func(node uint64) bool { return g.isUpgraded(ctx, node) })
-		if !slices.Equal(outdated, previous) {
-			previous, offerCount = outdated, 0
+		if ctx.Err() != nil {
+			return // The probes were cancelled.
 		}
-		isRefused := offerCount >= maxOfferCountForSeveral || len(outdated) == 1 && offerCount >= maxOfferCount
-		if (len(outdated) == 0 || isRefused) && 2*(len(available)-len(outdated)) > voterCount {
+		if (g.period.hasExpired(g.getVersion(), outdated) || len(outdated) == 0) && 2*(len(available)-len(outdated)) > voterCount {
 			return
 		}
-		if len(outdated) > 0 && attempt > 0 {
-			g.offerLeadership(ctx, outdated[attempt%len(outdated)])
+		if len(outdated) > 0 && attempt > 0 && (offerCount < len(outdated) || attempt%pollsPerOffer == 0) {
+			g.offerLeadership(ctx, outdated[g.period.nextIndex%len(outdated)])
+			g.period.nextIndex++
 			offerCount++
 		}
 		syncutil.Sleep(ctx, upgradePollInterval)
@@ -57,6 +80,8 @@ func (d *driver) waitForUpgrade(ctx context.Context) {
 	upgradeGate{
 		listVoters: func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
 		isUpgraded: func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
+		getVersion: func() uint64 { return d.Ledger.GetView().Catalog.Version },
+		period:     &d.offerPeriod,
 		offerLeadership: func(ctx context.Context, node uint64) {
 			d.Logger.Info("offering leadership to a node that is not upgraded; epochs wait until it leads or stops", "successor", node)
 			if err := d.Ledger.Replica.OfferLeadership(ctx, node); err != nil && ctx.Err() == nil {

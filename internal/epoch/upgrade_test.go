@@ -24,6 +24,8 @@ func TestUpgradeGateOpensOnlyForAnUpgradedMajority(t *testing.T) {
 			defer cancel()
 			isOffered := map[uint64]bool{}
 			upgradeGate{
+				getVersion:      func() uint64 { return 1 },
+				period:          &offerPeriod{},
 				listVoters:      func() ([]uint64, int) { return test.available, 5 },
 				isUpgraded:      func(_ context.Context, node uint64) bool { return node <= 3 },
 				offerLeadership: func(_ context.Context, node uint64) { isOffered[node] = true },
@@ -41,6 +43,8 @@ func TestGateOpensIfEarlierVoterCannotLead(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			upgradeGate{
+				getVersion:      func() uint64 { return 1 },
+				period:          &offerPeriod{},
 				listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3}, 3 },
 				isUpgraded:      func(_ context.Context, node uint64) bool { return node <= upgradedCount },
 				offerLeadership: func(context.Context, uint64) {},
@@ -57,12 +61,55 @@ func TestGateOpensIfSeveralEarlierVotersCannotLead(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		upgradeGate{
+			getVersion:      func() uint64 { return 1 },
+			period:          &offerPeriod{},
 			listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
 			isUpgraded:      func(_ context.Context, node uint64) bool { return node <= 3 },
 			offerLeadership: func(context.Context, uint64) {},
 		}.waitUntilOpen(ctx)
 		if ctx.Err() != nil {
 			t.Error("the gate is closed after two minutes, expected the upgraded majority to publish")
+		}
+	})
+}
+
+func TestGateOpensIfEarlierVotersReturnLeadershipWithoutPublishing(t *testing.T) {
+	for versionIncrement, isOpenExpected := range map[uint64]bool{0: true, 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var period offerPeriod
+			version, isOpen := uint64(1), false
+			for startTime := time.Now(); !isOpen && time.Since(startTime) < 2*time.Minute; time.Sleep(10 * time.Second) {
+				ctx, endLeadership := context.WithCancel(t.Context())
+				upgradeGate{
+					getVersion:      func() uint64 { return version },
+					period:          &period,
+					listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
+					isUpgraded:      func(_ context.Context, node uint64) bool { return node <= 3 },
+					offerLeadership: func(context.Context, uint64) { endLeadership() },
+				}.waitUntilOpen(ctx)
+				isOpen = ctx.Err() == nil
+				endLeadership()
+				version += versionIncrement
+			}
+			if isOpen != isOpenExpected {
+				t.Errorf("with %d publications for each offer, the gate is open: %t, expected %t", versionIncrement, isOpen, isOpenExpected)
+			}
+		})
+	}
+}
+
+func TestRefusedOffersLeaveMostTimeForProposals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, pendingDuration := time.Now(), time.Duration(0)
+		upgradeGate{
+			getVersion:      func() uint64 { return 1 },
+			period:          &offerPeriod{},
+			listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
+			isUpgraded:      func(_ context.Context, node uint64) bool { return node <= 3 },
+			offerLeadership: func(context.Context, uint64) { pendingDuration += time.Second },
+		}.waitUntilOpen(t.Context())
+		if elapsed := time.Since(startTime); pendingDuration > elapsed/3 {
+			t.Errorf("offers were pending for %v of %v, expected at most a third", pendingDuration, elapsed)
 		}
 	})
 }
