@@ -14,3 +14,5 @@
 
 **A regression.** The wait began again for each new epoch, so with an interval below that duration, as by default above 2.1 million parameters, a backup never
 sealed one (the independent tester `check-storage`, a model). A caller now waits once (`TestLargeTaskIsBackedUpUnderShortInterval`).
+A rejected seal still began a new wait, so with an interval barely above that duration the leader's seal came first every time (the independent tester `operator`, a model).
+Only the first attempt now waits (`TestBackupFinishesIfIntervalBarelyExceedsMinEpochDuration`). The tester's backups take 1.3 to 2.2 s, and took 84 s or more.

@@ -93,3 +93,25 @@ func TestLargeTaskIsBackedUpUnderShortInterval(t *testing.T) {
 		require.NoError(t, c.getCoordinator(2).WriteBackup(ctx, io.Discard))
 	})
 }
+
+// The backup's delay then ends between the leader's proposal of a seal and its application.
+func TestBackupFinishesIfIntervalBarelyExceedsMinEpochDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, testNodeCount)
+		for id, options := range c.options {
+			options.EpochInterval = 510 * time.Millisecond
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, encodePrivateTask(1<<19, nil))
+		require.NoError(t, err)
+		c.network.SetDelay(20*time.Millisecond, 20*time.Millisecond)
+		for id := range c.options {
+			time.Sleep(5 * time.Second)
+			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+			require.NoError(t, c.getCoordinator(id).WriteBackup(ctx, io.Discard))
+			cancel()
+		}
+	})
+}

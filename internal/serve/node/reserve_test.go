@@ -104,7 +104,7 @@ func countUnpublishedAfterRestarts(t *testing.T, restartCount int) (unpublishedC
 		time.Sleep(3 * time.Second)
 		c.contributeDenseUpdate(clientCount, parameterCount)
 
-		_, snapshot, err := c.getCoordinator(1).Ledger.SealEpoch(c.ctx, 0)
+		_, snapshot, err := c.getCoordinator(1).Ledger.SealEpoch(c.ctx, 0, nil)
 		require.NoError(c, err)
 		require.NoError(c, snapshot.Close())
 		// A write before the election is a compaction.

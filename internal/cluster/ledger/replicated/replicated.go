@@ -172,20 +172,7 @@ func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipInd
 	return result, err
 }
 
-// waitToSeal returns a view without a sealed epoch, once the open one has lasted GetMinEpochDuration.
-// It delays at most once, because the leader's interval can be shorter than that.
-func (l *Ledger) waitToSeal(ctx context.Context) (*ledger.View, error) {
-	for hasWaited := false; ; hasWaited = true {
-		view, err := l.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil })
-		delay := l.CountSealDelay()
-		if err != nil || delay <= 0 || hasWaited {
-			return view, err
-		}
-		if !syncutil.Sleep(ctx, delay) {
-			return nil, ctx.Err()
-		}
-	}
-}
+func canSeal(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil }
 
 // CountSealDelay returns the time until the open epoch has lasted GetMinEpochDuration. It is negative afterwards.
 func (l *Ledger) CountSealDelay() time.Duration {
@@ -208,8 +195,15 @@ func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapsho
 
 // proposeSeal sets seal.Epoch. checkView may be nil.
 func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
+	if _, err := l.WaitForView(ctx, canSeal); err != nil {
+		return 0, nil, err
+	}
+	// Only the first attempt is delayed, because the leader's own seal can precede the end of every delay.
+	if delay := l.CountSealDelay(); delay > 0 && !syncutil.Sleep(ctx, delay) {
+		return 0, nil, ctx.Err()
+	}
 	for {
-		view, err := l.waitToSeal(ctx)
+		view, err := l.WaitForView(ctx, canSeal)
 		if err == nil && checkView != nil {
 			err = checkView(view)
 		}
