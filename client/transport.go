@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/coalesce"
@@ -91,7 +93,19 @@ func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &coalesce.Conn{Conn: connection}, nil
+	return &coalesce.Conn{Conn: earlyReplyConn{connection}}, nil
+}
+
+// earlyReplyConn reports a peer's reset only from Read. A proxy can refuse an upload and close without reading its body,
+// and net/http would discard that reply if a write failed first.
+type earlyReplyConn struct{ net.Conn }
+
+func (c earlyReplyConn) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return len(data), nil
+	}
+	return byteCount, err
 }
 
 // withCoalescing makes one message of the TLS records of a request that uses the returned context.
