@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -60,6 +61,8 @@ func TestBackgroundCallsShareOneRateOnlyBesideBulkCalls(t *testing.T) {
 				calls.Go(func() {
 					expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/8, 220*time.Millisecond, 300*time.Millisecond)
 				})
+				// Calls that select a lane at the same moment can share one, on which the first ends early.
+				synctest.Wait()
 			}
 			calls.Wait()
 			// The rate has doubled once.

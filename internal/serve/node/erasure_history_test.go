@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -52,7 +53,19 @@ func (c *testCluster) applyRandomGroupOperation(random *rand.Rand) {
 	case operation.Type != api.EventPin:
 		operation.Successor = other.ID
 	}
-	c.applyOperation(operation)
+	_, err := c.getCoordinator(1).Operate(c.ctx, operation)
+	// The epoch of a rollback can evict its checkpoint first.
+	if err != nil && operation.Type == api.EventRollback && !c.hasCheckpoint(group.ID, operation.Version) {
+		require.True(c, strings.Contains(err.Error(), "has no checkpoint"), "the rollback's error is %v, expected a missing checkpoint", err)
+		return
+	}
+	require.NoError(c, err)
+}
+
+func (c *testCluster) hasCheckpoint(groupID, version uint64) bool {
+	return slices.ContainsFunc(require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups, func(group api.Group) bool {
+		return group.ID == groupID && slices.ContainsFunc(group.Checkpoints, func(checkpoint api.Checkpoint) bool { return checkpoint.Version == version })
+	})
 }
 
 func TestErasureRemovesSignatureAndLossesAfterRandomHistories(t *testing.T) {
