@@ -5,16 +5,27 @@
 Seven devices of an unrelated language, too few for a group, reported in other hours than a community of 30. Its error rose from 0.06 to 0.3 or 0.5.
 Their updates had full weight, and their offers made the group checked by their own votes.
 
-**Fix.** The ingress marks an update as unrelated if it was trained from its group's model, and all of these hold:
+**The bug is open**, and `TestForeignClientsDoNotDegradeModel` is an expected failure. Testers broke three versions of a fix, and all are undone.
+The script's worst error is 0.46 without reports. With them it is 0.26 to 0.31 in 5 runs, and 0.27 to 0.33 in 4 on 0.3.0; its limit is 0.30.
 
-- Its signature projects below 0.25 on the centroid. That is also 4 standard deviations low, both by the spread of the group's other clients and if all of its own distance is noise.
-- Its delta points along the centroid, and so back toward the initial model, by 4 times what chance explains.
-- The centroid is not noisy, merged or anchored, the task is not private, and most of the group's last 32 clients have not become unrelated within a day. So a drift is followed as before.
+## The weight cut was undone
 
-Such an update has a hundredth of its weight, and does not count in the share of evaluators.
-Tests: `TestForeignClientsDoNotDegradeModel`, `TestOnlyAClearOutlierThatOpposesItsGroupIsUnrelated`, and `TestReleasesFollowDriftOfAllSignatures` without reports.
+The last version gave an update a hundredth of its weight, and left it out of the share of evaluators, if it was trained from its group's model and all of these held:
 
-**Cost.** Two dot products of a signature's length for each upload, and one more in its epoch.
+- Its signature projected below 0.25 on the centroid. That was also 4 standard deviations low, both by the spread of the group's other clients and if all of its own distance was noise.
+- Its delta pointed along the centroid, and so back toward the initial model, by 4 times what chance explains.
+- The centroid was not noisy, merged or anchored, the task was not private, and most of the group's last 32 clients had not become unrelated within a day.
+
+The independent tester `learning` (a model) showed three regressions with `drift_freezes_model.py` and `compare_training.py`. The figures are the final German loss on real processes; the initial model has 4.6.
+
+| Case | With the cut | 0.3.0 | Undone | Test |
+|---|---|---|---|---|
+| 100 German devices join a pilot of 7 English ones | 5.13 | 3.41 | 3.41 | `TestFleetLearnsAfterSmallPilotWithOtherData` |
+| 20 devices that report every second day switch to German | 4.64 | 3.59 | 3.61 | `TestSmallGroupWithInfrequentRoundsFollowsDrift` |
+| 7 German devices beside 30 English ones, without reports | 6.25 | 4.64 | 4.58 | `TestMinorityWithoutGroupInfluencesUncheckedModel` |
+
+The rule assumed that a split or the centroid soon follows such clients. But a split needs 8 clients on each side, an old centroid moves slowly, and the exemption for a drift applied once and only to known IDs.
+The cut, the exclusion from the share of evaluators and the spread of the projections are removed. The rule on a trial's foreign voters remains: with it, the tester's five cases with reports end at most 0.02 above 0.3.0.
 
 ## Routing in unchecked groups was undone
 
@@ -25,7 +36,7 @@ The independent tester `check-learning` (a model) then showed a new bug with `la
 |---|---|---|
 | Routing below 0.25 | 0.11 | 4 to 6; not run |
 | Also 4 deviations below the other clients | 0.63 | 0; 1 |
-| No routing, only the weight (kept) | 1.31 | Not run; 0, at the accuracy of 0.3.0 |
+| No routing, only the weight (also undone) | 1.31 | Not run; 0, at the accuracy of 0.3.0 |
 
 A device with only a rare label and a device of another language have equally unrelated signatures, and the model suits only the first. Without reports nothing tells them apart, or corrects a wrong choice.
 The old harm ends with a split, and the new one did not. `TestUncheckedModelReachesOutlierThatItSuits` holds the first case, and `TestUncheckedModelIsNotServedToUnrelatedClients` stays an expected failure.
@@ -46,7 +57,7 @@ The same tester showed two more bugs of the first version, which are gone:
 
 ## Workloads
 
-In process, seed 1, before these fixes and with all those of releases and routing. The same numbers of communities are recovered: 17 of `languages`, and 30 of `dialects-hard`. The later runs also have the grouping fixes of that time.
+In process, seed 1, before these fixes and with all those of releases and routing. The same numbers of communities are recovered: 17 of `languages`, and 30 of `dialects-hard`. The later runs also have the grouping fixes of that time, and the weight cut. They were not repeated without it.
 
 | Workload | Mean gap | Worst gap | Worst excess |
 |---|---|---|---|
@@ -55,4 +66,4 @@ In process, seed 1, before these fixes and with all those of releases and routin
 | `languages`, no reports | 0.075, 0.075 | 0.259, 0.260 | 0.86, 1.37 |
 | `languages`, nightly, no reports | 0.181, 0.182 | 0.421, 0.434 | 1.33, 1.34 |
 
-The 1.37 is German in its first hour, around its split. It came with the cut in weight: a foreign community no longer adapts its host's model, so it loses more until it has a group.
+The 1.37 is German in its first hour, around its split. It came with the cut in weight: a foreign community did not adapt its host's model, so it lost more until it had a group.

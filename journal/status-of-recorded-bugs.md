@@ -34,7 +34,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K24 | Nothing detects overfitting without loss reports | Reduced; open | [unchecked-overfitting.md](unchecked-overfitting.md). The smallest case of `TestUncheckedGroupsDoNotOverfit` |
 | K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
 | K26 | A minority has no veto | Open | [Three attempts](harm-without-a-group.md). `TestReleasesDoNotHarmMinority` |
-| K27 | Foreign clients pass a community's trials | Fixed | [foreign-clients.md](foreign-clients.md). The model that the foreign clients get is K8 |
+| K27 | Foreign clients pass a community's trials | Open | [A weight cut was tried and undone](foreign-clients.md). `TestForeignClientsDoNotDegradeModel`. The model that the foreign clients get is K8 |
 | K28 | A drift stops releases for a day | Fixed for a drift of all signatures | [trial-quorums.md](trial-quorums.md). A drift of only some clients was not rerun |
 | K29 | Group losses include the untrained model | Fixed | [group-losses-include-untrained-model.md](group-losses-include-untrained-model.md) |
 | K30 | A private model oscillates | Fixed | [private-momentum.md](private-momentum.md). A private task still has no trials |

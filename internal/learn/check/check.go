@@ -72,7 +72,7 @@ func (s *State) AddReport(report Report, releasedMass, now float64) {
 	if s.recordReporter(report, now); len(report.Losses) != report.CountModels() {
 		return
 	}
-	s.RecordMember(report.Client, report.Route.IsForeign, now)
+	s.recordMember(report.Client, report.Route.IsForeign, now)
 	report = s.recordGains(report, releasedMass)
 	if open.Trial != 0 && report.Trial == open.Trial {
 		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0

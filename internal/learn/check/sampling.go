@@ -73,7 +73,7 @@ func computeRequestProbability(sampledShare, balance float64) float64 {
 // RecordRevision lets the next updates outweigh the shares of evaluators if revision shows that the group's clients have changed.
 func (s *State) RecordRevision(revision uint64) {
 	if s.EvaluatorRevision != revision {
-		s.EvaluatorRevision, s.Spread = revision, nil
+		s.EvaluatorRevision = revision
 		s.limitEvaluatorMemory()
 	}
 }

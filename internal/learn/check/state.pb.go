@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -137,10 +137,8 @@ type State struct {
 	Pin *Pin `protobuf:"bytes,45,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Before the group's first release: its updates that were trained from another model than its own, less the others.
 	RoutedUpdateExcess int64 `protobuf:"zigzag64,46,opt,name=routed_update_excess,json=routedUpdateExcess,proto3" json:"routed_update_excess,omitempty"`
-	// Absent until a signature has been projected on the centroid of the group's current clients.
-	Spread        *Spread `protobuf:"bytes,47,opt,name=spread,proto3" json:"spread,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -425,74 +423,6 @@ func (x *State) GetRoutedUpdateExcess() int64 {
 	return 0
 }
 
-func (x *State) GetSpread() *Spread {
-	if x != nil {
-		return x.Spread
-	}
-	return nil
-}
-
-// Spread holds the weighted sums of the recent projections of signatures on a group's centroid, in which the centroid has 1.
-type Spread struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Weight        float64                `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
-	Sum           float64                `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
-	SquareSum     float64                `protobuf:"fixed64,3,opt,name=square_sum,json=squareSum,proto3" json:"square_sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Spread) Reset() {
-	*x = Spread{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Spread) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Spread) ProtoMessage() {}
-
-func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Spread.ProtoReflect.Descriptor instead.
-func (*Spread) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Spread) GetWeight() float64 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
-func (x *Spread) GetSum() float64 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
-}
-
-func (x *Spread) GetSquareSum() float64 {
-	if x != nil {
-		return x.SquareSum
-	}
-	return 0
-}
-
 // Pin describes the version of a substitute that the group's clients get, until they have accepted a later one.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -513,7 +443,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +455,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +468,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Pin) GetGroup() uint64 {
@@ -601,7 +531,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +543,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +556,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetClient() uint64 {
@@ -662,7 +592,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +604,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +617,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gain) GetClient() uint64 {
@@ -752,7 +682,7 @@ type RetainedModel struct {
 
 func (x *RetainedModel) Reset() {
 	*x = RetainedModel{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +694,7 @@ func (x *RetainedModel) String() string {
 func (*RetainedModel) ProtoMessage() {}
 
 func (x *RetainedModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +707,7 @@ func (x *RetainedModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
 func (*RetainedModel) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetainedModel) GetGroup() uint64 {
@@ -820,7 +750,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +762,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +775,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -889,7 +819,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +831,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +844,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -978,7 +908,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +920,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +933,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -1069,7 +999,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1011,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1024,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -1171,7 +1101,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1113,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1126,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1265,7 +1195,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[11]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1207,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[11]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1220,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1361,7 +1291,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xc2\r\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x96\r\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1406,17 +1336,11 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12!\n" +
 	"\x03pin\x18- \x01(\v2\x0f.acfl.check.PinR\x03pin\x120\n" +
-	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcess\x12*\n" +
-	"\x06spread\x18/ \x01(\v2\x12.acfl.check.SpreadR\x06spreadB\x0e\n" +
+	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcessB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
 	"\x0f_represented_atB\r\n" +
-	"\v_drifted_at\"Q\n" +
-	"\x06Spread\x12\x16\n" +
-	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x01R\x03sum\x12\x1d\n" +
-	"\n" +
-	"square_sum\x18\x03 \x01(\x01R\tsquareSum\"\xde\x01\n" +
+	"\v_drifted_at\"\xde\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1516,45 +1440,43 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Spread)(nil),             // 2: acfl.check.Spread
-	(*Pin)(nil),                // 3: acfl.check.Pin
-	(*Member)(nil),             // 4: acfl.check.Member
-	(*Gain)(nil),               // 5: acfl.check.Gain
-	(*RetainedModel)(nil),      // 6: acfl.check.RetainedModel
-	(*Reporter)(nil),           // 7: acfl.check.Reporter
-	(*Lag)(nil),                // 8: acfl.check.Lag
-	(*Trial)(nil),              // 9: acfl.check.Trial
-	(*Comparison)(nil),         // 10: acfl.check.Comparison
-	(*Vote)(nil),               // 11: acfl.check.Vote
-	(*Result)(nil),             // 12: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 13: acfl.optimizer.Snapshot
+	(*Pin)(nil),                // 2: acfl.check.Pin
+	(*Member)(nil),             // 3: acfl.check.Member
+	(*Gain)(nil),               // 4: acfl.check.Gain
+	(*RetainedModel)(nil),      // 5: acfl.check.RetainedModel
+	(*Reporter)(nil),           // 6: acfl.check.Reporter
+	(*Lag)(nil),                // 7: acfl.check.Lag
+	(*Trial)(nil),              // 8: acfl.check.Trial
+	(*Comparison)(nil),         // 9: acfl.check.Comparison
+	(*Vote)(nil),               // 10: acfl.check.Vote
+	(*Result)(nil),             // 11: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 12: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	8,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	13, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	9,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	12, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	7,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	10, // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	5,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
-	5,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
-	6,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
-	4,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
-	3,  // 10: acfl.check.State.pin:type_name -> acfl.check.Pin
-	2,  // 11: acfl.check.State.spread:type_name -> acfl.check.Spread
-	11, // 12: acfl.check.Pin.votes:type_name -> acfl.check.Vote
-	11, // 13: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	11, // 14: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0,  // 15: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	12, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	8,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	11, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	6,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	9,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	4,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
+	4,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
+	5,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
+	3,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
+	2,  // 10: acfl.check.State.pin:type_name -> acfl.check.Pin
+	10, // 11: acfl.check.Pin.votes:type_name -> acfl.check.Vote
+	10, // 12: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	10, // 13: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0,  // 14: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1563,14 +1485,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

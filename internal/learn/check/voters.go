@@ -5,8 +5,8 @@ import "slices"
 // maxMemberCount bounds State.Members.
 const maxMemberCount = 32
 
-// RecordMember updates State.Members from a client's position at task time now.
-func (s *State) RecordMember(client uint64, isForeign bool, now float64) {
+// recordMember updates State.Members from a client's position at task time now.
+func (s *State) recordMember(client uint64, isForeign bool, now float64) {
 	if !isForeign {
 		s.removeMember(client)
 		s.Members = append(s.Members[max(len(s.Members)-maxMemberCount+1, 0):], &Member{Client: client})
@@ -22,8 +22,8 @@ func (s *State) removeMember(client uint64) {
 	s.Members = slices.DeleteFunc(s.Members, func(member *Member) bool { return member.Client == client })
 }
 
-// HasDrifted reports whether most of the group's own clients became foreign within the day before now. The centroid follows them only slowly.
-func (s *State) HasDrifted(now float64) bool {
+// hasDrifted reports whether most of the group's own clients became foreign within the day before now. The centroid follows them only slowly.
+func (s *State) hasDrifted(now float64) bool {
 	return s.DriftedAt != nil && now-*s.DriftedAt <= reporterMemorySeconds
 }
 
@@ -34,5 +34,5 @@ func (s *State) checkVoters(votes []*Vote, now float64) bool {
 		s.RepresentedAt = &now
 		return true
 	}
-	return s.HasDrifted(now) || s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
+	return s.hasDrifted(now) || s.RepresentedAt == nil || now-*s.RepresentedAt > reporterMemorySeconds
 }

@@ -48,15 +48,10 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 	if update.BaseGroup == seed.ID && update.BaseMass > 0 {
 		staleness = max(staleness-update.BaseMass, 0)
 	}
-	// A maximal staleness would slow the optimizer's adaptation for the others.
-	isUnrelated := update.BaseMass == unrelatedMass
-	if isUnrelated {
-		staleness = 0
-	}
 	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging)
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
-		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: isUnrelated || e.plan.IsMisaligned(update),
+		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
 		IsBaseInitial: isBaseInitial,
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,

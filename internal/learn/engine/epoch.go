@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // Epoch is the plan that leads from one State to the next. It is immutable, so any of its steps may be repeated.
@@ -29,7 +28,6 @@ type Epoch struct {
 	// These are computed on first use.
 	getHierarchy    func() *grouping.Hierarchy
 	getTaskStepSize func() float64
-	getSquaredNorms func() map[uint64]float64
 	trunk           atomic.Pointer[[]float32]
 	router          atomic.Pointer[Router]
 }
@@ -41,7 +39,6 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		traffic: s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
-		getSquaredNorms: sync.OnceValue(s.measureReliableNorms),
 	}
 	for _, report := range reports {
 		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)
@@ -65,9 +62,6 @@ type Sums = aggregator.Sums
 // centroidSum names the sum of the signatures in Sums.
 const centroidSum = "centroid"
 
-// spreadSums names the sums of check.AddProjection in Sums.
-const spreadSums = "spread"
-
 // Delta is a client's trained model minus its base model.
 type Delta = aggregator.Delta
 
@@ -79,12 +73,6 @@ func (e *Epoch) AddSignature(getSums func(seed uint64) Sums, updateIndex int, si
 	step := e.plan.Steps[updateIndex]
 	if step.Winner != 0 {
 		grouping.AddToCentroidSum(getSums(step.Winner).AllocateVector(centroidSum, len(signature)+1), step.Pull, signature)
-	}
-	if step.Winner != 0 && e.previous.Privacy == nil {
-		if squaredNorm := e.getSquaredNorms()[step.Group]; squaredNorm > 0 {
-			projection := float64(tensor.Dot(signature, e.previous.Pool.GetSeed(step.Group).GetCentroid())) / squaredNorm
-			check.AddProjection(getSums(step.Group).AllocateVector(spreadSums, check.SpreadSumCount), projection, e.updates[updateIndex].GetWeight())
-		}
 	}
 	if step.Rival != 0 {
 		grouping.AddToCentroidSum(getSums(step.Rival).AllocateVector(centroidSum, len(signature)+1), step.Push, signature)

@@ -83,9 +83,6 @@ func (s *State) EvaluateUpdate(upload Upload, outcome grouping.Outcome) grouping
 	}
 	if upload.DeltaSketch != nil {
 		update.Alignment = new(s.Pool.MeasureAlignment(outcome.Group, upload.Signature, upload.DeltaSketch))
-		if upload.Base.Group == outcome.Group && s.isUnrelated(outcome.Group, upload.Signature, upload.DeltaSketch) {
-			update.BaseMass = unrelatedMass
-		}
 	}
 	return update
 }

@@ -31,9 +31,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err := e.stepStatistics(ctx, seed, group, sums, isAdopted); err != nil {
 		return nil, nil, err
 	}
-	err = e.stepCheck(ctx, seed, group)
-	group.Check.RecordProjections(sums[spreadSums])
-	return seed, group, err
+	return seed, group, e.stepCheck(ctx, seed, group)
 }
 
 // BuildState returns the state after the epoch, from the results of StepSeed for every seed.

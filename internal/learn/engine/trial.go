@@ -64,7 +64,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	state.RecordRevision(seed.GetState().Revision)
 	indexes := e.plan.ListServedUpdates(seed.ID)
 	for _, index := range indexes {
-		e.recordUpdate(seed.ID, state, &e.updates[index])
+		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
 	for _, report := range e.reports[seed.ID] {
@@ -98,23 +98,11 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }
 
-// recordUpdate counts an update in the share of evaluators and, while the group id has no reports to tell by, in its members.
-func (e *Epoch) recordUpdate(id uint64, state *check.State, update *grouping.Update) {
-	// An unrelated client's reports must not decide trials, so they are no reason to wait for one.
-	isUnrelated := update.BaseMass == unrelatedMass
-	if !isUnrelated {
-		state.RecordUpdate(update.IsEvaluator, update.GetWeight())
-	}
-	if e.previous.Privacy == nil && e.previous.Groups[id].Vectors[servedCoverage] == nil && (isUnrelated || update.BaseGroup == id) {
-		state.RecordMember(update.Client.GetContributorID(), isUnrelated, e.taskTime)
-	}
-}
-
 // confirmOffers skips the updates whose reports went to another group, or were dropped by a rollback.
 func (e *Epoch) confirmOffers(id uint64, state *check.State) {
 	sampledShare := e.previous.Groups[id].Check.ComputeSampledShare(e.traffic)
 	for _, index := range e.plan.ListServedUpdates(id) {
-		if update := &e.updates[index]; update.BaseGroup == id && !update.IsBaseDiscarded && update.BaseMass != unrelatedMass {
+		if update := &e.updates[index]; update.BaseGroup == id && !update.IsBaseDiscarded {
 			state.ConfirmOffer(check.Offer{
 				Client: update.Client.GetContributorID(), Balance: update.GetWeight(), IsEvaluator: update.IsEvaluator, HasLoss: update.ServedLoss != nil,
 			}, sampledShare)
