@@ -17,6 +17,6 @@ If most of a new group's updates were trained from another model, its first rele
 **What remains.** A group pins one substitute. A minority that gets another, and a group without reports, still get the latest release: nothing could accept a later version for them.
 
 The independent tester `check-learning` (a model) showed with `pin_ends_with_source_group.py` that a pin ended when its group was merged, and the retained bad model arrived: 0.22 to 2.02.
-A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days without a report, since it could otherwise never advance.
+A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days without a report, since it could otherwise never advance, and at a [merge into the pinning group](merge-serves-pinned-model.md).
 
 In each of the three remaining cases the error rises from under 0.4 to over 4. The expected failures: `TestBadSubstituteDoesNotReachGroupWithoutReports`, `TestBadSubstituteDoesNotReachMinorityOfGroup`, `TestBadSubstituteDoesNotReachIdleGroup`.

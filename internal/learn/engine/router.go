@@ -58,7 +58,7 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	reader := &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
-		router.hasPin[seed.ID] = s.isPinValid(group.Check.Pin)
+		router.hasPin[seed.ID] = s.isPinValid(seed.ID, group.Check.Pin)
 		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
 			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
 			model := &routedModel{

@@ -10,9 +10,17 @@ import (
 // A substitute's releases are checked by its own group only. So a group whose reporters get one keeps it in the version
 // that they have accepted, and they evaluate each later version before any of its clients gets it.
 
-// isPinValid reports whether the pinned model is of a live group or one whose model is retained, and no rollback has withdrawn it.
-func (s *State) isPinValid(pin *check.Pin) bool {
-	return pin != nil && pin.Version != 0 && (s.Groups[pin.Group] != nil || s.findHolder(pin.Group) != 0) && !pin.IsExpired(s.TaskTime) && !s.Pool.IsModelDiscarded(pin.Group, pin.Version)
+// isPinValid reports whether pin, of the group id, is of a live group or one whose model another group retains, and no rollback has withdrawn it.
+func (s *State) isPinValid(id uint64, pin *check.Pin) bool {
+	if pin == nil || pin.Version == 0 || pin.IsExpired(s.TaskTime) || s.Pool.IsModelDiscarded(pin.Group, pin.Version) {
+		return false
+	}
+	if s.Groups[pin.Group] != nil {
+		return true
+	}
+	// The holder has the clients of pin.Group, which can have received a later version than the pinned one.
+	holder := s.findHolder(pin.Group)
+	return holder != 0 && holder != id
 }
 
 // hasReleasedSince reports whether the live group id has released a model after version.
@@ -21,12 +29,12 @@ func (s *State) hasReleasedSince(id, version uint64) bool {
 }
 
 // stepPin follows the epoch's reports. It stores the model of a new pin, and begins or ends the evaluation of a later one.
-func (e *Epoch) stepPin(group *Group) {
+func (e *Epoch) stepPin(id uint64, group *Group) {
 	s, pin := e.previous, group.Check.Pin
 	if pin != nil && pin.Version == 0 && s.Groups[pin.Group] != nil {
 		pin.Version, group.Vectors[pinnedModel] = s.Version, s.Groups[pin.Group].Vectors[ServedModel]
 	}
-	if !s.isPinValid(pin) {
+	if !s.isPinValid(id, pin) {
 		group.Check.Pin = nil
 		delete(group.Vectors, pinnedModel)
 		delete(group.Vectors, pendingModel)

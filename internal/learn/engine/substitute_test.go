@@ -78,3 +78,25 @@ func TestPinOutlastsTheMergeOfItsGroup(t *testing.T) {
 	c.expectModelOf(follower, 1)
 	c.runRoutedEpochs(3)
 }
+
+func TestMergeIntoPinningGroupKeepsTheLatestModelOfMergedClients(t *testing.T) {
+	for name, successors := range map[string][]uint64{"direct merge": {2}, "merge through another group": {3, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{0, -10})
+			leader := c.addCommunity(1, 12, nil, 10, 0)
+			follower := c.addCommunity(2, 3, leader.optimum, 10, 1)
+			c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
+			c.runRoutedEpochs(6)
+			follower.clientCount = 0
+			c.runRoutedEpochs(30)
+			require.True(t, c.checkIn(follower).PinnedVersion != 0, "group 2 pins no earlier version")
+			for _, successor := range successors {
+				c.applyOperation(api.Operation{Type: api.EventMerge, Group: leader.group, Successor: successor})
+				leader.group = successor
+			}
+			c.expectNoRise()
+			c.expectModelOf(leader, 1)
+			c.runRoutedEpochs(3)
+		})
+	}
+}

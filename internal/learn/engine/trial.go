@@ -71,7 +71,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
 	}
 	e.confirmOffers(seed.ID, state)
-	e.stepPin(group)
+	e.stepPin(seed.ID, group)
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 		state.Lag.UnservedUpdateCount += seed.GetState().Aggregator.ReleasedUpdateCount - e.previous.Pool.GetSeed(seed.ID).GetState().Aggregator.ReleasedUpdateCount
