@@ -165,3 +165,28 @@ def test_optimizer_that_skips_its_base_constructor_does_not_fail_round(cluster):
             return WrapperOptimizer(self.module.parameters())
 
     test_isolation_does_not_fail_round(cluster, WrapperClient)
+
+
+def create_module_with_expanded_buffer(module):
+    module.register_buffer("positions", torch.arange(4).expand(3, -1))
+    return module
+
+
+@pytest.mark.filterwarnings("ignore:.*deprecated")
+@pytest.mark.parametrize(
+    "convert_module",
+    [
+        lambda module: torch.ao.quantization.quantize_dynamic(module),
+        lambda module: torch.jit.freeze(torch.jit.script(module.eval())),
+        lambda module: module.to("meta"),
+        create_module_with_expanded_buffer,
+    ],
+    ids=["quantized", "frozen_script", "meta", "expanded_buffer"],
+)
+def test_module_that_cannot_be_restored_does_not_fail_round(cluster, convert_module):
+    class BackboneClient(ConfigurableClient):
+        def __init__(self):
+            super().__init__()
+            self.backbone = convert_module(torch.nn.Sequential(torch.nn.Linear(12, 12)))
+
+    test_isolation_does_not_fail_round(cluster, BackboneClient)

@@ -2,7 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import torch
@@ -53,7 +53,7 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
 @contextmanager
 def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
     """Call module.train(), and restore each layer's mode on exit."""
-    modes = {layer: layer.training for layer in module.modules()}
+    modes = _get_modes(module)
     module.train()
     try:
         yield
@@ -73,33 +73,43 @@ def preserve_module(module: torch.nn.Module) -> Iterator[None]:
 
 
 def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
-    """Return a function that restores the current tensors and modes of module."""
-    modes = {layer: layer.training for layer in module.modules()}
-    state = {
-        name: tensor.to("cpu", copy=True)
-        for name, tensor in module.state_dict().items()
-        if isinstance(tensor, torch.Tensor) and not torch.nn.parameter.is_lazy(tensor)
-    }
+    """Return a function that restores the modes, parameters and persistent buffers of module.
+
+    A tensor that cannot be read or written, such as a meta, lazy or expanded one, is skipped.
+    """
+    modes = _get_modes(module)
+    copies = []
+    for layer in module.modules():
+        tensors = (*layer.named_parameters(recurse=False), *layer.named_buffers(recurse=False))
+        for name, tensor in tensors:
+            if name not in layer._non_persistent_buffers_set:
+                with suppress(Exception):
+                    copies.append((layer, name, tensor.detach().to("cpu", copy=True)))
 
     def restore_module() -> None:
         # The modes come first, because a layer's train method can change its weights.
         _restore_modes(modes)
-        tensors = module.state_dict(keep_vars=True)
-        # load_state_dict can write neither to a tensor of another shape nor to an inference tensor.
-        unwritable = {
-            name: tensors[name]
-            for name in state.keys() & tensors.keys()
-            if tensors[name].shape != state[name].shape or tensors[name].is_inference()
-        }
-        originals = {id(tensor): state[name] for name, tensor in unwritable.items()}
-        for layer in modes:
-            for name, buffer in list(layer.named_buffers(recurse=False)):
-                if id(buffer) in originals:
-                    setattr(layer, name, originals[id(buffer)].to(buffer.device))
-        writable = {name: tensor for name, tensor in state.items() if name not in unwritable}
-        module.load_state_dict(writable, strict=False)
+        for layer, name, original in copies:
+            with suppress(Exception):
+                _restore_tensor(layer, name, original)
 
     return restore_module
+
+
+def _restore_tensor(layer: torch.nn.Module, name: str, original: torch.Tensor) -> None:
+    tensor = getattr(layer, name)
+    if tensor.layout == torch.strided and torch.equal(tensor.cpu(), original):
+        return
+    if tensor.shape == original.shape and not tensor.is_inference():
+        with torch.no_grad():
+            tensor.copy_(original)
+    elif not isinstance(tensor, torch.nn.Parameter):
+        setattr(layer, name, original.to(tensor.device))
+
+
+def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
+    # torch.jit.freeze removes the attribute.
+    return {layer: layer.training for layer in module.modules() if hasattr(layer, "training")}
 
 
 def _restore_modes(modes: Mapping[torch.nn.Module, bool]) -> None:
