@@ -1,7 +1,7 @@
 """Observation of the optimizer steps inside an application's training function."""
 
 import copy
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
@@ -9,6 +9,7 @@ from functools import cache
 from typing import Any
 
 import torch
+from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import (
     register_optimizer_step_post_hook,
     register_optimizer_step_pre_hook,
@@ -52,23 +53,45 @@ def has_closure(args: Any, kwargs: Any) -> bool:
 @contextmanager
 def isolate_optimizers(attributes: Iterable[object]) -> Iterator[None]:
     """Keep this block's steps out of all optimizers' states and the schedulers in attributes."""
-    schedulers = [
-        item for item in attributes if isinstance(item, torch.optim.lr_scheduler.LRScheduler)
-    ]
-    scheduler_states = [copy.deepcopy(scheduler.state_dict()) for scheduler in schedulers]
-    rates = [
-        (scheduler.optimizer, index, copy.copy(group["lr"]))
-        for scheduler in schedulers
-        for index, group in enumerate(scheduler.optimizer.param_groups)
-    ]
-    try:
-        with ExitStack() as stack, observe_steps(_StateIsolator(stack)):
-            yield
-    finally:
-        for scheduler, state in zip(schedulers, scheduler_states, strict=True):
-            scheduler.load_state_dict(state)
-        for optimizer, index, rate in rates:
-            optimizer.param_groups[index]["lr"] = rate
+    with ExitStack() as stack, observe_steps(_StateIsolator(stack)):
+        _preserve_schedulers([item for item in attributes if isinstance(item, LRScheduler)], stack)
+        yield
+
+
+def _preserve_schedulers(schedulers: Iterable[LRScheduler], stack: ExitStack) -> None:
+    """Make stack restore the learning rates, attributes, containers and nested schedulers.
+
+    No object is replaced by a copy, because the application can hold other references to it.
+    """
+    pending: list[object] = list(schedulers)
+    visited_ids = set()
+    while pending:
+        if id(item := pending.pop()) in visited_ids:
+            continue
+        visited_ids.add(id(item))
+        if isinstance(item, LRScheduler):
+            pending.append(vars(item))
+            # A wrapper may skip LRScheduler.__init__.
+            if optimizer := getattr(item, "optimizer", None):
+                rates = [group["lr"] for group in optimizer.param_groups]
+                stack.callback(_restore_rates, optimizer, rates)
+        elif type(item) in (dict, defaultdict, list, deque, set):
+            stack.callback(_restore_contents, item, copy.copy(item))
+        if isinstance(item, (dict, list, tuple)):
+            pending.extend(item.values() if isinstance(item, dict) else item)
+
+
+def _restore_rates(optimizer: torch.optim.Optimizer, rates: Iterable[Any]) -> None:
+    for group, rate in zip(optimizer.param_groups, rates, strict=False):
+        group["lr"] = rate
+
+
+def _restore_contents(container: Any, contents: Any) -> None:
+    container.clear()
+    if isinstance(container, (list, deque)):
+        container.extend(contents)
+    else:
+        container.update(contents)
 
 
 class _StateIsolator(StepObserver):
@@ -81,15 +104,18 @@ class _StateIsolator(StepObserver):
     def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
         if optimizer in self._originals:
             return
-        original = self._originals[optimizer] = optimizer.state
-        self._stack.callback(setattr, optimizer, "state", original)
+        # The mapping is modified in place, because a wrapper can share it with its base optimizer.
+        original = self._originals[optimizer] = dict(optimizer.state)
+        self._stack.callback(_restore_contents, optimizer.state, original)
+        if "state" in vars(optimizer):
+            # load_state_dict replaces the mapping.
+            self._stack.callback(setattr, optimizer, "state", optimizer.state)
         # A wrapper, such as Lookahead, may skip Optimizer.__init__.
         if hasattr(optimizer, "_optimizer_state_dict_post_hooks"):
             self._stack.enter_context(
                 optimizer.register_state_dict_post_hook(self._export_original_state, prepend=True)
             )
-        states = {key: copy.deepcopy(state) for key, state in original.items()}
-        optimizer.state = defaultdict(dict, states)
+        optimizer.state.update({key: copy.deepcopy(state) for key, state in original.items()})
 
     def _export_original_state(self, optimizer: torch.optim.Optimizer, state_dict: Any) -> None:
         """Put the original state of each weight that has one into state_dict.
