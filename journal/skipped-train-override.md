@@ -11,3 +11,13 @@
 **Cost.** One temporary copy of each such module, once in a process. The `train` method of a module that contains a merging adapter is still skipped.
 
 **Test.** `test_signature_calls_train_method_that_merges_nothing`.
+
+## Ancestors, locks and cached tensors
+
+The independent tester `clients` (a model) showed three more regressions against 0.3.0: the override was skipped in each ancestor of a merging layer and in a module with a lock,
+and a layer that caches a tensor in `eval()` raised `AttributeError`.
+
+**Fix.** `eval()` is called on the whole module, while only the overrides that themselves change a tensor are replaced. A layer that changes a tensor other than a parameter keeps its `training` flag,
+so it does not read its cache. The probe shares attributes that cannot be copied. Merging and then unmerging was not used, because it rounds the frozen weights.
+
+**Left.** An override that changes a tensor and also turns off augmentation is still skipped: `test_signature_calls_train_method_that_changes_tensor` is the expected failure.

@@ -1,5 +1,7 @@
 """TorchLearner with a LoRA layer that adds its adapter to the frozen weight in eval()."""
 
+import threading
+
 import pytest
 import torch
 from safetensors.torch import load
@@ -7,6 +9,7 @@ from torch import nn
 
 import acfl
 from acfl.torch import TorchLearner, encode_task
+from known_issue import expect_failure
 
 
 class MergingLinear(nn.Linear):
@@ -59,20 +62,67 @@ def test_round_equals_that_of_layer_without_merging(cluster):
     torch.testing.assert_close(*results)
 
 
-def test_signature_calls_train_method_that_merges_nothing(cluster):
-    class DropoutNetwork(nn.Sequential):
-        rate = 0.0
+class DropoutNetwork(nn.Sequential):
+    rate = 0.0
 
-        def train(self, mode=True):
-            self.rate = 0.5 if mode else 0.0
-            return super().train(mode)
+    def train(self, mode=True):
+        self.rate = 0.5 if mode else 0.0
+        return super().train(mode)
 
-        def forward(self, inputs):
-            return super().forward(nn.functional.dropout(inputs, self.rate))
+    def forward(self, inputs):
+        return super().forward(nn.functional.dropout(inputs, float(self.rate)))
 
+
+class UncopyableNetwork(DropoutNetwork):
+    def __init__(self, *layers):
+        super().__init__(*layers)
+        self.lock = threading.Lock()
+
+
+class TensorRateNetwork(DropoutNetwork):
+    def train(self, mode=True):
+        super().train(mode)
+        self.rate = torch.tensor(self.rate)
+        return self
+
+
+class CachingLinear(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 4)
+        self.weight.requires_grad = False
+
+    def train(self, mode=True):
+        self.cached_bias = None if mode else self.bias.detach()
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return inputs @ self.weight.T + (self.bias if self.training else self.cached_bias)
+
+
+def create_frozen_layer():
+    return nn.Linear(4, 4).requires_grad_(False)
+
+
+@pytest.mark.parametrize(
+    ("network_type", "create_layer"),
+    [
+        (DropoutNetwork, create_frozen_layer),
+        (DropoutNetwork, MergingLinear),
+        (DropoutNetwork, CachingLinear),
+        (UncopyableNetwork, create_frozen_layer),
+    ],
+)
+def test_signature_calls_train_method_that_merges_nothing(cluster, network_type, create_layer):
     torch.manual_seed(0)
-    module = DropoutNetwork(nn.Linear(4, 4).requires_grad_(False), nn.Linear(4, 4))
+    module = network_type(create_layer(), nn.Linear(4, 4))
     cluster.create_task(encode_task(module))
     learner = TorchLearner(module, compute_losses, [torch.randn(32, 4)])
     first, second = (learner.compute_signature(cluster.get_reference(), {}) for _ in range(2))
-    assert first.tolist() == second.tolist()
+    assert first.tolist() == second.tolist(), "the signatures of equal data differ"
+
+
+@expect_failure("^the signatures of equal data differ")
+def test_signature_calls_train_method_that_changes_tensor(cluster):
+    test_signature_calls_train_method_that_merges_nothing(
+        cluster, TensorRateNetwork, create_frozen_layer
+    )

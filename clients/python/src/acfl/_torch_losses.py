@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from acfl._encoding import Parameters
-from acfl._torch_adapters import find_subtrees_without_adapters
+from acfl._torch_adapters import set_mode_without_merging
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
@@ -105,18 +105,13 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     """
     modes = {layer: layer.training for layer in module.modules()}
     dropouts = {layer: layer.dropout for layer in modes if isinstance(layer, torch.nn.RNNBase)}
-    subtrees = list(find_subtrees_without_adapters(module))
-    for subtree in subtrees:
-        subtree.eval()
-    for layer in set(modes).difference(*(subtree.modules() for subtree in subtrees)):
-        layer.training = False
+    set_mode_without_merging(module, False)
     for recurrent_layer in dropouts:
         recurrent_layer.training, recurrent_layer.dropout = True, 0.0
     try:
         yield
     finally:
-        for subtree in subtrees:
-            subtree.train(modes[subtree])
+        set_mode_without_merging(module, modes[module])
         for layer, is_training in modes.items():
             layer.training = is_training
         for recurrent_layer, dropout in dropouts.items():
