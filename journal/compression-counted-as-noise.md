@@ -15,3 +15,17 @@ If zero gradients give NaN, those trainings get a nonzero constant.
 **Left.** A `fit` that raises `ArithmeticError` under zero gradients still gets the direction of training, on every device. A random change that is not meant for privacy still counts as noise.
 
 **Tests.** `test_compression_and_own_optimizers_are_not_noise`. `test_undetected_noise_is_not_bypassed[SeededNoiseClient]` is the expected failure.
+
+## Error feedback with an adaptive scale
+
+The independent tester `clients` (a model) showed that sign compression with error feedback split one community 20 to 20, a regression against 0.3.0.
+Its scale follows the residual, so an element had three distinct values.
+
+**Fix.** An element counts only if it and two adjacent ones also have three levels within one training. A change whose norm shrinks by over a third in each training does not count.
+Of 12 devices for each of 8 quantizers with error feedback, 89 counted as noisy before, and none does now. Five kinds of noise are still detected on 12 of 12.
+
+**Cost.** Noise that shrinks as fast is not detected.
+
+**Left.** Low-rank compression with error feedback counts as noise, and so does dithering, whose error is independent uniform noise.
+
+**Test.** `test_residual_of_error_feedback_is_not_noise`, with an expected failure for low rank.

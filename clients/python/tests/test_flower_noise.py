@@ -12,6 +12,10 @@ from known_issue import expect_failure
 NOISE_DEVIATION = 1e-3
 
 
+def add_noise(array):
+    return array + NOISE_DEVIATION * torch.randn(array.shape).numpy()
+
+
 class RecordingClient(ConfigurableClient):
     """Keeps the last result of fit, and evaluates its training data without noise."""
 
@@ -35,7 +39,7 @@ class RecordingClient(ConfigurableClient):
 
 class OutputNoiseClient(RecordingClient):
     def perturb_result(self, initial, trained):
-        return [array + NOISE_DEVIATION * torch.randn(array.shape).numpy() for array in trained]
+        return [add_noise(array) for array in trained]
 
 
 class ClippingClient(OutputNoiseClient):
@@ -44,6 +48,17 @@ class ClippingClient(OutputNoiseClient):
         factor = min(1, 0.01 / float(sum(np.sum(change**2) for change in changes)) ** 0.5)
         clipped = [start + factor * change for start, change in zip(initial, changes, strict=True)]
         return super().perturb_result(initial, clipped)
+
+
+class SeededGeneratorClient(OutputNoiseClient):
+    def perturb_result(self, initial, trained):
+        # The same noise in each call, as from a seed that is set for each round.
+        random = np.random.default_rng(0)
+        return [array + random.normal(0, NOISE_DEVIATION, array.shape) for array in trained]
+
+
+class SeededClippingClient(ClippingClient, SeededGeneratorClient):
+    pass
 
 
 class GradientNoiseClient(RecordingClient):
@@ -148,6 +163,16 @@ class ErrorFeedbackClient(RecordingClient):
         return result
 
 
+class DeltaClient(RecordingClient):
+    """Passes the concatenated deltas of all arrays to transform_delta."""
+
+    def perturb_result(self, initial, trained):
+        start, end = (np.concatenate(arrays, axis=None) for arrays in (initial, trained))
+        offsets = np.cumsum([array.size for array in initial])[:-1]
+        parts = np.split(start + self.transform_delta(end - start), offsets)
+        return [part.reshape(array.shape) for part, array in zip(parts, initial, strict=True)]
+
+
 class OwnAdaptiveClient(RecordingClient):
     """Keeps the state of an RMSprop of its own, with L2 regularization."""
 
@@ -186,7 +211,7 @@ def assert_signature_of_result(reference, client):
 
 def test_signature_is_function_of_noisy_result(reference):
     for client_type in (
-        *(OutputNoiseClient, ClippingClient, GradientNoiseClient),
+        *(OutputNoiseClient, ClippingClient, SeededClippingClient, GradientNoiseClient),
         *(WeightNoiseClient, NoisyOptimizerClient, NoisyMomentumClient, NormalizingNoiseClient),
     ):
         assert_signature_of_result(reference, client_type())
@@ -215,10 +240,42 @@ class SignNoiseClient(OutputNoiseClient):
         ]
 
 
+class SeededOtherFrameworkClient(OtherFrameworkClient):
+    def fit(self, arrays, config):
+        torch.manual_seed(0)
+        return super().fit(arrays, config)
+
+
+class ClampedNoiseClient(DeltaClient):
+    def transform_delta(self, delta):
+        return np.clip(add_noise(delta), -NOISE_DEVIATION / 5, NOISE_DEVIATION / 5)
+
+
+class TernaryNoiseClient(DeltaClient):
+    def transform_delta(self, delta):
+        noisy = add_noise(delta)
+        scale = np.abs(noisy).max()
+        return scale * np.floor(noisy / scale + torch.rand(delta.shape).numpy())
+
+
+class RandomizedResponseClient(DeltaClient):
+    def transform_delta(self, delta):
+        return np.sign(delta + torch.rand(delta.shape).numpy() - 0.5)
+
+
+class NonzeroDeltaNoiseClient(DeltaClient):
+    def transform_delta(self, delta):
+        return add_noise(delta) if delta.any() else delta
+
+
 @expect_failure("^the signature bypasses")
 @pytest.mark.parametrize(
     "client_type",
-    [ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient],
+    [
+        *(ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient),
+        *(SeededGeneratorClient, SeededOtherFrameworkClient, ClampedNoiseClient),
+        *(TernaryNoiseClient, RandomizedResponseClient, NonzeroDeltaNoiseClient),
+    ],
 )
 def test_undetected_noise_is_not_bypassed(reference, client_type):
     assert_signature_of_result(reference, client_type())
@@ -275,3 +332,41 @@ def test_random_minibatches_are_not_noise(reference):
         FlowerLearner(SamplingClient()).compute_signature(reference, {}),
         FlowerLearner(ConstantClient()).compute_signature(reference, {}),
     )
+
+
+def compress_to_sign(delta):
+    return np.sign(delta) * np.abs(delta).mean()
+
+
+def compress_to_two_bits(delta):
+    scale = np.ptp(delta) / 3
+    return delta.min() + scale * np.round((delta - delta.min()) / scale)
+
+
+def compress_to_low_rank(delta):
+    left, singular_values, right = np.linalg.svd(delta.reshape(12, -1))
+    return (left[:, :2] * singular_values[:2] @ right[:2]).ravel()
+
+
+@pytest.mark.parametrize(
+    "compress_delta",
+    [
+        compress_to_sign,
+        compress_to_two_bits,
+        pytest.param(compress_to_low_rank, marks=expect_failure("^the residual counts as noise")),
+    ],
+)
+def test_residual_of_error_feedback_is_not_noise(reference, compress_delta):
+    class ResidualClient(DeltaClient):
+        residual = None
+
+        def transform_delta(self, delta):
+            # The initial residual stands for that of earlier rounds.
+            target = add_noise(delta) if self.residual is None else delta + self.residual
+            compressed = compress_delta(target)
+            self.residual = target - compressed
+            return compressed
+
+    expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
+    actual = FlowerLearner(ResidualClient()).compute_signature(reference, {})
+    assert np.allclose(actual, expected, rtol=0, atol=1e-6), "the residual counts as noise"
