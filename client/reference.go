@@ -54,8 +54,9 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 	}
 	// A key without this prefix is of release 0.3.0 or older, and can label another task's body.
 	cacheKey := "verified" + source.path
-	if key, body := c.loadCacheFile(source.fileName); key == cacheKey {
-		return decodeBody(body)
+	storedKey, storedBody := c.loadCacheFile(source.fileName)
+	if storedKey == cacheKey {
+		return decodeBody(storedBody)
 	}
 	r := request{path: source.path + source.compressionQuery, token: c.token}
 	r.readReply = func(reply *http.Response) error { return c.verifyReplyTask(ctx, reply.Header, c.token) }
@@ -68,7 +69,11 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 		if err := decodeBody(body); err != nil {
 			return err
 		}
-		return c.saveCacheFile(source.fileName, cacheKey, body)
+		// The replacement of an older release's file may fail, so that an upgraded device connects on a full disk.
+		if err := c.saveCacheFile(source.fileName, cacheKey, body); err != nil && storedKey == "" {
+			return err
+		}
+		return nil
 	})
 }
 

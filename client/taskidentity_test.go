@@ -2,6 +2,8 @@ package client
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -25,6 +27,18 @@ func TestUnverifiedCachedReferenceIsReplaced(t *testing.T) {
 		if !reflect.DeepEqual(restarted.GetReference().Parameters, h.cluster.GetReference().Parameters) {
 			h.Error("Connect used the unverified reference in CacheDirectory")
 		}
+	})
+}
+
+func TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced(t *testing.T) {
+	runWithHarness(t, Options{CacheDirectory: t.TempDir()}, func(h *harness) {
+		_, body := h.cluster.loadCacheFile(referenceFileName)
+		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, referenceBody.path, body))
+		// A directory at the temporary file's path fails each write.
+		require.NoError(h, os.Mkdir(filepath.Join(h.options.CacheDirectory, referenceFileName+".tmp"), 0o700))
+		restarted, err := Connect(h.Context(), h.options)
+		require.NoError(h, err)
+		restarted.Close()
 	})
 }
 
