@@ -10,6 +10,6 @@
 
 **Cost.** Each `Connect` downloads the reference until the write succeeds.
 
-**Left.** Java and Python cannot empty an outbox that 0.3.0 wrote until space is free, because it has no reserve. Nothing is lost.
+**Left.** Java and Python cannot empty an outbox that 0.3.0 wrote until space is free, because it has no reserve. Nothing is lost. `test_outbox_without_reserve_is_emptied_on_full_disk` is the expected failure.
 
 **Test.** `TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced`.

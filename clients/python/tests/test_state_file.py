@@ -1,12 +1,14 @@
 """A state file on a full disk, and one that SQLite cannot write."""
 
 import sqlite3
+from contextlib import closing
 
 import numpy as np
 import pytest
 
 import acfl
 from acfl._state import State
+from known_issue import expect_failure
 
 # The byte of a SQLite header above whose value 2 the database is read-only.
 WRITE_VERSION_OFFSET = 18
@@ -50,6 +52,16 @@ def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
         assert not client.has_pending_upload()
         with pytest.raises(acfl.AcflError, match=f"{state_file}: database or disk is full"):
             client.save_local_tensors({"personal": np.ones(1_000_000)})
+
+
+@expect_failure("database or disk is full", acfl.AcflError)
+def test_outbox_without_reserve_is_emptied_on_full_disk(tmp_path):
+    with closing(State(tmp_path / "state.db")) as state:
+        # Release 0.3.0 did not call reserve_space.
+        state.set_values({"outbox.body": bytes(1000)})
+        state._database = FullDiskConnection(state._database, tmp_path)
+        state.delete_values(["outbox.body"])
+        assert state.get_value("outbox.body") is None
 
 
 def test_damaged_write_version_is_named(tmp_path):
