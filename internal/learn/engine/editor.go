@@ -136,7 +136,11 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		return nil, RejectionError{err}
 	}
 	if change.Successor != 0 {
-		if err := e.state.CheckFold(change.Group, change.Successor); err != nil {
+		checkFold := e.state.CheckFold
+		if intent.ByOperator {
+			checkFold = e.state.checkOperatorFold
+		}
+		if err := checkFold(change.Group, change.Successor); err != nil {
 			return nil, err
 		}
 	}
@@ -172,8 +176,18 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	return []Event{event}, err
 }
 
-// CheckFold returns a RejectionError if the release controls forbid a merge or a retirement of the live group into the live successor.
+// CheckFold returns a RejectionError if the release controls forbid the reviewer a merge or a retirement of the live group into the live successor.
 func (s *State) CheckFold(group, successor uint64) error {
+	// A model without a coverage is not retained, and a paused successor does not serve the mixed candidate.
+	hasUncheckedModel := s.Groups[group].ReleasedVersion > 0 && s.Groups[group].Vectors[servedCoverage] == nil
+	if hasUncheckedModel && s.Groups[successor].Check.Paused && s.Groups[successor].ReleasedVersion == 0 {
+		return newRejection("the clients of group %d would get the initial model from the paused group %d", group, successor)
+	}
+	return s.checkOperatorFold(group, successor)
+}
+
+// checkOperatorFold is the part of CheckFold that also applies to an operator's request.
+func (s *State) checkOperatorFold(group, successor uint64) error {
 	if s.Groups[group].Check.Paused && !s.Groups[successor].Check.Paused {
 		return newRejection("the releases of group %d are paused and those of group %d are not; pause or resume both", group, successor)
 	}

@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// applyReviewerFold returns the state after the reviewer's intent to fold group 2 into group 1. It does not change c.
+func (c *training) applyReviewerFold(foldType api.EventType) *State {
+	editor := NewEditor(c.State)
+	require.Value(editor.ApplyIntents(c.t.Context(), c.Pool, []grouping.Intent{{Type: foldType, Group: 2, Successor: 1}}))
+	return editor.GetState()
+}
+
+func TestReviewerFoldsNoUncheckedModelIntoPausedInitialModel(t *testing.T) {
+	for _, foldType := range []api.EventType{api.EventMerge, api.EventRetire} {
+		for pausedGroup, control := range map[uint64]api.EventType{0: api.EventResume, 1: api.EventApprove} {
+			c := newTraining(t, []float32{1, 0}, []float32{0, 1})
+			c.runEpoch(c.trainClients(8, 2))
+			c.applyOperation(api.Operation{Type: api.EventPause, Group: pausedGroup})
+			c.runEpoch(c.trainClients(8, 1))
+			require.True(t, c.applyReviewerFold(foldType).Groups[2] != nil, "the %s was applied while group 1 served the initial model", foldType)
+			require.True(t, c.CheckFold(2, 1) != nil, "CheckFold allows the %s that the editor drops", foldType)
+			c.applyOperation(api.Operation{Type: control, Group: pausedGroup})
+			require.True(t, c.applyReviewerFold(foldType).Groups[2] == nil, "the %s was dropped after the operation %q", foldType, control)
+		}
+	}
+}
+
+func TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease(t *testing.T) {
+	c := newTraining(t, []float32{1, 0}, []float32{0, 1})
+	c.runEpoch(c.trainClients(8, 1))
+	for range 10 {
+		c.runEpoch(c.trainClients(8, 2))
+	}
+	c.applyOperation(api.Operation{Type: api.EventPause})
+	state := c.applyReviewerFold(api.EventMerge)
+	isModelKept := state.Groups[2] != nil || slices.Equal(state.Groups[1].Vectors[ServedModel].(Values), c.Groups[2].Vectors[ServedModel].(Values))
+	require.True(xfail.Mark(t), isModelKept, "the clients of the paused group 2 get another model without an approval")
+}
+
+func TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients(t *testing.T) {
+	signature := []float32{10, 0}
+	c := newTraining(t, signature, []float32{10, 1})
+	c.Pool.GetSeed(1).GetState().Transition = &grouping.Transition{FormerClientCount: 40, MigratedClientCount: 40, Anchored: true}
+	c.runEpoch(c.trainClients(8, 2))
+	c.applyOperation(api.Operation{Type: api.EventPause})
+	getsTrainedModel := func() bool {
+		deployment := require.Value(c.NewRouter(t.Context())).SelectModel(c.Pool.AssignClient(signature, 0).Group, signature)
+		return !slices.Equal(deployment.GetModel().(Values), c.InitialModel.(Values))
+	}
+	require.True(t, getsTrainedModel(), "a new client gets the initial model while group 1 is anchored")
+	editor := NewEditor(c.State)
+	require.Value(editor.ApplyIntents(t.Context(), c.Pool, []grouping.Intent{{Type: grouping.IntentRefit, Group: 1}}))
+	c.State = editor.GetState()
+	require.True(xfail.Mark(t), getsTrainedModel(), "a client of the trained group 2 gets the initial model once the paused group 1 competes")
+}
