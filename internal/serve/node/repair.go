@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -46,8 +47,8 @@ func (n *Node) checkRepaired(ctx context.Context) error {
 // checkMargins waits, until ctx ends, for the payload fragments that this node has yet to deliver as their ingress.
 func (n *Node) checkMargins(ctx context.Context) error {
 	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, ctx context.Context) error {
-		if t.coordinator.Payloads.WaitForMargin(ctx) != nil {
-			return errors.New("it is still sending payload fragments that a slow or returning node lacks")
+		if err := t.coordinator.Payloads.WaitForMargin(ctx); err != nil {
+			return fmt.Errorf("it is still sending to a slow or returning peer: %w", err)
 		}
 		return nil
 	})

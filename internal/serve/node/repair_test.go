@@ -2,8 +2,11 @@ package node
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -44,5 +47,36 @@ func TestNodeWithoutItsPayloadsDoesNotReportServing(t *testing.T) {
 		time.Sleep(startupDuration)
 		status = c.getCoordinator(2).GetStatus()
 		require.True(c, status.State == "serving", "the state is %q after the publication, expected serving", status.State)
+	})
+}
+
+func TestProbeNamesNodeThatLacksFragments(t *testing.T) {
+	const syncDelay = 3 * time.Second
+	runWithCluster(t, func(c *testCluster) {
+		var isSlow atomic.Bool
+		options := c.options[3]
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSlow.Load() && operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, payloadDirectory) {
+				time.Sleep(syncDelay)
+			}
+			return nil
+		}))
+		c.options[3] = options
+		c.stopNode(3)
+		c.startNode(3)
+		time.Sleep(startupDuration)
+		getIngressReason := func() string {
+			members := c.getCoordinator(2).GetStatus().Members
+			c.nodes[2].ProbeMembers(c.ctx, members)
+			return members[0].UnavailableReason
+		}
+		isSlow.Store(true)
+		c.contributeUpdate(1, 0, 0)
+		reason := getIngressReason()
+		isSlow.Store(false)
+		require.True(c, strings.Contains(reason, "nodes [3] lack payload fragments"), "the reason is %q, expected it to name node 3", reason)
+		time.Sleep(syncDelay)
+		reason = getIngressReason()
+		require.True(c, reason == "", "the reason is %q after the sync of node 3, expected none", reason)
 	})
 }

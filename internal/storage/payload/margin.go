@@ -131,10 +131,12 @@ func (m *marginTracker) listKeys() []Key {
 	return slices.Collect(maps.Keys(m.incomplete))
 }
 
-// isRepairable reports whether the payload of key lacks its margin, and a voter can be asked for it.
-func (m *marginTracker) isRepairable(key Key) bool {
+// listAwaitedNodes returns the candidates for the payload of key, or nil if it has its margin or is deleted.
+func (m *marginTracker) listAwaitedNodes(key Key) []uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	d := m.incomplete[key]
-	return d != nil && len(m.listCandidates(d, time.Now())) > 0
+	if d := m.incomplete[key]; d != nil {
+		return m.listCandidates(d, time.Now())
+	}
+	return nil
 }

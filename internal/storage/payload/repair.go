@@ -2,6 +2,7 @@ package payload
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -16,11 +17,12 @@ const (
 
 // WaitForMargin returns once each payload that this node replicated before the call has its margin fragment, or is deleted.
 // It does not wait for a voter that is unreachable or refuses fragments.
+// If ctx ends first, the error names the voters that lack a fragment of the awaited payload.
 func (s *Store) WaitForMargin(ctx context.Context) error {
 	for _, key := range s.margins.listKeys() {
-		for s.margins.isRepairable(key) {
+		for nodes := s.margins.listAwaitedNodes(key); len(nodes) > 0; nodes = s.margins.listAwaitedNodes(key) {
 			if !syncutil.Sleep(ctx, marginPollInterval) {
-				return ctx.Err()
+				return fmt.Errorf("nodes %v lack payload fragments: %w", nodes, ctx.Err())
 			}
 		}
 	}
