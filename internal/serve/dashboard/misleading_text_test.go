@@ -36,6 +36,11 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			let text;
 			module.addReleaseAlarms([{id: 1, release: {state: "held", reset_count: 0}}], (severity, title) => text = severity + title);
 			return text`, "held in 1 of 1", "warning"},
+		"a repairing node is no error": {"health.js", `
+			return "classes " + [["repairing", false], ["repairing", true], ["recovering", false]].map(([state, isNodeDown]) => {
+				module.renderHeader({node_id: 1, state, members: []}, isNodeDown);
+				return document.querySelector("#summary span").className || "none";
+			})`, "classes", "none,bad,bad"},
 		"a group without a step size or a release": {"group.js", `
 			const history = {group: {id: 1}, samples: [], releases: []};
 			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, support: 1, step_size: 0, unreleased_update_count: 9}]);

@@ -1,5 +1,6 @@
 // The header and the alarms. Each condition is stated for as long as it lasts.
 
+import { isAnsweringClients } from "./cluster.js";
 import { createHtml, setChildren } from "./elements.js";
 import { formatTime } from "./format.js";
 import { addReleaseAlarms } from "./release.js";
@@ -8,7 +9,7 @@ import { addReleaseAlarms } from "./release.js";
 export function renderHeader(status, isNodeDown) {
   const task = status.task_id ? `task ${status.task_id.slice(0, 12)} · version ${status.version}` : "no task yet";
   const state = isNodeDown ? "unreachable" : status.state;
-  setChildren("summary", [createHtml("span", { class: state === "serving" ? "" : "bad" }, `node ${status.node_id} is ${state}`), ` · ${task}`]);
+  setChildren("summary", [createHtml("span", { class: !isNodeDown && isAnsweringClients(status) ? "" : "bad" }, `node ${status.node_id} is ${state}`), ` · ${task}`]);
   setChildren("nodes", status.members.map((member) => {
     const role = getRole(member, status, isNodeDown);
     const label = role === "follower" ? `${member.node_id}` : `${member.node_id} ${role}`;
