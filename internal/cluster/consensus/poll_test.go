@@ -97,7 +97,6 @@ func TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection(t *testing.T) {
 	})
 }
 
-// The former leader answers polls without a quorum, and only it has the acknowledged keys.
 // rollBackBehindPartition restarts followers[1] from image. Only leader, which cannot send to followers[2:], then holds the last committed entries.
 func (c *testCluster) rollBackBehindPartition(leader uint64, followers []uint64, image *vfs.MemFS) {
 	c.network.PartitionOneWay(c.listAddresses(leader, followers[0], followers[1]), c.listAddresses(followers[2:]...))
@@ -111,6 +110,7 @@ func (c *testCluster) rollBackBehindPartition(leader uint64, followers []uint64,
 	c.startNodes(followers[1])
 }
 
+// The former leader answers polls without a quorum, and only it has the acknowledged keys.
 func TestCommittedEntriesOfPartitionedLeaderSetFloor(t *testing.T) {
 	runClusterTest(t, 5, 64, useSmallLog, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
