@@ -17,4 +17,12 @@ so a copy that returns is valid. Each further epoch with an update of the group 
 
 **Tests.** `TestDiscardEndsStallOfLostBuffer`, `TestRollbackWithDiscardReplacesLostBuffer`, `TestLossIsNotConfirmedForBlobOfUnreachableNodes`.
 
-**Open.** A lost centroid, or a lost buffer of a group without a checkpoint, still needs a restore. Both take damage to a majority of the disks.
+**Open.** These still need a restore, and each takes damage to a majority of the disks. The independent tester `recovery` (a model) showed the first two on processes.
+
+| Loss | Symptom | Expected failure |
+|---|---|---|
+| The buffer of a group without a checkpoint | A rollback and a retirement are rejected, and each further update stalls the task again | `TestLostBufferWithoutCheckpointStallsOnlyOneEpoch` |
+| The sum of a private window, also without a checkpoint | After the discard the sum is never released, so the next window cannot end. No node raises an alarm, and the restarted ones stay `repairing` | `TestPrivateWindowsEndAfterDiscardOfLostSum` |
+| A centroid | No restarted node decodes the catalog, so a discard and a retirement both fail | `TestRetirementEndsStallOfLostCentroid` |
+
+The first two remain because `discardUpdates` keeps the reference to the lost blob. The tester proposed a rollback to the initial model, which has not been tried.

@@ -1,4 +1,4 @@
-# A restore revives a block that was lifted
+# A restore revives a block that was lifted (partly fixed)
 
 **Found by** the independent tester `tester-history` (a model).
 
@@ -14,3 +14,7 @@ Always preferring the default task's flag was rejected, because it would also cl
 **Cost.** 7 bytes in the record of each client that was ever blocked or unblocked.
 
 **Tests.** `TestRestoreKeepsUnblockThatFollowedBackup`, `TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime`.
+
+**Open.** The independent tester `recovery` (a model) showed that a restore still revives the block in a cluster without a default task that was upgraded from 0.3.0, although the block, the backup and the unblock all follow the upgrade.
+The default ledger publishes no catalog there, so it stays below format 4 until a task is added, and records no time for the unblock. A second unblock lifts the block.
+Raising that ledger's format after an upgrade has not been tried. Expected failure: `TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask`.

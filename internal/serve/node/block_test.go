@@ -3,10 +3,16 @@ package node
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBlockHoldsForTheTicketsOfARestoredTask(t *testing.T) {
@@ -52,18 +58,39 @@ func TestUnblockHoldsForAClientTableThatIsBeingCopied(t *testing.T) {
 	})
 }
 
+// restoreAfterUnblock blocks clientID, takes a backup, unblocks clientID, and replaces the named task with that backup.
+func (c *testCluster) restoreAfterUnblock(clientID string) {
+	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, true))
+	backup := c.writeBackupBytes()
+	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, false))
+	require.NoError(c, c.nodes[1].DeleteTask(c.ctx, c.taskName))
+	require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, bytes.NewReader(backup)))
+}
+
 func TestRestoreKeepsUnblockThatFollowedBackup(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		named := c.addNamedTask("emoji")
 		request := named.prepareUpload(1, 0, 0)
-		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, true))
-		var file bytes.Buffer
-		require.NoError(c, named.getCoordinator(1).WriteBackup(c.ctx, &file))
-		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, false))
-		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, named.taskName))
-		require.Value(c.nodes[1].RestoreTask(c.ctx, named.taskName, &file))
+		named.restoreAfterUnblock(request.ClientID)
 		c.contributeUpdate(1, 0, 0)
 		require.NoError(c, named.serveUpload(1, request))
+	})
+}
+
+func TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		// Release 0.3.0 adds a task with this command, which leaves the default ledger at format 3.
+		command := &ledgerpb.Command{FormatVersion: ledger.Format3, Kind: &ledgerpb.Command_AddTask{AddTask: &ledgerpb.NamedTask{Number: 1, Name: "emoji"}}}
+		require.Value(c.nodes[1].ledger.Replica.Propose(c.ctx, require.Value(proto.Marshal(command))))
+		named := c.addNamedTask("emoji")
+		request := named.prepareUpload(1, 0, 0)
+		named.restoreAfterUnblock(request.ClientID)
+		err := named.serveUpload(1, request)
+		if err != nil {
+			c.expectCode(err, api.CodeClientBlocked)
+		}
+		require.NoError(xfail.Mark(c), err)
 	})
 }
 

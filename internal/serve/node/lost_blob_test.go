@@ -1,16 +1,22 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// stallByLostBuffer deletes a group's buffer, and returns the epoch that the group's next update stalls.
+// stallByLostBuffer deletes a group's buffer, or in a private task its open window's sum, and returns the epoch that the group's next update stalls.
 func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func()) {
 	group = c.contributeUpdate(1, 0, 0).Group
 	// Only the blobs of earlier versions can be collected.
@@ -18,16 +24,20 @@ func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func
 		c.flushEpoch(1)
 	}
 	for _, vector := range c.getCoordinator(1).Ledger.GetView().FindSeed(group).Vectors {
-		if vector.Name == engine.BufferedSum {
+		if vector.Name == engine.BufferedSum || vector.Name == aggregator.OpenSum {
 			restoreBlob = c.deleteLiveBlob(vector.Digest)
 		}
 	}
 	c.contributeUpdate(1, 0, 1)
+	require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
+	return group, c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch, restoreBlob
+}
+
+func (c *testCluster) tryFlush(request api.FlushRequest) error {
 	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
 	defer cancel()
-	_, err := c.getCoordinator(1).Flush(ctx, api.FlushRequest{})
-	require.ErrorIs(c, err, context.DeadlineExceeded)
-	return group, c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch, restoreBlob
+	_, err := c.getCoordinator(1).Flush(ctx, request)
+	return err
 }
 
 func TestDiscardEndsStallOfLostBuffer(t *testing.T) {
@@ -67,5 +77,67 @@ func TestRollbackWithDiscardReplacesLostBuffer(t *testing.T) {
 		require.NoError(c, <-rollbackResult)
 		c.flushEpoch(1)
 		c.expectMarkers(1, group, 2)
+	})
+}
+
+// Without a checkpoint, no rollback can replace the buffer.
+func TestLostBufferWithoutCheckpointStallsOnlyOneEpoch(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group, epoch, _ := c.stallByLostBuffer()
+		checkpointCount := len(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints)
+		require.True(c, checkpointCount == 0, "group %d has %d checkpoints, expected 0", group, checkpointCount)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		c.contributeUpdate(1, 0, 2)
+		err := c.tryFlush(api.FlushRequest{})
+		if err != nil {
+			require.ErrorIs(c, err, context.DeadlineExceeded)
+		}
+		require.NoError(xfail.Mark(c), err)
+	})
+}
+
+// corruptBlobCopies flips a bit in every whole copy of data on the stopped nodes. Unlike deleteLiveBlob, that outlasts a restart.
+func (c *testCluster) corruptBlobCopies(data []byte) {
+	for _, options := range c.options {
+		disk, directory := options.FS.(*vfs.MemFS), options.getPath(blobDirectory)
+		for _, name := range require.Value(disk.List(directory)) {
+			content := require.Value(disk.UnsafeGetFileDataBuffer(disk.PathJoin(directory, name)))
+			for offset := bytes.Index(content, data); offset >= 0; offset = bytes.Index(content, data) {
+				content[offset+len(data)/2] ^= 1
+			}
+		}
+	}
+}
+
+func TestRetirementEndsStallOfLostCentroid(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.contributeUpdate(1, 0, 0).Group
+		c.contributeUpdate(1, 1, 1)
+		c.flushEpoch(1)
+		centroid := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid))
+		// A running node has the decoded centroid in memory.
+		c.stopNodes()
+		c.corruptBlobCopies(centroid)
+		c.startNodes()
+		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+		defer cancel()
+		_, err := c.getCoordinator(1).Operate(ctx, api.Operation{Type: api.EventRetire, Group: group})
+		if err != nil {
+			require.ErrorIs(c, err, blob.ErrNotFound)
+		}
+		require.NoError(xfail.Mark(c), err)
+	})
+}
+
+func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
+	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
+		_, epoch, _ := c.stallByLostBuffer()
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		c.closeWindows(1)
+		err := c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds})
+		if err != nil {
+			c.expectCode(err, api.CodeUnavailable)
+		}
+		require.NoError(xfail.Mark(c), err)
 	})
 }
