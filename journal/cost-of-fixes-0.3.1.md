@@ -35,3 +35,15 @@ The same method with e521ab7, whose upload path has two more dot products:
 | Groups after 25 s, of 30 communities | 31, 32, 34 | 33, 39, 35 |
 
 The median processor time is 5% higher, within the range of 0.3.0's runs. The latencies do not differ.
+
+## Without that weight, and with resent fragments
+
+The same method with d442c74:
+
+| | 0.3.0 | d442c74 |
+|---|---|---|
+| p50, ms | 12.7, 11.9, 10.8 | 13.1, 11.3, 11.5 |
+| p99, ms | 26.0, 19.1, 18.6 | 23.6, 20.0, 18.8 |
+| Processor time, s | 135.7, 124.3, 124.0 | 138.4, 135.6, 129.2 |
+
+The median processor time is 9% higher. It was higher in all four comparisons, by 1% to 9%.

@@ -18,7 +18,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K8 | No release check or routing without loss reports | Open | [Routing was tried and undone](foreign-clients.md). `TestUncheckedModelIsNotServedToUnrelatedClients` |
 | K9 | A served loss rises above its earlier best | Limit | The worst case, Norwegian, was never above the initial model. K10 and K26 have the cases that are bugs |
 | K10 | A community is served worse than the initial model | Reduced; open | [harm-without-a-group.md](harm-without-a-group.md). `TestCoveredNewcomersAreNotWorseOffThanWithInitialModel` |
-| K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; 12 nodes at 667 were not tried |
+| K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; the independent tester `history` (a model) ran 12 nodes with 1.4 million parameters at 216 to 297 a second and fsyncs of 0.1 to 3 s: 136,585 receipts, no loss and no overload refusal. 667 a second was not tried |
 | K12 | A suspended task blocks membership changes | Fixed | [suspended-task-blocks-the-cluster.md](suspended-task-blocks-the-cluster.md) |
 | K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Fixed, except for a second fault before the repair ends | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
 | K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry` |
@@ -65,7 +65,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K55 | Flower clients of 0.2.0 and 0.3.0 get separate groups | Impossible in a client | [Both signatures are released, and differ](flower-client-without-pytorch.md) |
 | K56 | A restore with an earlier clock lowers versions | Fixed within a cluster | [restore-with-earlier-clock.md](restore-with-earlier-clock.md). Impossible in another cluster, which has only the backup and its clock |
 | K57 | Java resends an upload that a proxy refuses | Partly fixed; open | [java-refusal-before-body.md](java-refusal-before-body.md). `EarlyReplyTest.refusalAfterContinueIsFinal` |
-| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless the former leader restarted](floor-of-partitioned-leader.md): `TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection`. Slow disks, not attempted: `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
+| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless the former leader's entries cannot be copied](floor-of-partitioned-leader.md): `TestRestartedLeaderWithCompactedLogDoesNotBlockElection`. Slow disks, not attempted: `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
 | K59 | A failed restore keeps its blobs; an update after the end | Partly fixed; open | [The end](lagging-task-end.md) is fixed, and [the blobs](failed-restore-keeps-blobs.md) unless the restoring node stops: `TestRestoreWhoseNodeIsCutOffLeavesNoBlobs` |
 | K60 | A repeated epoch attempt draws noise again | No bug | [No client sees the unpublished draw](privacy.md) |
 | K61 | Documented platforms were never run | Open, no test | CUDA, macOS, Android, systemd, Docker, a kubelet and the real `flwr` have no recorded run |
@@ -84,3 +84,8 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 - **Open:** topics in K6, other frameworks in K23, buffers of 0.2.0 and a small group's moves in K42, and long epochs in K46.
 - **Open, but gaps in testing that no test can show:** K61, K63, K65 and K67.
 - **Not examined:** K40, K47 and K50, and parts of K28, K48, K64, K66 and K70.
+
+## Nodes down on small disks (K46, K47)
+
+The independent tester `check-scale` (a model) ran 12 local nodes of 17c14de with 1.4 million parameters, 280 updates a second and disks of 3.25 GB.
+4 and then 5 nodes were down for 10 minutes each. All 393,893 acknowledged updates were applied, and no disk held over 1.94 GB.

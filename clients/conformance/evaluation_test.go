@@ -146,13 +146,13 @@ func checkEvaluationAfterUpload(t *testing.T, d *device) {
 		header        string
 		expectedCount int
 	}{{true, api.EvaluateOffer, 1}, {true, "", 0}, {false, api.EvaluateOffer, 0}} {
-		if d.injectFaults(http.MethodPost, removeEvaluationOffer); test.isEvaluator {
+		if d.injectPersistentFault(http.MethodPost, removeEvaluationOffer); test.isEvaluator {
 			d.checkInAndEvaluate(noNaN)
 		} else {
 			d.checkIn()
 		}
 		d.injectFaults(http.MethodPost, sendProblem(api.CodeInvalidRequest))
-		d.injectFaults(http.MethodPut, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
+		d.injectPersistentFault(http.MethodPut, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
 		d.sendCommand(upload)
 		if reply, count := d.readReply(), len(d.listPosts("checkins")); !strings.HasPrefix(reply, "receipt") || count != test.expectedCount {
 			t.Errorf("%+v: the reply is %q after %d check-ins", test, reply, count)
