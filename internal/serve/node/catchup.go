@@ -11,20 +11,21 @@ import (
 )
 
 const (
-	// maxCatchUpWait is shorter than the 30 s after which a common liveness probe restarts a process.
-	maxCatchUpWait = 20 * time.Second
+	// maxCatchUpWait leaves 3 s for process start-up and for prepareToServe to return, so that the HTTP port opens within 20 s.
+	// A common liveness probe restarts a process after 30 s.
+	maxCatchUpWait = 17 * time.Second
 	// peerDiscoveryTimeout is how long a starting node looks for a majority.
 	peerDiscoveryTimeout = time.Second
 	catchUpPollInterval  = 20 * time.Millisecond
 )
 
-// WaitForCatchUp returns once the node can serve without delay. It also returns if no majority is reachable, or after
-// maxCatchUpWait, because clients must then see the node's refusals and operators its status.
+// WaitForCatchUp returns once the node can serve without delay. It also returns if no majority is reachable, or
+// maxCatchUpWait after Start was called, because clients must then see the node's refusals and operators its status.
 func (n *Node) WaitForCatchUp(ctx context.Context) {
 	if n.ledger.Replica.GetHealth().State == consensus.StateRecovering {
 		return // Rejoining with an empty disk takes minutes.
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
+	ctx, cancel := context.WithDeadline(ctx, n.startTime.Add(maxCatchUpWait))
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -27,5 +30,24 @@ func TestRestartedNodeWaitsForCatchUpOnlyWithAMajority(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed > peerDiscoveryTimeout {
 			c.Errorf("a node without peers waited for %v of virtual time, expected %v", elapsed, peerDiscoveryTimeout)
 		}
+	})
+}
+
+func TestCatchUpTimeoutIncludesDurationOfStart(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.stopNode(1)
+		options := c.options[1]
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpList && strings.HasSuffix(operation.Path, blobDirectory) {
+				time.Sleep(maxCatchUpWait)
+			}
+			return nil
+		}))
+		c.options[1] = options
+		c.startNode(1)
+		startTime := time.Now()
+		c.nodes[1].WaitForCatchUp(c.ctx)
+		elapsed := time.Since(startTime)
+		require.True(c, elapsed == 0, "WaitForCatchUp took %v of virtual time after a Start of %v, expected 0s", elapsed, maxCatchUpWait)
 	})
 }

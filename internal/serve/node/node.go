@@ -119,6 +119,8 @@ type Node struct {
 	deletedTaskNumbers map[uint64]bool
 	// repaired is closed by repairAfterStart.
 	repaired chan struct{}
+	// startTime is the monotonic time at which Start was called.
+	startTime time.Time
 }
 
 // Start opens the data directory and joins the cluster in the background.
@@ -127,7 +129,7 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{})}
+	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{}), startTime: time.Now()}
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}

@@ -9,7 +9,11 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
+
+// maxConcurrentSyncs bounds the file descriptors and threads that recovery uses.
+const maxConcurrentSyncs = 64
 
 func syncDirectory(fileSystem vfs.FS, path string) error {
 	directory, err := fileSystem.OpenDir(path)
@@ -66,7 +70,30 @@ func (s *Store) recoverSegments() error {
 			return fmt.Errorf("recover %s: %w", name, err)
 		}
 	}
+	if err := s.syncRecoveredSegments(); err != nil {
+		return err
+	}
 	return syncDirectory(s.options.FS, s.options.Directory)
+}
+
+// syncRecoveredSegments makes the indexed records durable. After a process crash, they can exist in the page cache only.
+func (s *Store) syncRecoveredSegments() error {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncs)
+	for g := range s.segments {
+		syncs.Go(func() error {
+			file, err := s.options.FS.Open(s.getPath(g))
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := file.SyncData(); err != nil {
+				return fmt.Errorf("sync %s: %w", s.getPath(g), err)
+			}
+			return nil
+		})
+	}
+	return syncs.Wait()
 }
 
 func (s *Store) recoverSegment(g *segment) error {
@@ -75,10 +102,6 @@ func (s *Store) recoverSegment(g *segment) error {
 		return err
 	}
 	defer file.Close()
-	// After a process crash, intact records can exist in the page cache only.
-	if err := file.SyncData(); err != nil {
-		return err
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return err
