@@ -1,0 +1,11 @@
+# After all nodes restart, a recent model URL gets 404 (H2, open)
+
+**Found by** the independent tester `history` (a model).
+
+**Symptom.** 9 downloads got 404 within the URL's two further versions, each within 3 s of a power loss of all nodes. No other fault caused one in 53,452 downloads. The client has to check in again.
+
+**Cause.** `listReleasedModels` keeps the replaced models only in memory. [A restarted node asks its peers](restarted-node-forgets-urls.md), but here none of them has the list.
+
+**Fix.** None was attempted. The list would have to be stored on disk.
+
+**Test.** `TestRecentModelURLSurvivesRestartOfAllNodes`, an expected failure.
