@@ -11,3 +11,6 @@
 **Cost.** A skipped tensor, or one that only a `state_dict` hook exports, is not restored.
 
 **Test.** `test_module_that_cannot_be_restored_does_not_fail_round`.
+
+**Open.** The independent tester `final` (a model) showed that the snapshot no longer covers `get_extra_state`, or a submodule that `fit` replaces. 0.3.0 restored neither.
+Expected failure: `test_round_leaves_module_state_of_one_fit`.

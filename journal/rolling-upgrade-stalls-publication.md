@@ -27,3 +27,11 @@ Counting offers was not enough. The independent tester `operator` (a model) gave
 The limits are now 15 s and 90 s without a publication, across a node's leaderships (`TestGateOpensIfEarlierVotersReturnLeadershipWithoutPublishing`).
 With two full disks, the constant offers also made Raft drop every proposal. Repeated offers are now 4 s apart (`TestRefusedOffersLeaveMostTimeForProposals`).
 Both tests fail without their fix, and the tester's script passes with slow and with full disks. The cost: a failed first offer delays an epoch by up to 4 s, and uploads are still refused for part of the 90 s.
+
+That fix caused a bug, which the independent tester `final` (a model) found: with an `epoch_interval` of 2 minutes the period expired although no epoch was due, which stopped healthy nodes in 5 of 9 runs.
+The limits now add the interval, with which that tester saw it in 0 of 9 (`TestGateStaysClosedWhileNoEpochIsDue`).
+
+**Open**, from the same tester, with no fix attempted:
+
+- A pause of 1.5 s makes the last node of 0.3.0 count as stopped (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`).
+- Two slow nodes that published every 50 s kept the gate closed (`TestGateOpensIfEarlierVotersPublishTooSeldom`).

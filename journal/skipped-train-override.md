@@ -21,3 +21,6 @@ and a layer that caches a tensor in `eval()` raised `AttributeError`.
 so it does not read its cache. The probe shares attributes that cannot be copied. Merging and then unmerging was not used, because it rounds the frozen weights.
 
 **Left.** An override that changes a tensor and also turns off augmentation is still skipped: `test_signature_calls_train_method_that_changes_tensor` is the expected failure.
+
+**A regression of this fix, open.** The independent tester `final` (a model) showed that a layer whose override changes a buffer keeps its training mode, and so its own dropout.
+The fix stays, since the cases that it repairs include failed rounds. `test_signature_calls_train_method_that_changes_tensor` has this case too.

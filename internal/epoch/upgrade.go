@@ -14,7 +14,7 @@ import (
 // upgradePollInterval is also the time for a stopping node, which has just handed over its leadership, to exit.
 const upgradePollInterval = 500 * time.Millisecond
 
-// The earlier voters cannot lead, as with full or slow disks, if they publish nothing for this long after an offer.
+// The earlier voters cannot lead, as with full or slow disks, if they publish nothing for an epoch interval and this long after an offer.
 // Several get more time than the last one, since the first publication stops them all.
 const offerTimeout, offerTimeoutForSeveral = 15 * time.Second, 90 * time.Second
 
@@ -32,11 +32,11 @@ type offerPeriod struct {
 }
 
 // hasExpired starts a new period unless version and outdated are those of the current one.
-func (p *offerPeriod) hasExpired(version uint64, outdated []uint64) bool {
+func (p *offerPeriod) hasExpired(version uint64, outdated []uint64, epochInterval time.Duration) bool {
 	if version != p.version || !slices.Equal(outdated, p.outdated) {
 		*p = offerPeriod{startTime: time.Now(), version: version, outdated: outdated}
 	}
-	elapsed := time.Since(p.startTime)
+	elapsed := time.Since(p.startTime) - epochInterval
 	return elapsed >= offerTimeoutForSeveral || len(outdated) == 1 && elapsed >= offerTimeout
 }
 
@@ -50,6 +50,7 @@ type upgradeGate struct {
 	offerLeadership func(ctx context.Context, node uint64)
 	getVersion      func() uint64
 	period          *offerPeriod
+	epochInterval   time.Duration
 }
 
 // waitUntilOpen returns once the upgraded voters are an available majority and no other can lead, or ctx has ended.
@@ -60,7 +61,7 @@ func (g upgradeGate) waitUntilOpen(ctx context.Context) {
 		if ctx.Err() != nil {
 			return // The probes were cancelled.
 		}
-		if (g.period.hasExpired(g.getVersion(), outdated) || len(outdated) == 0) && 2*(len(available)-len(outdated)) > voterCount {
+		if (g.period.hasExpired(g.getVersion(), outdated, g.epochInterval) || len(outdated) == 0) && 2*(len(available)-len(outdated)) > voterCount {
 			return
 		}
 		if len(outdated) > 0 && attempt > 0 && (offerCount < len(outdated) || attempt%pollsPerOffer == 0) {
@@ -78,10 +79,11 @@ func (d *driver) waitForUpgrade(ctx context.Context) {
 		return
 	}
 	upgradeGate{
-		listVoters: func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
-		isUpgraded: func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
-		getVersion: func() uint64 { return d.Ledger.GetView().Catalog.Version },
-		period:     &d.offerPeriod,
+		listVoters:    func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
+		isUpgraded:    func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
+		getVersion:    func() uint64 { return d.Ledger.GetView().Catalog.Version },
+		period:        &d.offerPeriod,
+		epochInterval: d.Interval,
 		offerLeadership: func(ctx context.Context, node uint64) {
 			d.Logger.Info("offering leadership to a node that is not upgraded; epochs wait until it leads or stops", "successor", node)
 			if err := d.Ledger.Replica.OfferLeadership(ctx, node); err != nil && ctx.Err() == nil {

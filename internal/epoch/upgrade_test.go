@@ -7,6 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestUpgradeGateOpensOnlyForAnUpgradedMajority(t *testing.T) {
@@ -111,5 +114,59 @@ func TestRefusedOffersLeaveMostTimeForProposals(t *testing.T) {
 		if elapsed := time.Since(startTime); pendingDuration > elapsed/3 {
 			t.Errorf("offers were pending for %v of %v, expected at most a third", pendingDuration, elapsed)
 		}
+	})
+}
+
+// newGateOfFiveVoters has the upgraded nodes 1 to 3.
+func newGateOfFiveVoters(getVersion func() uint64, epochInterval time.Duration) upgradeGate {
+	return upgradeGate{
+		listVoters: func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
+		isUpgraded: func(_ context.Context, node uint64) bool { return node <= 3 },
+		getVersion: getVersion, period: &offerPeriod{}, epochInterval: epochInterval,
+	}
+}
+
+// opensWithoutOffer runs gate for one leadership, which its first offer ends.
+func opensWithoutOffer(t *testing.T, gate upgradeGate) bool {
+	ctx, endLeadership := context.WithCancel(t.Context())
+	defer endLeadership()
+	gate.offerLeadership = func(context.Context, uint64) { endLeadership() }
+	gate.waitUntilOpen(ctx)
+	return ctx.Err() == nil
+}
+
+func TestGateStaysClosedWhileNoEpochIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateOfFiveVoters(func() uint64 { return 1 }, 2*time.Minute)
+		for range 2 {
+			require.True(t, !opensWithoutOffer(t, gate), "the gate is open before epoch_interval has elapsed")
+			time.Sleep(95 * time.Second)
+		}
+	})
+}
+
+func TestGateOpensIfEarlierVotersPublishTooSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, isOpen := time.Now(), false
+		gate := newGateOfFiveVoters(func() uint64 { return uint64(time.Since(startTime) / (50 * time.Second)) }, 2*time.Second)
+		for ; !isOpen && time.Since(startTime) < 10*time.Minute; time.Sleep(10 * time.Second) {
+			isOpen = opensWithoutOffer(t, gate)
+		}
+		require.True(xfail.Mark(t), isOpen, "the gate is closed after 10 minutes with one publication every 50 s")
+	})
+}
+
+func TestGateStaysClosedDuringShortPauseOfLastEarlierVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumeTime := time.Now().Add(500 * time.Millisecond)
+		gate := newGateOfFiveVoters(func() uint64 { return 1 }, 2*time.Second)
+		gate.listVoters = func() ([]uint64, int) {
+			if time.Now().Before(resumeTime) {
+				return []uint64{1, 2, 3}, 4
+			}
+			return []uint64{1, 2, 3, 4}, 4
+		}
+		isOpen := opensWithoutOffer(t, gate)
+		require.True(xfail.Mark(t), !isOpen, "the gate is open, expected an offer to node 4 after its pause")
 	})
 }

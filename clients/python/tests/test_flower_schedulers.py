@@ -80,6 +80,20 @@ class LazySchedulerClient(SchedulerClient):
         return super().fit(arrays, config)
 
 
+class DecayFactor:
+    def __init__(self):
+        self.value = 1.0
+
+    def __call__(self, _):
+        self.value *= 0.9
+        return self.value
+
+
+class StatefulLambdaClient(SchedulerClient):
+    def create_scheduler(self):
+        return torch.optim.lr_scheduler.LambdaLR(self.optimizer, DecayFactor())
+
+
 def run_rounds(cluster, client_type):
     """Return a client after two rounds, and another one after only two trainings."""
     actual, expected = client_type(), client_type()
@@ -99,7 +113,12 @@ def run_rounds(cluster, client_type):
         UncopyableSchedulerClient,
         *(
             pytest.param(client_type, marks=expect_failure("^the learning rate is"))
-            for client_type in (TensorRateClient, WrappedSchedulerClient, LazySchedulerClient)
+            for client_type in (
+                TensorRateClient,
+                WrappedSchedulerClient,
+                LazySchedulerClient,
+                StatefulLambdaClient,
+            )
         ),
     ],
 )

@@ -86,6 +86,19 @@ class TensorRateNetwork(DropoutNetwork):
         return self
 
 
+class ModeBufferNetwork(nn.Sequential):
+    def __init__(self, *layers):
+        super().__init__(*layers)
+        self.register_buffer("mode", torch.ones(()), persistent=False)
+
+    def train(self, mode=True):
+        self.mode.fill_(mode)
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return super().forward(nn.functional.dropout(inputs, 0.5, self.training))
+
+
 class CachingLinear(nn.Linear):
     def __init__(self):
         super().__init__(4, 4)
@@ -122,7 +135,8 @@ def test_signature_calls_train_method_that_merges_nothing(cluster, network_type,
 
 
 @expect_failure("^the signatures of equal data differ")
-def test_signature_calls_train_method_that_changes_tensor(cluster):
+@pytest.mark.parametrize("network_type", [TensorRateNetwork, ModeBufferNetwork])
+def test_signature_calls_train_method_that_changes_tensor(cluster, network_type):
     test_signature_calls_train_method_that_merges_nothing(
-        cluster, TensorRateNetwork, create_frozen_layer
+        cluster, network_type, create_frozen_layer
     )
