@@ -1,4 +1,4 @@
-# The cost of the fixes on the upload path
+# The cost of the fixes
 
 `acfl bench --nodes 3 --secure --rate 667 --duration 20s` on an otherwise idle 32-core AMD EPYC, alternately with f8c3822 (0.3.0) and fa98730.
 Three nodes are the worst case of the further payload fragment. Every run verified, and refused nothing.
@@ -47,3 +47,31 @@ The same method with d442c74:
 | Processor time, s | 135.7, 124.3, 124.0 | 138.4, 135.6, 129.2 |
 
 The median processor time is 9% higher. It was higher in all four comparisons, by 1% to 9%.
+
+## Learning
+
+docs/results.md has the recorded workloads at d442c74. Before the fixes, its table was:
+
+| Workload | Communities | Groups | Recovered | Mean gap | Worst gap | Worst rise | Worst excess |
+|---|---|---|---|---|---|---|---|
+| `dialects` | 30 | 30, 30, 30 | 30, 30, 30 | 0.035, 0.036, 0.036 | 0.070, 0.080, 0.076 | 0.09, 0.04, 0.06 | 0.07, 0.02, 0.04 |
+| `dialects-hard` | 30 | 30, 30, 30 | 30, 30, 30 | 0.048, 0.046, 0.047 | 0.113, 0.100, 0.102 | 0.14, 0.07, 0.10 | 0.11, 0.03, 0.09 |
+| `single` | 1 | 1, 1, 1 | 1, 1, 1 | 0.002, 0.003, 0.003 | 0.002, 0.003, 0.003 | 0.00, 0.01, 0.01 | 0.00, 0.00, 0.00 |
+| `languages` | 19 | 17, 17, 18 | 17, 17, 17 | 0.057, 0.054, 0.053 | 0.233, 0.238, 0.191 | 0.33, 0.02, 0.03 | 0.00, 0.00, 0.00 |
+| `languages-topical` | 19 | 31, 31, 29 | 16, 15, 16 | 0.103, 0.097, 0.098 | 0.328, 0.367, 0.332 | 0.15, 0.13, 0.08 | 0.01, 0.00, 0.00 |
+| `dialects`, nightly | 30 | 30, 30, 30 | 30, 30, 30 | 0.054, 0.052, 0.053 | 0.116, 0.100, 0.114 | 0.08, 0.06, 0.03 | 0.05, 0.06, 0.03 |
+| `languages`, nightly | 19 | 17, 17, 18 | 17, 17, 17 | 0.159, 0.158, 0.158 | 0.412, 0.387, 0.391 | 0.02, 0.08, 0.01 | 0.00, 0.00, 0.00 |
+
+No run recovers fewer communities. A mean gap changes by at most 0.005, and a worst gap rises by at most 0.031.
+
+Without loss reports (`--unchecked-share 1`, seed 1), 0.3.0 and then d442c74:
+
+| Workload | Communities | Groups | Recovered | Mean gap | Worst gap | Worst rise | Worst excess |
+|---|---|---|---|---|---|---|---|
+| `dialects` | 30 | 30, 30 | 30, 30 | 0.043, 0.043 | 0.126, 0.122 | 0.08, 0.08 | 0.08, 0.07 |
+| `dialects-hard` | 30 | 30, 30 | 30, 30 | 0.054, 0.054 | 0.101, 0.114 | 0.11, 0.11 | 0.12, 0.12 |
+| `single` | 1 | 1, 1 | 1, 1 | 0.004, 0.003 | 0.004, 0.003 | 0.01, 0.01 | 0.00, 0.00 |
+| `languages` | 19 | 17, 17 | 17, 17 | 0.075, 0.074 | 0.265, 0.260 | 0.76, 0.91 | 0.86, 0.84 |
+| `languages-topical` | 19 | 29, 29 | 16, 16 | 0.131, 0.131 | 0.348, 0.350 | 0.17, 0.16 | 0.00, 0.00 |
+| `dialects`, nightly | 30 | 30, 30 | 30, 30 | 0.063, 0.062 | 0.144, 0.147 | 0.08, 0.08 | 0.09, 0.10 |
+| `languages`, nightly | 19 | 17, 17 | 17, 17 | 0.180, 0.181 | 0.424, 0.426 | 1.22, 1.30 | 1.22, 1.30 |

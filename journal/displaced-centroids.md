@@ -8,3 +8,5 @@ Found by the independent testers `access` and `operator` (models): N2.7. In both
 The centroid's mass and noise still count the discarded updates.
 
 **Tests.** `TestOutlierDoesNotDisplaceCompositeCentroid`, `TestDiscardedSignaturesDoNotShrinkCentroid`.
+
+The script of N2.7 ends in its set-up, because it expects `acfl cluster status` to succeed while an epoch is stalled. A copy that waits for `/readyz` passes, as does its control.

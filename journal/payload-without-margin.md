@@ -25,3 +25,6 @@ A slow or returning node also receives the fragments that it missed, about 2 MiB
 
 **Test.** `TestHealthyOddClusterStoresOneMoreFragment`. `TestEncodingFollowsReachableCount` expects the further request.
 `TestPayloadsRegainThirdCopyAfterShortAbsence`, `TestUncachedPayloadsRegainMarginAfterFailedSyncs`, `TestWaitForMarginCoversFragmentsThatSenderDropped` and `TestDeletedPayloadsAreNotRepaired` cover the repair.
+
+**A regression of the second fix.** A node that has just stopped still counts as reachable, and the repair retried it without a pause. Two fault schedules never ended under the race detector,
+since virtual time stood still. A failed delivery now waits for the next interval (`TestRepairWaitsAfterDeliveryToUndetectedStoppedNode`: 102 attempts without that).

@@ -19,3 +19,5 @@ A repair of a suspended task's blob now needs only the space beyond the other ta
 
 **The stall with free space (K16)** also remains. `TestEpochOfSuspendedTaskDoesNotStall` is an expected failure: with 483 MiB free, each epoch waits 13 s for a release of a few kilobytes.
 The refusal of uploads has no test. On three simulated nodes it lasted while the reserve did not fit, as documented, and ended 2 s after the space had returned.
+
+The script of the member's removal now ends in its set-up, because the restarted node reports `repairing` for over 40 s. A copy that accepts that state passes, as does its control.

@@ -3,6 +3,7 @@ package payload
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,5 +76,21 @@ func TestDeletedPayloadsAreNotRepaired(t *testing.T) {
 			isStored := len(c.fetchLocal(c.keys[index])[2]) > 0
 			require.True(t, isStored == expected, "presence of payload %d on node 3 is %t, expected %t", index, isStored, expected)
 		}
+	})
+}
+
+func TestRepairWaitsAfterDeliveryToUndetectedStoppedNode(t *testing.T) {
+	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
+		const maxAttemptCount = 100
+		c.CrashNodes(3)
+		require.NoError(t, c.tryReplicate(1, 1))
+		var attemptCount atomic.Int64
+		margins := c.Nodes[1].Store.margins
+		margins.mutex.Lock()
+		margins.isReachable = func(uint64) bool { return attemptCount.Add(1) < maxAttemptCount }
+		margins.mutex.Unlock()
+		time.Sleep(4 * repairInterval)
+		count := attemptCount.Load()
+		require.True(t, count > 0 && count <= 5, "the ingress made %d attempts in 4 repair intervals, expected 1 to 5", count)
 	})
 }

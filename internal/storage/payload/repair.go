@@ -34,10 +34,10 @@ func (s *Store) runRepairs(ctx context.Context) {
 	for syncutil.Sleep(ctx, repairInterval) {
 		for ctx.Err() == nil {
 			repairs := s.margins.selectRepairs(repairBatchBytes)
-			if len(repairs) == 0 {
+			// A node that has just stopped still counts as reachable, and fails each delivery at once.
+			if len(repairs) == 0 || !s.repairPayloads(ctx, repairs) {
 				break
 			}
-			s.repairPayloads(ctx, repairs)
 		}
 		select {
 		case <-ctx.Done():
@@ -46,12 +46,12 @@ func (s *Store) runRepairs(ctx context.Context) {
 	}
 }
 
-// repairPayloads sends a fragment of each payload of repairs to the best of its candidates, and waits for the outcomes.
-func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]uint64) {
-	finished, startedCount := make(chan struct{}, len(repairs)), 0
+// repairPayloads sends a fragment of each payload of repairs to the best of its candidates, and reports whether every delivery succeeded.
+func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]uint64) (hasSucceeded bool) {
+	finished, startedCount := make(chan error, len(repairs)), 0
 	reportOutcome := func(node uint64, err error) {
 		s.margins.recordRepairOutcome(node, err)
-		finished <- struct{}{}
+		finished <- err
 	}
 	for d, candidates := range repairs {
 		t, err := s.newRepairTransfer(ctx, d, reportOutcome)
@@ -63,12 +63,16 @@ func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]
 		t.releaseScratch()
 		startedCount++
 	}
+	hasSucceeded = true
 	for range startedCount {
 		select {
 		case <-ctx.Done():
-		case <-finished:
+			return false
+		case err := <-finished:
+			hasSucceeded = hasSucceeded && err == nil
 		}
 	}
+	return hasSucceeded
 }
 
 func (s *Store) newRepairTransfer(ctx context.Context, d *distribution, reportOutcome func(node uint64, err error)) (_ *transfer, err error) {
