@@ -30,8 +30,9 @@ Both tests fail without their fix, and the tester's script passes with slow and 
 
 That fix caused a bug, which the independent tester `final` (a model) found: with an `epoch_interval` of 2 minutes the period expired although no epoch was due, which stopped healthy nodes in 5 of 9 runs.
 The limits now add the interval, with which that tester saw it in 0 of 9 (`TestGateStaysClosedWhileNoEpochIsDue`).
+The independent tester `closing` (a model) then showed that a flush waited for that interval too, so a sealed epoch now ends it (`TestOfferTimeoutStartsWhenEpochIsSealed`).
 
-**Open**, from the same tester, with no fix attempted:
+**Open**, from the tester `final`, with no fix attempted:
 
 - A pause of 1.5 s makes the last node of 0.3.0 count as stopped (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`).
 - Two slow nodes that published every 50 s kept the gate closed (`TestGateOpensIfEarlierVotersPublishTooSeldom`).

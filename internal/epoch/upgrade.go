@@ -14,7 +14,7 @@ import (
 // upgradePollInterval is also the time for a stopping node, which has just handed over its leadership, to exit.
 const upgradePollInterval = 500 * time.Millisecond
 
-// The earlier voters cannot lead, as with full or slow disks, if they publish nothing for an epoch interval and this long after an offer.
+// The earlier voters cannot lead, as with full or slow disks, if they publish nothing for this long after an epoch is due.
 // Several get more time than the last one, since the first publication stops them all.
 const offerTimeout, offerTimeoutForSeveral = 15 * time.Second, 90 * time.Second
 
@@ -24,19 +24,23 @@ const pollsPerOffer = 8
 // offerPeriod is a time in which the published version and the earlier voters did not change.
 // It outlasts a leadership, because a voter with a slow disk accepts an offer and then returns the leadership.
 type offerPeriod struct {
-	startTime time.Time
-	version   uint64
-	outdated  []uint64
+	// dueTime is one epoch interval after the start, or when a sealed epoch was first seen, if that is earlier.
+	dueTime  time.Time
+	version  uint64
+	outdated []uint64
 	// nextIndex selects the voter of the next offer.
 	nextIndex int
 }
 
 // hasExpired starts a new period unless version and outdated are those of the current one.
-func (p *offerPeriod) hasExpired(version uint64, outdated []uint64, epochInterval time.Duration) bool {
+func (p *offerPeriod) hasExpired(version uint64, outdated []uint64, timeUntilDue time.Duration) bool {
+	dueTime := time.Now().Add(timeUntilDue)
 	if version != p.version || !slices.Equal(outdated, p.outdated) {
-		*p = offerPeriod{startTime: time.Now(), version: version, outdated: outdated}
+		*p = offerPeriod{dueTime: dueTime, version: version, outdated: outdated}
+	} else if dueTime.Before(p.dueTime) {
+		p.dueTime = dueTime
 	}
-	elapsed := time.Since(p.startTime) - epochInterval
+	elapsed := time.Since(p.dueTime)
 	return elapsed >= offerTimeoutForSeveral || len(outdated) == 1 && elapsed >= offerTimeout
 }
 
@@ -50,7 +54,8 @@ type upgradeGate struct {
 	offerLeadership func(ctx context.Context, node uint64)
 	getVersion      func() uint64
 	period          *offerPeriod
-	epochInterval   time.Duration
+	// getTimeUntilDue returns the epoch interval, or 0 while an epoch is sealed.
+	getTimeUntilDue func() time.Duration
 }
 
 // waitUntilOpen returns once the upgraded voters are an available majority and no other can lead, or ctx has ended.
@@ -61,7 +66,7 @@ func (g upgradeGate) waitUntilOpen(ctx context.Context) {
 		if ctx.Err() != nil {
 			return // The probes were cancelled.
 		}
-		if (g.period.hasExpired(g.getVersion(), outdated, g.epochInterval) || len(outdated) == 0) && 2*(len(available)-len(outdated)) > voterCount {
+		if (g.period.hasExpired(g.getVersion(), outdated, g.getTimeUntilDue()) || len(outdated) == 0) && 2*(len(available)-len(outdated)) > voterCount {
 			return
 		}
 		if len(outdated) > 0 && attempt > 0 && (offerCount < len(outdated) || attempt%pollsPerOffer == 0) {
@@ -79,11 +84,16 @@ func (d *driver) waitForUpgrade(ctx context.Context) {
 		return
 	}
 	upgradeGate{
-		listVoters:    func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
-		isUpgraded:    func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
-		getVersion:    func() uint64 { return d.Ledger.GetView().Catalog.Version },
-		period:        &d.offerPeriod,
-		epochInterval: d.Interval,
+		listVoters: func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
+		isUpgraded: func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
+		getVersion: func() uint64 { return d.Ledger.GetView().Catalog.Version },
+		period:     &d.offerPeriod,
+		getTimeUntilDue: func() time.Duration {
+			if d.Ledger.GetView().Control.Sealed != nil {
+				return 0
+			}
+			return d.Interval
+		},
 		offerLeadership: func(ctx context.Context, node uint64) {
 			d.Logger.Info("offering leadership to a node that is not upgraded; epochs wait until it leads or stops", "successor", node)
 			if err := d.Ledger.Replica.OfferLeadership(ctx, node); err != nil && ctx.Err() == nil {

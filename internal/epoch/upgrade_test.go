@@ -27,6 +27,7 @@ func TestUpgradeGateOpensOnlyForAnUpgradedMajority(t *testing.T) {
 			defer cancel()
 			isOffered := map[uint64]bool{}
 			upgradeGate{
+				getTimeUntilDue: func() time.Duration { return 0 },
 				getVersion:      func() uint64 { return 1 },
 				period:          &offerPeriod{},
 				listVoters:      func() ([]uint64, int) { return test.available, 5 },
@@ -46,6 +47,7 @@ func TestGateOpensIfEarlierVoterCannotLead(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			upgradeGate{
+				getTimeUntilDue: func() time.Duration { return 0 },
 				getVersion:      func() uint64 { return 1 },
 				period:          &offerPeriod{},
 				listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3}, 3 },
@@ -64,6 +66,7 @@ func TestGateOpensIfSeveralEarlierVotersCannotLead(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		upgradeGate{
+			getTimeUntilDue: func() time.Duration { return 0 },
 			getVersion:      func() uint64 { return 1 },
 			period:          &offerPeriod{},
 			listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
@@ -84,6 +87,7 @@ func TestGateOpensIfEarlierVotersReturnLeadershipWithoutPublishing(t *testing.T)
 			for startTime := time.Now(); !isOpen && time.Since(startTime) < 2*time.Minute; time.Sleep(10 * time.Second) {
 				ctx, endLeadership := context.WithCancel(t.Context())
 				upgradeGate{
+					getTimeUntilDue: func() time.Duration { return 0 },
 					getVersion:      func() uint64 { return version },
 					period:          &period,
 					listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
@@ -105,6 +109,7 @@ func TestRefusedOffersLeaveMostTimeForProposals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, pendingDuration := time.Now(), time.Duration(0)
 		upgradeGate{
+			getTimeUntilDue: func() time.Duration { return 0 },
 			getVersion:      func() uint64 { return 1 },
 			period:          &offerPeriod{},
 			listVoters:      func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
@@ -122,7 +127,7 @@ func newGateOfFiveVoters(getVersion func() uint64, epochInterval time.Duration) 
 	return upgradeGate{
 		listVoters: func() ([]uint64, int) { return []uint64{1, 2, 3, 4, 5}, 5 },
 		isUpgraded: func(_ context.Context, node uint64) bool { return node <= 3 },
-		getVersion: getVersion, period: &offerPeriod{}, epochInterval: epochInterval,
+		getVersion: getVersion, period: &offerPeriod{}, getTimeUntilDue: func() time.Duration { return epochInterval },
 	}
 }
 
@@ -168,5 +173,17 @@ func TestGateStaysClosedDuringShortPauseOfLastEarlierVoter(t *testing.T) {
 		}
 		isOpen := opensWithoutOffer(t, gate)
 		require.True(xfail.Mark(t), !isOpen, "the gate is open, expected an offer to node 4 after its pause")
+	})
+}
+
+func TestOfferTimeoutStartsWhenEpochIsSealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateOfFiveVoters(func() uint64 { return 1 }, time.Hour)
+		require.True(t, !opensWithoutOffer(t, gate), "the gate is open before the first offer")
+		time.Sleep(10 * time.Minute)
+		gate.getTimeUntilDue = func() time.Duration { return 0 }
+		require.True(t, !opensWithoutOffer(t, gate), "the gate is open although the epoch has just been sealed")
+		time.Sleep(offerTimeoutForSeveral)
+		require.True(t, opensWithoutOffer(t, gate), "the gate is closed %v after the seal", offerTimeoutForSeveral)
 	})
 }
