@@ -17,3 +17,6 @@ The tester's script now measures 17.5, 17.9 and 18.1 s, and 1.2 s without the de
 
 **Limit.** The port cannot open before `node.Start` returns. That took 7 s here, or about 17 serial syncs, and each named task adds more.
 By extrapolation, syncs of more than about 1.1 s still exceed 20 s.
+
+The independent tester `closing` (a model) measured that limit: 23 to 25 s with 8 tasks and syncs of 0.4 s, and 21 to 24 s with one task and syncs of 1.5 s.
+Expected failure: `TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline`.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRestartedNodeWaitsForCatchUpOnlyWithAMajority(t *testing.T) {
@@ -49,5 +50,28 @@ func TestCatchUpTimeoutIncludesDurationOfStart(t *testing.T) {
 		c.nodes[1].WaitForCatchUp(c.ctx)
 		elapsed := time.Since(startTime)
 		require.True(c, elapsed == 0, "WaitForCatchUp took %v of virtual time after a Start of %v, expected 0s", elapsed, maxCatchUpWait)
+	})
+}
+
+// The HTTP port opens only after Start, which opens one task at a time.
+func TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const storeOpenDuration, portDeadline = 6 * time.Second, 20 * time.Second
+		for _, name := range []string{"second", "third", "fourth"} {
+			c.addNamedTask(name)
+		}
+		c.stopNode(1)
+		options := c.options[1]
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpList && strings.HasSuffix(operation.Path, blobDirectory) {
+				time.Sleep(storeOpenDuration)
+			}
+			return nil
+		}))
+		c.options[1] = options
+		startTime := time.Now()
+		c.startNode(1)
+		elapsed := time.Since(startTime)
+		require.True(xfail.Mark(c), elapsed <= portDeadline, "Start took %v of virtual time, expected at most %v", elapsed, portDeadline)
 	})
 }
