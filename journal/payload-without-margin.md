@@ -18,7 +18,7 @@ The sender drops a queued fragment once the upload is durable, and does not ask 
 before, the follower lacked 64 payloads and none was applied; now it lacks none and all are applied.
 
 **Limit.** A payload has two copies while the third node is down or refuses fragments. The record is in memory, so a restart of the ingress ends the repair;
-`acfl cluster status` then fails until the epoch is published.
+`acfl cluster status` then fails until the epoch is published. The independent tester `repair` (a model) showed this. Expected failure: `TestPayloadRegainsThirdCopyAfterRestartOfIngress`.
 
 **Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
 A slow or returning node also receives the fragments that it missed, about 2 MiB of payloads at a time from each ingress. `acfl cluster status` fails while that takes over 1 s.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
@@ -92,5 +93,16 @@ func TestRepairWaitsAfterDeliveryToUndetectedStoppedNode(t *testing.T) {
 		time.Sleep(4 * repairInterval)
 		count := attemptCount.Load()
 		require.True(t, count > 0 && count <= 5, "the ingress made %d attempts in 4 repair intervals, expected 1 to 5", count)
+	})
+}
+
+func TestPayloadRegainsThirdCopyAfterRestartOfIngress(t *testing.T) {
+	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
+		c.CrashNodes(3)
+		require.NoError(t, c.tryReplicate(1, 1))
+		c.CrashNodes(1)
+		c.StartNodes(1, 3)
+		time.Sleep(time.Minute)
+		require.True(xfail.Mark(t), len(c.fetchLocal(c.keys[0])[2]) > 0, "node 3 lacks the payload")
 	})
 }
