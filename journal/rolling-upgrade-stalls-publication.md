@@ -36,3 +36,10 @@ The independent tester `closing` (a model) then showed that a flush waited for t
 
 - A pause of 1.5 s makes the last node of 0.3.0 count as stopped (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`).
 - Two slow nodes that published every 50 s kept the gate closed (`TestGateOpensIfEarlierVotersPublishTooSeldom`).
+
+From the independent tester `gate` (a model), also with no fix attempted. None lost a receipt.
+
+- The timeout runs without an offer and without a quorum, so an outage of 17 s stopped the healthy last node (`TestOutageBeforeFirstOfferDoesNotOpenGate`). It should count only from the first offer.
+- A pending operation does not make an epoch due (`TestPendingOperationMakesEpochDue`). Fixing that first would widen the previous bug.
+- With a long interval, tasks that are flushed in series each wait for the timeout, because the loop does not check the format again. It has no test.
+  Counting from a sealed epoch caused this, and stays because the former wait was the whole interval.

@@ -78,22 +78,24 @@ func (g upgradeGate) waitUntilOpen(ctx context.Context) {
 	}
 }
 
+func computeTimeUntilDue(view *ledger.View, epochInterval time.Duration) time.Duration {
+	if view.Control.Sealed != nil {
+		return 0
+	}
+	return epochInterval
+}
+
 // waitForUpgrade returns once this leader may publish, or ctx has ended.
 func (d *driver) waitForUpgrade(ctx context.Context) {
 	if d.Ledger.GetView().IsFormatActive(ledger.Format4) {
 		return
 	}
 	upgradeGate{
-		listVoters: func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
-		isUpgraded: func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
-		getVersion: func() uint64 { return d.Ledger.GetView().Catalog.Version },
-		period:     &d.offerPeriod,
-		getTimeUntilDue: func() time.Duration {
-			if d.Ledger.GetView().Control.Sealed != nil {
-				return 0
-			}
-			return d.Interval
-		},
+		listVoters:      func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
+		isUpgraded:      func(ctx context.Context, node uint64) bool { return d.probeRelease(ctx, node) == nil },
+		getVersion:      func() uint64 { return d.Ledger.GetView().Catalog.Version },
+		period:          &d.offerPeriod,
+		getTimeUntilDue: func() time.Duration { return computeTimeUntilDue(d.Ledger.GetView(), d.Interval) },
 		offerLeadership: func(ctx context.Context, node uint64) {
 			d.Logger.Info("offering leadership to a node that is not upgraded; epochs wait until it leads or stops", "successor", node)
 			if err := d.Ledger.Replica.OfferLeadership(ctx, node); err != nil && ctx.Err() == nil {

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -186,4 +188,22 @@ func TestOfferTimeoutStartsWhenEpochIsSealed(t *testing.T) {
 		time.Sleep(offerTimeoutForSeveral)
 		require.True(t, opensWithoutOffer(t, gate), "the gate is closed %v after the seal", offerTimeoutForSeveral)
 	})
+}
+
+func TestOutageBeforeFirstOfferDoesNotOpenGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateOfFiveVoters(func() uint64 { return 1 }, 2*time.Second)
+		leadership, cancel := context.WithTimeout(t.Context(), upgradePollInterval/2)
+		defer cancel()
+		gate.waitUntilOpen(leadership)
+		time.Sleep(2 * offerTimeoutForSeveral)
+		isOpen := opensWithoutOffer(t, gate)
+		require.True(xfail.Mark(t), !isOpen, "the gate is open although no earlier voter has had an offer")
+	})
+}
+
+func TestPendingOperationMakesEpochDue(t *testing.T) {
+	view := &ledger.View{Control: &ledgerpb.Control{PendingOperations: []*ledgerpb.Operation{{}}}}
+	actual := computeTimeUntilDue(view, time.Hour)
+	require.True(xfail.Mark(t), actual == 0, "the epoch is due in %v, expected 0s", actual)
 }
