@@ -11,3 +11,11 @@ Found by an independent review (a model): N7.3.
 
 The ratio of a single workload is noise: 0.38, 0.18, 0.06, 0.02, 0.43 and 0.04 for seeds 1 to 6, of regrets near 0.01 nats. With twice the trace it is 0.02 to 0.50.
 With a fifth of the clients faulty it is 0.14 to 0.31, too near the limit of a third for a test that any change to the step perturbs.
+
+## The audit `faults` after the private restore's fix
+
+A later independent review (a model) found that the restored marks had a looser ratio than the original ones (1.5 against 1.3) and no upper bound,
+and that no planted restore bug exercised the audit. One ratio of 1.3 now holds over both sets of marks, and the audit finds a restore that silently drops its sums.
+
+The manual's run with many rounds also failed, in round 5: a restored release keeps its noise in the model, which accumulates under the later marks.
+The audit now judges each release's own sum, as `canaries` does, and not the whole model.

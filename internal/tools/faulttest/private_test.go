@@ -48,6 +48,7 @@ func TestPrivacyMutationIsDetected(t *testing.T) {
 	for name, auditNames := range map[string][]string{
 		"halved noise": {"noise", "canaries"}, "two updates in a window": {"sensitivity", "canaries", "faults"},
 		"restore releases the sums with ordinary noise": {"restores"}, "restore draws the backup's noise again": {"restores"},
+		"restore drops the unreleased sums": {"faults"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv(mutationVariable, name)
@@ -144,11 +145,19 @@ func (p *privateTask) splitGroup(parameterCount int) (receiptCount int) {
 	}
 }
 
+// computeOrthogonalPart returns the part of model that is orthogonal to the mutually orthogonal earlierParts.
+// A served model is a linear combination of the sums so far, which are almost orthogonal, so that part is its last sum.
+func computeOrthogonalPart(model []float32, earlierParts [][]float32) []float32 {
+	part := slices.Clone(model)
+	for _, earlier := range earlierParts {
+		tensor.Axpy(-tensor.Dot(part, earlier)/tensor.Dot(earlier, earlier), earlier, part)
+	}
+	return part
+}
+
 // auditCanaries estimates the privacy loss from the served models alone, as in Andrew et al., arXiv:2302.03098.
 // Each canary uploads one random direction in every window. The mean correlation of those directions with the
 // total of the noisy sums, in deviations of chance, estimates the sensitivity over the noise, which is sqrt(2 * rho).
-//
-// A served model is a linear combination of the sums so far, which are almost orthogonal. So the part of it that is orthogonal to the earlier models is the last sum.
 func auditCanaries(t *testing.T, cluster processCluster) error {
 	// A large epsilon lets few canaries measure the noise.
 	canaryCount, windowCount, parameterCount, deviationCount := 32, 6, 16_384, 6.0
@@ -173,11 +182,7 @@ func auditCanaries(t *testing.T, cluster processCluster) error {
 		p.uploadTwice(canaries, func(index int) (_, _ []float32) { return newUnitVector(privateSignatureSize, 0), directions[index] })
 		budget = p.flushEpoch(0).Privacy
 		p.closeWindow()
-		sum := slices.Clone(p.readServedModel())
-		for _, earlier := range sums {
-			tensor.Axpy(-tensor.Dot(sum, earlier), earlier, sum)
-		}
-		sums = append(sums, addNormalized(sum, total))
+		sums = append(sums, addNormalized(computeOrthogonalPart(p.readServedModel(), sums), total))
 	}
 	correlation := float64(tensor.Dot(directionSum, total)) / float64(canaryCount) / math.Sqrt(float64(tensor.Dot(total, total))/float64(parameterCount))
 	limit, tolerance := math.Sqrt(2*privacy.ComputeRho(budget.SpentEpsilon)), deviationCount/math.Sqrt(float64(canaryCount))
@@ -217,6 +222,7 @@ func auditFaults(t *testing.T, cluster processCluster) error {
 			return newUnitVector(privateSignatureSize, index%2), newUnitVector(parameterCount, round*clientCount+index)
 		}))
 	}
+	var sums [][]float32
 	for round := range *privacyRoundCount {
 		cohortCount := p.splitGroup(parameterCount)
 		windowReceiptCount := cohortCount + uploadMarks(round)
@@ -234,9 +240,11 @@ func auditFaults(t *testing.T, cluster processCluster) error {
 		require.NoError(t, json.Unmarshal(p.replaceFromBackup(backup.Bytes()).Evidence, &evidence))
 		windowReceiptCount += uploadMarks(round)
 		p.closeWindow()
-		marks, restoredMarks := released[round*clientCount:][:clientCount], p.readServedModel()[round*clientCount:][:clientCount]
-		if !(slices.Max(marks) < 1.3*slices.Min(marks) && slices.Max(restoredMarks) < 1.5*slices.Min(restoredMarks)) {
-			return fmt.Errorf("the marks are %v, and %v after the restore; expected equal positive ones in each", marks, restoredMarks)
+		marks := computeOrthogonalPart(released, sums)[round*clientCount:][:clientCount]
+		sums = append(sums, computeOrthogonalPart(p.readServedModel(), sums))
+		restoredMarks := sums[round][round*clientCount:][:clientCount]
+		if all := slices.Concat(marks, restoredMarks); !(slices.Max(all) < 1.3*slices.Min(all)) {
+			return fmt.Errorf("the marks are %v, and %v after the restore; expected all to be equal and positive", marks, restoredMarks)
 		}
 		receiptCount += windowReceiptCount
 		if status := p.flushEpoch(0); windowReceiptCount != cohortCount+clientCount || evidence.RemovedUpdateCount != 0 || status.AppliedUpdateCount != uint64(receiptCount) {

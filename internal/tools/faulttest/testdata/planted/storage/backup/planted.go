@@ -9,6 +9,16 @@ import (
 )
 
 func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time) (uint64, error) {
+	if isPlanted("restore drops the unreleased sums") {
+		for _, record := range state.Catalog.Seeds {
+			seed, _ := grouping.UnmarshalSeed(record.Id, record.State, nil)
+			seed.GetState().Aggregator.OpenBackups = nil
+			record.State = seed.MarshalState()
+		}
+		// The event reports no removal, so only the model shows it.
+		_, err := original_skipLostWindows(state, taskName, now)
+		return 0, err
+	}
 	removedUpdateCount, err := original_skipLostWindows(state, taskName, now)
 	for _, record := range state.Catalog.Seeds {
 		seed, _ := grouping.UnmarshalSeed(record.Id, record.State, nil)
