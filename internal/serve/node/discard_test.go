@@ -38,6 +38,18 @@ func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
 	})
 }
 
+// removeFromAllNodes removes a directory while all nodes are stopped, since a running node would repair the others' copies.
+func (c *testCluster) removeFromAllNodes(directory string) {
+	for id, options := range c.options {
+		c.stopNode(id)
+		require.NoError(c, options.FS.RemoveAll(options.getPath(directory)))
+	}
+	for id := range c.options {
+		c.startNode(id)
+	}
+	time.Sleep(startupDuration)
+}
+
 func TestDiscardFinishesDespiteOneCutLink(t *testing.T) {
 	// Index 0 is the leader.
 	for _, link := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
@@ -46,13 +58,7 @@ func TestDiscardFinishesDespiteOneCutLink(t *testing.T) {
 				receipt := c.contributeUpdate(1, 0, 0)
 				c.contributeUpdate(2, 0, 1)
 				c.contributeUpdate(3, 0, 2)
-				for id := uint64(1); id <= 3; id++ {
-					c.stopNode(id)
-					options := c.options[id]
-					require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))
-					c.startNode(id)
-					time.Sleep(startupDuration)
-				}
+				c.removeFromAllNodes(payloadDirectory)
 				leader := c.getCoordinator(1).GetStatus().LeaderID
 				nodes := append([]uint64{leader}, slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return id == leader })...)
 				c.network.Partition([]string{fmt.Sprint("host", nodes[link[0]])}, []string{fmt.Sprint("host", nodes[link[1]])})

@@ -95,12 +95,7 @@ func TestRollbackUndoesAMerge(t *testing.T) {
 func TestLostPayloadStallsPublicationUntilDiscarded(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		receipt := c.contributeUpdate(1, 0, 0)
-		for id, options := range c.options {
-			c.stopNode(id)
-			require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))
-			c.startNode(id)
-			time.Sleep(startupDuration)
-		}
+		c.removeFromAllNodes(payloadDirectory)
 		if _, err := c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{}); err == nil {
 			c.Fatal("an epoch was published without its payload")
 		}

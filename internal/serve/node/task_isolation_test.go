@@ -16,12 +16,7 @@ import (
 func (c *testCluster) addStalledTask() *testCluster {
 	stalled := c.addNamedTask("stalled")
 	stalled.contributeUpdate(1, 0, 0)
-	for id, options := range c.options {
-		c.stopNode(id)
-		require.NoError(c, options.FS.RemoveAll(options.FS.PathJoin(options.getPath(tasksDirectory), "1-stalled", payloadDirectory)))
-		c.startNode(id)
-		time.Sleep(startupDuration)
-	}
+	c.removeFromAllNodes(tasksDirectory + "/1-stalled/" + payloadDirectory)
 	return stalled
 }
 
