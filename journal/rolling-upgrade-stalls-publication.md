@@ -19,27 +19,34 @@ of this release would stop that node while it may still be needed for the quorum
 
 ## An impaired last node of 0.3.0 stopped publication
 
-With a full disk, or unable to dial, it took no leadership, and the upgraded majority offered it for ever (the same tester). After 30 offers, an upgraded majority
-now publishes, which stops that node until it is upgraded (`TestGateOpensIfEarlierVoterCannotLead`).
-The independent tester `check-second` (a model) showed the same stall with two impaired nodes. Several get 180 offers (`TestGateOpensIfSeveralEarlierVotersCannotLead`).
+With a full disk, or unable to dial, it took no leadership, and the upgraded majority offered it for ever (the same tester). A sealed epoch then made every node refuse uploads.
 
-Counting offers was not enough. The independent tester `operator` (a model) gave two nodes of five slow disks: they accepted each offer and returned the leadership, and the count began again.
-The limits are now 15 s and 90 s without a publication, across a node's leaderships (`TestGateOpensIfEarlierVotersReturnLeadershipWithoutPublishing`).
-With two full disks, the constant offers also made Raft drop every proposal. Repeated offers are now 4 s apart (`TestRefusedOffersLeaveMostTimeForProposals`).
-Both tests fail without their fix, and the tester's script passes with slow and with full disks. The cost: a failed first offer delays an epoch by up to 4 s, and uploads are still refused for part of the 90 s.
+### Failed attempts: a timeout
 
-That fix caused a bug, which the independent tester `final` (a model) found: with an `epoch_interval` of 2 minutes the period expired although no epoch was due, which stopped healthy nodes in 5 of 9 runs.
-The limits now add the interval, with which that tester saw it in 0 of 9 (`TestGateStaysClosedWhileNoEpochIsDue`).
-The independent tester `closing` (a model) then showed that a flush waited for that interval too, so a sealed epoch now ends it (`TestOfferTimeoutStartsWhenEpochIsSealed`).
+Each attempt let an upgraded majority publish although nodes of 0.3.0 still ran. Independent testers (models) broke each.
 
-**Open**, from the tester `final`, with no fix attempted:
+| Attempt | Failure | Tester |
+|---|---|---|
+| 30 offers to the last node | Two impaired nodes stalled as before | `check-second` |
+| 180 offers to several | Nodes with slow disks accepted each offer and returned the leadership, and the count began again | `operator` |
+| 15 s or 90 s without a publication | With an `epoch_interval` of 2 minutes, healthy nodes were stopped in 5 of 9 runs | `final` |
+| The same plus the interval | A flush waited for the interval. Nodes that published every 50 s caused refused uploads for ever | `closing`, `final` |
+| The same from a sealed epoch | An outage of 17 s stopped the healthy last node. An operation started no timeout, and each task waited for its own | `gate` |
 
-- A pause of 1.5 s makes the last node of 0.3.0 count as stopped (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`).
-- Two slow nodes that published every 50 s kept the gate closed (`TestGateOpensIfEarlierVotersPublishTooSeldom`).
+All of them broke the promise that a node can go back until the last node of 0.3.0 stops. No timeout can keep it, since the first publication is irreversible.
 
-From the independent tester `gate` (a model), also with no fix attempted. None lost a receipt.
+### Fix
 
-- The timeout runs without an offer and without a quorum, so an outage of 17 s stopped the healthy last node (`TestOutageBeforeFirstOfferDoesNotOpenGate`). It should count only from the first offer.
-- A pending operation does not make an epoch due (`TestPendingOperationMakesEpochDue`). Fixing that first would widen the previous bug.
-- With a long interval, tasks that are flushed in series each wait for the timeout, because the loop does not check the format again. It has no test.
-  Counting from a sealed epoch caused this, and stays because the former wait was the whole interval.
+- The gate stays closed while a voter of 0.3.0 is available. The operator, who is upgrading the nodes anyway, decides when to stop it.
+- Until a task has format 4, a stalled epoch does not make an upgraded node refuse uploads. The limit of an epoch's updates and the disk reserve still apply.
+  `TestImpairedEarlierVoterPreventsNeitherUploadsNorDowngrade` covers both, and replaces the tests that required a timeout.
+- The tester `final` showed that a pause of 1.5 s counted as a stop. An unavailable voter now gets 15 s, counted in consecutive polls of one leader that has a majority
+  (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`, `TestOutageBeforeFirstOfferDoesNotOpenGate`).
+- The first publication of any task opens every task's gate (`TestPublicationOfOneTaskOpensGatesOfAllTasks`).
+- Raft drops proposals while an offer is pending, so repeated offers are 4 s apart (`TestRefusedOffersLeaveMostTimeForProposals`).
+
+On real processes, two nodes of 0.3.0 among five had fsyncs of 2 s for 70 s. Before the fix, 532 uploads succeeded and 384 were refused; after it, 1,237 and none.
+With one slow node of three, both others went back to 0.3.0 after 70 s. Every receipt was applied once. The scripts of the pause and of the outage pass.
+
+**Cost.** While the remaining nodes of 0.3.0 cannot publish, models do not change and operations wait until the operator acts. An upload can wait 1 s for an offer, and a task refuses uploads
+once its open epoch holds 262,144. If a voter stays down, the first epoch of this release waits for 15 s of one leadership. A longer pause cannot be told from a lost machine, and counts as a stop.

@@ -66,8 +66,8 @@ type Runner struct {
 	payloadEncoder *zstd.Encoder
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
-	// offerPeriod belongs to the driver, of which one runs at a time.
-	offerPeriod offerPeriod
+	// nextOfferIndex belongs to the driver, of which one runs at a time.
+	nextOfferIndex int
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted

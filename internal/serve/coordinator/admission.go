@@ -126,7 +126,8 @@ func (c *Coordinator) checkUploadCapacity(clientID string) error {
 	if err := c.Payloads.CheckWritable(); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot store updates: its disk is full or failing", c.NodeID)
 	}
-	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
+	// During an upgrade, an epoch may wait for the operator to stop a node. ledger.MaxEpochUpdates and the disk reserve still apply.
+	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout && !c.Epochs.IsUpgradePending() {
 		return c.newOverloadProblem("publication is stalled")
 	}
 	limit := c.Capacity.GetLimit()

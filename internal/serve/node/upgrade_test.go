@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,17 +47,84 @@ func TestLedgerOfFormat1AcceptsNoUpdateBeforeAnEpoch(t *testing.T) {
 	})
 }
 
+// startOutdatedPeer replaces the stopped node id with a transport without handlers, which answers this release's methods
+// as a node of an earlier release does. It never accepts the leadership.
+func (c *testCluster) startOutdatedPeer(id uint64) *transport.Transport {
+	options := c.options[id]
+	outdated := require.Value(transport.New(transport.Options{ClusterID: options.ClusterID, NodeID: id, ListenAddress: options.PeerListenAddress, Network: options.Network}))
+	outdated.SetPeers(options.Peers)
+	require.NoError(c, outdated.Start())
+	time.Sleep(5 * time.Second)
+	return outdated
+}
+
+// transferLeadership makes another node the leader, which starts with closed upgrade gates.
+func (c *testCluster) transferLeadership() {
+	require.NoError(c, c.nodes[c.nodes[1].ledger.Replica.GetStatus().LeaderID].ledger.Replica.TransferLeadership(c.ctx))
+	time.Sleep(time.Second)
+}
+
+// runWithOutdatedVoter starts the data directories of release 0.3.0, and replaces the last node by startOutdatedPeer.
+func runWithOutdatedVoter(t *testing.T, test func(c *testCluster, outdated *transport.Transport)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, fixtureNodeCount)
+		c.extractDataDirectories(filepath.Join("testdata", "0.3.0", fixtureDataFile))
+		c.startNodes()
+		c.task = require.Value(c.getCoordinator(1).GetTask(c.ctx))
+		c.stopNode(fixtureNodeCount)
+		outdated := c.startOutdatedPeer(fixtureNodeCount)
+		defer outdated.Close()
+		c.transferLeadership()
+		test(c, outdated)
+	})
+}
+
+func TestImpairedEarlierVoterPreventsNeitherUploadsNorDowngrade(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		_, snapshot, err := c.getCoordinator(1).Ledger.SealEpoch(c.ctx, 0, nil)
+		require.NoError(c, err)
+		require.NoError(c, snapshot.Close())
+		for marker := range 10 {
+			time.Sleep(13 * time.Second)
+			request := c.prepareUpload(1, 0, marker)
+			request.Sequence = 100
+			c.sendUpload(1, request)
+			require.True(c, !c.nodes[1].ledger.GetView().IsFormatActive(ledger.Format4), "the ledger has format 4 while an earlier voter runs")
+		}
+		require.True(c, c.getCoordinator(1).GetStatus().StalledEpoch != 0, "the status reports no stalled epoch")
+		require.NoError(c, outdated.Close())
+		c.flushEpoch(1)
+		counters := c.nodes[1].ledger.GetView().Counters
+		require.True(c, counters.Applied == counters.Accepted, "%d updates are applied, expected %d", counters.Applied, counters.Accepted)
+	})
+}
+
+func TestPublicationOfOneTaskOpensGatesOfAllTasks(t *testing.T) {
+	for _, isDefaultFirst := range []bool{true, false} {
+		runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+			list, _ := c.nodes[1].ledger.GetTaskList()
+			first, second := c, c.selectTask(list.Tasks[0].Name)
+			if !isDefaultFirst {
+				first, second = second, first
+			}
+			require.NoError(c, outdated.Close())
+			first.flushEpoch(1)
+			// A node with a full disk cannot apply that publication, so it keeps running.
+			defer c.startOutdatedPeer(fixtureNodeCount).Close()
+			c.transferLeadership()
+			ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+			defer cancel()
+			_, err := second.getCoordinator(1).Ledger.Flush(ctx, 0)
+			require.NoError(c, err)
+		})
+	}
+}
+
 func TestMixedClusterRefusesAFirstCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		// A transport without handlers answers this release's methods as a node of an earlier release does.
 		c.stopNode(3)
-		options := c.options[3]
-		outdated := require.Value(transport.New(transport.Options{ClusterID: options.ClusterID, NodeID: 3, ListenAddress: options.PeerListenAddress, Network: options.Network}))
-		defer outdated.Close()
-		outdated.SetPeers(map[uint64]string{1: options.Peers[1], 2: options.Peers[2]})
-		require.NoError(t, outdated.Start())
-		time.Sleep(5 * time.Second)
+		defer c.startOutdatedPeer(3).Close()
 
 		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))
 		require.ErrorContains(t, err, "nodes [3] run an earlier release")
