@@ -6,5 +6,12 @@
 
 **Cause.** A review starts after a leader's publication, and only that leader's next epoch applies its intents. A leader that publishes one epoch therefore changes no group.
 
-**Open.** No fix was attempted. A new leader could review the restored samples before its first epoch.
-Expected failure: `TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch`, in which 8 of 8 groups remain, and 1 if each leader publishes three epochs.
+**Fix.** A new leader that has restored the stored samples reviews them during its first epoch, and publishes the intents with it.
+The same review already followed a first epoch without updates.
+
+**Test.** `TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch`. Without the fix 8 of 8 groups remain, and with it 1. It was not run on real processes.
+
+**Cost.** That review can delay a leader's first publication by up to 2 s.
+
+**Limit.** A split that needs further clients for its confirmation, and the retirement of a group whose clients are absent, depend on updates that one reviewer has observed.
+They still need a leader that publishes at least two epochs, as does a review that takes over 2 s.

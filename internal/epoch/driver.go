@@ -216,6 +216,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	}
 	// startReview is skipped if the outcome of Publish stays unknown.
 	d.reviewer.queueErasures(sealed.erasedClients)
+	d.reviewer.startFirstReview(sealed.state)
 	control := d.Ledger.GetView().Control
 	if len(available) == 0 {
 		return errors.New("no voter is available")

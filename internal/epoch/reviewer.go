@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -31,6 +32,8 @@ type backgroundReviewer struct {
 	// reviewer is guarded by mutex, which a review holds throughout.
 	reviewer *review.Reviewer
 	running  sync.WaitGroup
+	// hasRestoredSamples is set once reviewer has the stored samples of the reachable voters.
+	hasRestoredSamples atomic.Bool
 
 	queueMutex sync.Mutex
 	// queuedSamples and queuedErasures are guarded by queueMutex, which is taken after mutex.
@@ -58,6 +61,19 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 	if err := b.queueSamples(published, samples); err != nil || b.result != nil || len(b.intents) > 0 {
 		return err
 	}
+	b.reviewInBackground(state)
+	return nil
+}
+
+// startFirstReview reviews the restored samples, unless this leader has already started a review.
+// Otherwise, a leader that publishes only one epoch would change no group.
+func (b *backgroundReviewer) startFirstReview(state *catalog.State) {
+	if b.reviewedPool == nil && b.hasRestoredSamples.Load() {
+		b.reviewInBackground(state)
+	}
+}
+
+func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 	result := make(chan []grouping.Intent, 1)
 	b.result, b.startTime, b.reviewedPool = result, time.Now(), state.Pool
 	b.running.Go(func() {
@@ -77,7 +93,6 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 			result <- b.reviewer.Review(state.Pool, state.GetTaskTime())
 		}
 	})
-	return nil
 }
 
 // getModelEditLimit returns how many merges, splits and retirements the epoch carries out. Each writes about as much as

@@ -141,5 +141,6 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client), formerGroup, signature, record.ArrivedAt, record.SeenAt)
 		}
 	}
+	d.reviewer.hasRestoredSamples.Store(true)
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // countGroupsAfterLeaderships returns the groups that remain of 8 seeds for one community, after 6 epochs.
@@ -39,5 +38,5 @@ func TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch(t *testing.T) {
 	groupCount := countGroupsAfterLeaderships(t, 3)
 	require.True(t, groupCount == 1, "%d groups remain with 3 epochs for each leader, expected 1", groupCount)
 	groupCount = countGroupsAfterLeaderships(t, 1)
-	require.True(xfail.Mark(t), groupCount == 1, "%d groups remain, expected 1", groupCount)
+	require.True(t, groupCount == 1, "%d groups remain, expected 1", groupCount)
 }
