@@ -1,4 +1,4 @@
-# A new leader resets the step timeout (open)
+# A new leader resets the step timeout
 
 **Found by** the independent tester `history` (a model), as a lead.
 
@@ -7,10 +7,13 @@ That occurred in 1 of 3 runs on a loaded host, and in neither of 2 controls. No 
 
 **Cause.** `getInitialTimeout` depends on `driver.lastDuration`, which each leadership starts at zero. So a long step times out after 4, 8 and 16 s, and a cancelled `SumSlice` loses its partial sum.
 
-**Test.** `TestNewLeaderKeepsStepTimeoutOfSlowEpochs`, an expected failure. With blob syncs of 11 s, an established leader publishes at its first attempt, and a new one does not.
+**Test.** `TestNewLeaderKeepsStepTimeoutOfSlowEpochs`. With blob syncs of 11 s, an established leader publishes at its first attempt, and a new one does so only with the fix.
 It shows the reset in `AdvanceSeeds`. It does not reproduce the CPU saturation or the refusals, so the reset remains only their probable cause.
 
-**Fix.** None was attempted. The limiter of each node knows the last times from seal to publication, but they include outages and failed attempts, and a restart clears them.
-A timeout derived from them could delay the exclusion of an unresponsive worker after a failover. Replicating the duration of the last successful attempt would change the ledger's format.
+**Fix.** The capacity reports, which the voters exchange every second, carry the duration of the last successful attempt. A new leader derives its timeout from it,
+even after a restart. No stored format changes.
 
-`TestNewLeaderKeepsStepTimeoutOfSlowEpochs` counts attempts, so a fix that only keeps the partial sums would need another test.
+**Cost.** After slow epochs, a new leader waits up to 15 s instead of 4 s for a worker that is reachable but unresponsive. Steps that take longer than that are still repeated,
+as are those of the first epoch after all nodes have restarted.
+
+**Rejected.** The limiter's times from seal to publication include outages and failed attempts, and a restart clears them.

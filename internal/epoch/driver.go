@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
@@ -23,6 +24,8 @@ const (
 	initialStepTimeout = 4 * time.Second
 	retryDelay         = 100 * time.Millisecond
 	maxRetryDelay      = 2 * time.Second
+	// The earlier leader may itself have been the slow node, so a new one leaves time for a second attempt without an unresponsive worker.
+	maxInheritedStepTimeout = capacity.StallTimeout / 2
 	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
 	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
 	intervalPerDuration  = 5
@@ -153,7 +156,14 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	return err
 }
 
-func (d *driver) getInitialTimeout() time.Duration { return max(initialStepTimeout, 2*d.lastDuration) }
+// getInitialTimeout follows the last successful attempt, which is an earlier leader's until this one has published.
+func (d *driver) getInitialTimeout() time.Duration {
+	if d.lastDuration > 0 {
+		return max(initialStepTimeout, 2*d.lastDuration)
+	}
+	inheritedDuration := time.Duration(d.Capacity.GetLastAttempt().GetDurationMilliseconds()) * time.Millisecond
+	return min(max(initialStepTimeout, 2*inheritedDuration), maxInheritedStepTimeout)
+}
 
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
@@ -169,6 +179,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		}
 		if err == nil {
 			d.lastDuration = time.Since(attemptTime)
+			d.Capacity.RecordAttempt(&capacitypb.SuccessfulAttempt{Epoch: number, DurationMilliseconds: d.lastDuration.Milliseconds()})
 			d.minPause = time.Since(attemptTime) / durationPerPause
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return

@@ -58,6 +58,8 @@ type Monitor struct {
 	reports map[uint64]*capacitypb.Report
 	limiter limiter
 	quota   quotaBucket
+	// lastAttempt may be nil. It is replaced, never modified.
+	lastAttempt *capacitypb.SuccessfulAttempt
 }
 
 // NewMonitor registers the peer handlers. The caller runs Run.
@@ -103,6 +105,7 @@ func (m *Monitor) pollVoters(ctx context.Context) {
 		calls.Go(func() {
 			report := &capacitypb.Report{}
 			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, wrapperspb.UInt32(ledger.Format4), report)
+			m.RecordAttempt(report.LastAttempt)
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			if m.reports[voter] = report; err != nil {
@@ -140,6 +143,7 @@ func (m *Monitor) handleGetReport(_ context.Context, _ uint64, callerFormat *wra
 		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging && callerFormat.Value >= ledger.Format4,
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
 		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
+		LastAttempt:    m.GetLastAttempt(),
 	}
 	if report.IsCurrent {
 		report.Version = m.Ledger.GetView().Catalog.Version
@@ -208,4 +212,20 @@ func (m *Monitor) GetTimeSinceProgress() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return time.Since(m.limiter.progressTime)
+}
+
+// RecordAttempt keeps attempt, which may be nil, if its epoch is the latest. The reports pass it to the other voters.
+func (m *Monitor) RecordAttempt(attempt *capacitypb.SuccessfulAttempt) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if attempt.GetEpoch() > m.lastAttempt.GetEpoch() {
+		m.lastAttempt = attempt
+	}
+}
+
+// GetLastAttempt returns the latest attempt that a voter has recorded, or nil.
+func (m *Monitor) GetLastAttempt() *capacitypb.SuccessfulAttempt {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.lastAttempt
 }

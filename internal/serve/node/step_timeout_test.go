@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func countEpochFailures(registries []*prometheus.Registry) (failureCount int) {
@@ -62,6 +61,6 @@ func TestNewLeaderKeepsStepTimeoutOfSlowEpochs(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.True(t, c.nodes[1].ledger.Replica.GetStatus().LeaderID != leader, "node %d is still the leader", leader)
 		failureCount = publishUpdate(2)
-		require.True(xfail.Mark(t), failureCount == 0, "%d attempts failed after a leader change, expected 0", failureCount)
+		require.True(t, failureCount == 0, "%d attempts failed after a leader change, expected 0", failureCount)
 	})
 }

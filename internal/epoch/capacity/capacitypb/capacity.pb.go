@@ -30,7 +30,9 @@ type Report struct {
 	// The number of unpublished updates whose fragments its disk has room for, the stored ones included. It may be infinite.
 	UpdateCapacity float64 `protobuf:"fixed64,3,opt,name=update_capacity,json=updateCapacity,proto3" json:"update_capacity,omitempty"`
 	// The last published version of a node that is current, and otherwise 0.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The latest that the node knows, from its own leadership or from a peer's report.
+	LastAttempt   *SuccessfulAttempt `protobuf:"bytes,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,66 @@ func (x *Report) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Report) GetLastAttempt() *SuccessfulAttempt {
+	if x != nil {
+		return x.LastAttempt
+	}
+	return nil
+}
+
+// SuccessfulAttempt describes the attempt that published an epoch.
+type SuccessfulAttempt struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	DurationMilliseconds int64                  `protobuf:"varint,2,opt,name=duration_milliseconds,json=durationMilliseconds,proto3" json:"duration_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SuccessfulAttempt) Reset() {
+	*x = SuccessfulAttempt{}
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessfulAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessfulAttempt) ProtoMessage() {}
+
+func (x *SuccessfulAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessfulAttempt.ProtoReflect.Descriptor instead.
+func (*SuccessfulAttempt) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SuccessfulAttempt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SuccessfulAttempt) GetDurationMilliseconds() int64 {
+	if x != nil {
+		return x.DurationMilliseconds
+	}
+	return 0
+}
+
 // LiveBlobs lists the blobs that the catalog of a published version refers to.
 type LiveBlobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -104,7 +166,7 @@ type LiveBlobs struct {
 
 func (x *LiveBlobs) Reset() {
 	*x = LiveBlobs{}
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +178,7 @@ func (x *LiveBlobs) String() string {
 func (*LiveBlobs) ProtoMessage() {}
 
 func (x *LiveBlobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +191,7 @@ func (x *LiveBlobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveBlobs.ProtoReflect.Descriptor instead.
 func (*LiveBlobs) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{1}
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LiveBlobs) GetVersion() uint64 {
@@ -150,13 +212,17 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\x92\x01\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xd7\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
 	"\x0fcan_store_blobs\x18\x02 \x01(\bR\rcanStoreBlobs\x12'\n" +
 	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"?\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12C\n" +
+	"\flast_attempt\x18\x05 \x01(\v2 .acfl.capacity.SuccessfulAttemptR\vlastAttempt\"^\n" +
+	"\x11SuccessfulAttempt\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"?\n" +
 	"\tLiveBlobs\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigestsB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
@@ -173,17 +239,19 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP() []byte
 	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescData
 }
 
-var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_epoch_capacity_capacitypb_capacity_proto_goTypes = []any{
-	(*Report)(nil),    // 0: acfl.capacity.Report
-	(*LiveBlobs)(nil), // 1: acfl.capacity.LiveBlobs
+	(*Report)(nil),            // 0: acfl.capacity.Report
+	(*SuccessfulAttempt)(nil), // 1: acfl.capacity.SuccessfulAttempt
+	(*LiveBlobs)(nil),         // 2: acfl.capacity.LiveBlobs
 }
 var file_internal_epoch_capacity_capacitypb_capacity_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: acfl.capacity.Report.last_attempt:type_name -> acfl.capacity.SuccessfulAttempt
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_capacity_capacitypb_capacity_proto_init() }
@@ -197,7 +265,7 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc), len(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
