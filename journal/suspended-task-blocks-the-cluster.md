@@ -13,11 +13,10 @@ A repair of a suspended task's blob now needs only the space beyond the other ta
 
 **Tests.** `TestEpochWithoutSpaceDefersItsReleaseAndRejectsItsMerge` and `TestServingNodeRepairsTheBlobsOfASuspendedTask` failed without the fix.
 
-**Cost.** Each epoch of such a task takes over 10 s until it has space.
-
 **Open.** A private task that is still without space when its next window ends stalls as before, because two windows cannot share one release.
 
-**The stall with free space (K16)** also remains. `TestEpochOfSuspendedTaskDoesNotStall` is an expected failure: with 483 MiB free, each epoch waits 13 s for a release of a few kilobytes.
+**The stall with free space (K16)** remained after that fix: with 483 MiB free, each epoch waited 13 s for a release of a few kilobytes.
+An owner on whose disk the task is suspended now defers the release at its first failure (`TestEpochOfSuspendedTaskDoesNotStall`). A transient failure can therefore delay such a release by one epoch.
 The refusal of uploads has no test. On three simulated nodes it lasted while the reserve did not fit, as documented, and ended 2 s after the space had returned.
 
 The script of the member's removal now ends in its set-up, because the restarted node reports `repairing` for over 40 s. A copy that accepts that state passes, as does its control.

@@ -122,7 +122,7 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 		steps = append(steps, added...)
 	}
 	reply, err := r.replicateSteps(ctx, sealed, steps)
-	if err == nil || ctx.Err() != nil || !request.DefersAnyFailure || len(sealed.updates) > 0 {
+	if err == nil || ctx.Err() != nil || len(sealed.updates) > 0 || !request.DefersAnyFailure && !r.Capacity.Reserve.IsSuspended() {
 		return reply, err
 	}
 	// A task that is suspended for disk space has no reserve for a release that becomes due. Without updates, a deferral needs no space.

@@ -45,7 +45,7 @@ func TestEpochOfSuspendedTaskDoesNotStall(t *testing.T) {
 		// The first epoch may take longer to detect the shortage.
 		younger.flushEpoch(1)
 		duration := measureFlush()
-		require.True(xfail.Mark(c), duration < maxDuration, "an epoch of the suspended task took %v of simulated time, expected less than %v", duration, maxDuration)
+		require.True(c, duration < maxDuration, "an epoch of the suspended task took %v of simulated time, expected less than %v", duration, maxDuration)
 	})
 }
 
