@@ -107,6 +107,8 @@ The ledger's reserve assumed two write-ahead logs. Pebble has six, of 35 MiB eac
 - A seed that changes its owner between attempts, or whose owner restarts, is stepped again and leaves a second set of blobs.
   `TestReserveCoversEpochWhoseOwnerRestarts` is an expected failure: on one node with little more than the reserve, about 10 crashes before a private release is committed fill the disk.
   The epoch and its acknowledged update then stay unpublished until the disk grows.
+  Two fixes were rejected without an implementation. A node cannot delete an earlier attempt's blobs, because it cannot tell whether a `Publish` that names them is about to commit.
+  Repeating the same noise needs a stored key, whose reader could subtract the noise, and the order of a sum would still change the blobs.
 
 ## Membership changes on full disks
 

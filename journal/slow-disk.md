@@ -32,4 +32,6 @@ Three nodes in simulated time (`internal/serve/node/disk_test.go`):
 
 Fsyncs on different nodes are out of phase, so a node can be one fsync behind the majority. If every disk takes over 1 s, nodes can therefore
 refuse in turn under load. An upload then waits for up to four such fsyncs, which is near its timeout anyway.
+`TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` is an expected failure. An attempt with a lag limit of 5 s passed it at fsyncs of 1.2 s, but uploads timed out at 1.4 s.
+It was dropped, because for that small range it gives up the promise that a node over 1 s behind refuses requests.
 A node without requests or new entries has no lag, so a stalled disk shows only at the next write.
