@@ -15,8 +15,10 @@ The tester's script now measures 17.5, 17.9 and 18.1 s, and 1.2 s without the de
 
 **Failed attempts.** A timeout of 20 s gave 20.3 and 20.7 s, and one of 19 s gave 19.2 to 20.7 s, on a loaded host.
 
-**Limit.** The port cannot open before `node.Start` returns. That took 7 s here, or about 17 serial syncs, and each named task adds more.
-By extrapolation, syncs of more than about 1.1 s still exceed 20 s.
+## Many tasks
 
-The independent tester `closing` (a model) measured that limit: 23 to 25 s with 8 tasks and syncs of 0.4 s, and 21 to 24 s with one task and syncs of 1.5 s.
-Expected failure: `TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline`.
+The port cannot open before `node.Start` returns. The independent tester `closing` (a model) measured 23 to 25 s with 8 tasks and syncs of 0.4 s, because the tasks opened in series.
+The named tasks now open concurrently (`TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline`), and that script passes in 4 of 4 restarts. The cost: each of them holds one segment in memory meanwhile.
+
+**Open.** The ledger and the default task still take about 17 serial syncs. With one task and syncs of 1.5 s, the port opens after 21 to 28 s.
+A fix needs a listener that refuses requests until the node exists. Expected failure: `TestStartOnVerySlowDiskPrecedesPortDeadline`.

@@ -53,10 +53,21 @@ func TestCatchUpTimeoutIncludesDurationOfStart(t *testing.T) {
 	})
 }
 
-// The HTTP port opens only after Start, which opens one task at a time.
+// portDeadline applies to Start, since the HTTP port opens only after it.
+const portDeadline = 20 * time.Second
+
 func TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline(t *testing.T) {
+	elapsed := measureStartOfFourTasks(t, 6*time.Second)
+	require.True(t, elapsed <= portDeadline, "Start took %v of virtual time, expected at most %v", elapsed, portDeadline)
+}
+
+func TestStartOnVerySlowDiskPrecedesPortDeadline(t *testing.T) {
+	elapsed := measureStartOfFourTasks(t, 11*time.Second)
+	require.True(xfail.Mark(t), elapsed <= portDeadline, "Start took %v of virtual time, expected at most %v", elapsed, portDeadline)
+}
+
+func measureStartOfFourTasks(t *testing.T, storeOpenDuration time.Duration) (elapsed time.Duration) {
 	runWithCluster(t, func(c *testCluster) {
-		const storeOpenDuration, portDeadline = 6 * time.Second, 20 * time.Second
 		for _, name := range []string{"second", "third", "fourth"} {
 			c.addNamedTask(name)
 		}
@@ -71,7 +82,7 @@ func TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline(t *testing.T) {
 		c.options[1] = options
 		startTime := time.Now()
 		c.startNode(1)
-		elapsed := time.Since(startTime)
-		require.True(xfail.Mark(c), elapsed <= portDeadline, "Start took %v of virtual time, expected at most %v", elapsed, portDeadline)
+		elapsed = time.Since(startTime)
 	})
+	return elapsed
 }

@@ -156,7 +156,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("open the ledger: %w", err)
 	}
 	n.closers = append(n.closers, n.ledger.Replica.Close)
-	defaultTask, err := n.openTask(&ledgerpb.NamedTask{Number: ledger.DefaultTaskNumber, Name: api.DefaultTaskName})
+	defaultTask, err := n.openTask(&ledgerpb.NamedTask{Number: ledger.DefaultTaskNumber, Name: api.DefaultTaskName}, n.disk.AddTask())
 	if err != nil {
 		return err
 	}

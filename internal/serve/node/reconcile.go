@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -134,24 +135,39 @@ func (n *Node) reconcileTasks(ctx context.Context, peerLists ...*ledgerpb.TaskLi
 			errs = append(errs, task.closeComponents())
 		}
 	}
+	var closed []*ledgerpb.NamedTask
 	for _, record := range slices.Concat(list.Tasks, stored) {
 		if n.deletedTaskNumbers[record.Number] {
 			n.options.Logger.Info("removing the files of a deleted task", "task", record.Name)
 			errs = append(errs, n.options.FS.RemoveAll(n.options.getTaskPath(record)))
-		} else if n.findOpenTask(record) == nil {
-			errs = append(errs, n.addOpenTask(record))
+		} else if n.findOpenTask(record) == nil && !slices.ContainsFunc(closed, func(other *ledgerpb.NamedTask) bool { return other.Number == record.Number }) {
+			closed = append(closed, record)
+		}
+	}
+	// Only the task that creates tasksDirectory syncs its parent, so no other may open before it.
+	if len(stored) == 0 && len(closed) > 0 {
+		errs, closed = append(errs, n.addOpenTasks(closed[:1])), closed[1:]
+	}
+	return errors.Join(append(errs, n.addOpenTasks(closed))...)
+}
+
+// addOpenTasks opens the tasks concurrently, since each waits for several fsyncs. Their reserves have the order of records.
+func (n *Node) addOpenTasks(records []*ledgerpb.NamedTask) error {
+	tasks, errs := make([]*runningTask, len(records)), make([]error, len(records))
+	var opening sync.WaitGroup
+	for index, record := range records {
+		reserve := n.disk.AddTask()
+		opening.Go(func() { tasks[index], errs[index] = n.openTask(record, reserve) })
+	}
+	opening.Wait()
+	for index, record := range records {
+		if errs[index] != nil {
+			errs[index] = fmt.Errorf("task %q: %w", record.Name, errs[index])
+		} else {
+			n.namedTasks.Store(new(append(slices.Clone(*n.namedTasks.Load()), tasks[index])))
 		}
 	}
 	return errors.Join(errs...)
-}
-
-func (n *Node) addOpenTask(record *ledgerpb.NamedTask) error {
-	task, err := n.openTask(record)
-	if err != nil {
-		return fmt.Errorf("task %q: %w", record.Name, err)
-	}
-	n.namedTasks.Store(new(append(slices.Clone(*n.namedTasks.Load()), task)))
-	return nil
 }
 
 // findOpenTask returns nil if record is nil, or not that of an open named task.

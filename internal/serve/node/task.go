@@ -37,8 +37,8 @@ type runningTask struct {
 }
 
 // openTask opens the stores of a task and starts its loops. Only this function knows
-// that a named task has its own directory, peer methods, log attribute and metric label.
-func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) {
+// that a named task has its own directory, peer methods, log attribute and metric label. The task owns reserve.
+func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (_ *runningTask, err error) {
 	t, o, peers := &runningTask{NamedTask: record, ledger: n.ledger.SelectTask(record.Number)}, n.options, n.transport
 	if record.Number != ledger.DefaultTaskNumber {
 		t.registry, peers = prometheus.NewRegistry(), peers.NewScope(record.Number)
@@ -50,7 +50,6 @@ func (n *Node) openTask(record *ledgerpb.NamedTask) (_ *runningTask, err error) 
 			err = errors.Join(err, peers.Close(), t.closeComponents())
 		}
 	}()
-	reserve := n.disk.AddTask()
 	t.closers = append(t.closers, func() error {
 		reserve.Release()
 		return nil
