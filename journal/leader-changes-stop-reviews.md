@@ -9,9 +9,13 @@
 **Fix.** A new leader that has restored the stored samples reviews them during its first epoch, and publishes the intents with it.
 The same review already followed a first epoch without updates.
 
-**Test.** `TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch`. Without the fix 8 of 8 groups remain, and with it 1. It was not run on real processes.
+**Test.** `TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch`. Without the fix 8 of 8 groups remain, and with it 1.
+On real processes, with 300 clients of 3 communities and a restart of the leader after each epoch, 16 groups remained without the fix and 3 with it.
 
 **Cost.** That review can delay a leader's first publication by up to 2 s.
 
 **Limit.** A split that needs further clients for its confirmation, and the retirement of a group whose clients are absent, depend on updates that one reviewer has observed.
 They still need a leader that publishes at least two epochs, as does a review that takes over 2 s.
+
+**Open.** With 60 clients, the 16 groups remained. The warm-up needs 10 updates for each group or 3 for each client, and a restored sample counts each client once.
+A fix would have to store the number of observed updates. Expected failure: `TestUnusedSeedsOfFewClientsRetireIfEachLeaderPublishesOneEpoch`.
