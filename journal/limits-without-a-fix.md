@@ -1,6 +1,6 @@
 # Four recorded limits, and whether they can be fixed
 
-The developers recorded these (K20, K25, K41, K42). All four stay open.
+The developers recorded these (K20, K25, K41, K42). The first three stay open.
 
 **A bias within the clipping limit (K25).** A fifth of the clients send one direction at just under the limit, and nobody reports losses. The error after 200 epochs, where honest clients alone reach 0.008:
 
@@ -20,4 +20,4 @@ The quorum only sets the rate; [release-check.md](release-check.md) has its pric
 **The approximate dominance bound (K42).** The exact norm of a client's several deltas needs one model-sized vector for each slot, 16 for each group.
 Bounding it by the parallel case against the measured sum passed 40 random histories. It was not kept: it leaves the limit by rows as it is, and overstates a client with `k` orthogonal deltas `k` times, which delays releases.
 A buffer of 0.2.0 never stored rows. The 3 bits of a small group's move are its choice of a step, which any use of its updates reveals.
-`TestClientWithParallelDeltasDoesNotDominateRelease` is an expected failure: a client with 12 parallel deltas, beside 8 with 12 orthogonal ones in the same row, supplies 60% of a release. With a row for each client, the bound held.
+A [sketch of each slot](parallel-deltas-dominate-release.md) has since fixed the case in which one client supplied 60% of a release.

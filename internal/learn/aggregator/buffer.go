@@ -37,12 +37,16 @@ func (r Robust) IsReleasable(state *State) bool {
 // dominatesMeasuredSum covers clients whose several deltas are not parallel. Their slots overstate what they add to the sum, and would hide a dominant client.
 // A plan cannot know that, so this holds only for a committed buffer.
 func (r Robust) dominatesMeasuredSum(buffer *Buffer) bool {
-	var largest, total float64
-	for _, slot := range buffer.Slots {
-		orthogonal := slot.getSquaredNorm() - slot.ParallelSquaredNorm
-		largest, total = max(largest, orthogonal), total+orthogonal
+	largest, total := buffer.summarizeSlots((*Slot).getOrthogonalSquaredNorm)
+	return buffer.SquaredNorm > 0 && (largest > r.getMaxShare()*max(total, buffer.SquaredNorm) ||
+		slices.ContainsFunc(buffer.Slots, func(slot *Slot) bool { return r.isDominantAsMeasured(buffer, slot) }))
+}
+
+func (b *Buffer) summarizeSlots(getSquaredNorm func(*Slot) float64) (largest, total float64) {
+	for _, slot := range b.Slots {
+		largest, total = max(largest, getSquaredNorm(slot)), total+getSquaredNorm(slot)
 	}
-	return buffer.SquaredNorm > 0 && largest > r.getMaxShare()*max(total, buffer.SquaredNorm)
+	return largest, total
 }
 
 func (b *Buffer) measureSum(geometry *tensor.Geometry, deltaSum []float32) {
@@ -95,6 +99,8 @@ func (r Robust) selectSlot(buffer *Buffer, client uint64) int {
 func (r Robust) countSlots() int { return max(minSlotCount, 2*r.MinReleaseClients) }
 
 func (s *Slot) getSquaredNorm() float64 { return s.Norm*s.Norm + s.OtherSquaredNorms }
+
+func (s *Slot) getOrthogonalSquaredNorm() float64 { return s.getSquaredNorm() - s.ParallelSquaredNorm }
 
 func compareSlots(left, right *Slot) int {
 	return cmp.Compare(left.getSquaredNorm(), right.getSquaredNorm())
@@ -163,7 +169,7 @@ func (b *Buffer) addContribution(index int, client uint64, norm float64) float64
 		slot.ParallelSquaredNorm += 2 * norm * slot.Norm
 		slot.Norm += norm
 	case slot.Norm < norm:
-		b.Slots[index] = &Slot{Client: client, Norm: norm, OtherSquaredNorms: slot.getSquaredNorm(), ParallelSquaredNorm: slot.ParallelSquaredNorm}
+		slot.Client, slot.Norm, slot.OtherSquaredNorms, slot.WasErased = client, norm, slot.getSquaredNorm(), false
 	default:
 		slot.OtherSquaredNorms += growth
 	}
@@ -210,5 +216,6 @@ func (b *Buffer) scaleSlots(factor float64) {
 	for _, slot := range b.Slots {
 		slot.Norm, slot.OtherSquaredNorms = factor*slot.Norm, factor*factor*slot.OtherSquaredNorms
 		slot.ParallelSquaredNorm *= factor * factor
+		slot.OverstatedSquaredNorm *= factor * factor
 	}
 }

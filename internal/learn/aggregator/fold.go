@@ -24,6 +24,7 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 	mix.addBuffer(successor.Buffer, successorVectors, 1-foldWeight)
 	mix.addBuffer(folded.Buffer, foldedVectors, foldWeight)
 	mix.buffer.measureSum(r.Geometry, mix.vectors[DeltaSum])
+	mix.buffer.measureSlots(mix.vectors[SlotSketches], r.Geometry.Length)
 	successor.Buffer = mix.buffer
 	for name, values := range mix.vectors {
 		successorVectors[name] = values
@@ -35,7 +36,7 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 func (b *Buffer) ScaleCoefficients(vectors Sums, factor float64) {
 	b.Mass, b.CoefficientSum, b.MaxNorm, b.SquaredNorm = factor*b.Mass, factor*b.CoefficientSum, factor*b.MaxNorm, factor*factor*b.SquaredNorm
 	b.scaleSlots(factor)
-	for name, vectorFactor := range map[string]float64{DeltaSum: factor, SquareSums: factor, SlotSums: factor * factor, ParallelSums: factor * factor} {
+	for name, vectorFactor := range map[string]float64{DeltaSum: factor, SquareSums: factor, SlotSketches: factor, SlotSums: factor * factor, ParallelSums: factor * factor} {
 		tensor.Scale(float32(vectorFactor), vectors[name])
 	}
 }
@@ -59,6 +60,9 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	m.buffer.Mass += weight * added.Mass
 	m.buffer.CoefficientSum += weight * added.CoefficientSum
 	m.buffer.UpdateCount += added.UpdateCount
+	if !added.hasLostSketches(vectors) {
+		m.buffer.SketchedUpdateCount += added.SketchedUpdateCount
+	}
 	m.buffer.MaxNorm = max(m.buffer.MaxNorm, weight*added.MaxNorm)
 	for _, base := range added.Bases {
 		m.buffer.Bases = append(m.buffer.Bases, &Base{Version: base.Version, Weight: weight * base.Weight, Lagging: base.Lagging, Initial: base.Initial})
@@ -67,7 +71,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	for index, slot := range added.Slots {
 		segmentTotals[index%maxSegmentCount] += slot.getSquaredNorm()
 	}
-	rowCount := m.Geometry.CountRows()
+	rowCount, sketchLength := m.Geometry.CountRows(), getSketchLength(m.Geometry.Length)
 	for index, slot := range added.Slots {
 		if slot.getSquaredNorm() == 0 {
 			continue
@@ -77,6 +81,9 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 		m.buffer.Slots[target].markErasure(slot.Client, slot.WasErased)
 		m.buffer.Slots[target].OtherSquaredNorms += others
 		m.buffer.Slots[target].ParallelSquaredNorm += weight * weight * slot.ParallelSquaredNorm
+		if sketches := vectors[SlotSketches]; len(sketches) > index*sketchLength {
+			m.vectors.addValues(SlotSketches, target%maxSegmentCount*sketchLength, weight*scale, sketches[index*sketchLength:][:sketchLength])
+		}
 		offset, slotSums, ownGrowth := target%maxSegmentCount*rowCount, vectors[SlotSums][segment*rowCount:][:rowCount], weight*weight*slot.getSquaredNorm()
 		m.vectors.addValues(SlotSums, offset, growth/segmentTotals[segment], slotSums)
 		if m.buffer.Slots[target].ParallelSquaredNorm > 0 {

@@ -53,12 +53,13 @@ type Robust struct {
 
 // ListVectorNames implements Aggregator.
 func (Robust) ListVectorNames() []string {
-	return []string{DeltaSum, SquareSums, SlotSums, ParallelSums}
+	return []string{DeltaSum, SquareSums, SlotSums, ParallelSums, SlotSketches}
 }
 
 // CountSumValues implements Aggregator.
 func (r Robust) CountSumValues() int {
-	return r.Geometry.Length + (1+2*min(r.countSlots(), maxSegmentCount))*r.Geometry.CountRows()
+	segmentCount := min(r.countSlots(), maxSegmentCount)
+	return r.Geometry.Length + (1+2*segmentCount)*r.Geometry.CountRows() + segmentCount*getSketchLength(r.Geometry.Length)
 }
 
 // ComputeWeight returns the weight of an update whose balance is in (0, 1], before it is raised toward minMeanWeight.
@@ -83,6 +84,7 @@ type robustBatch struct {
 	updates                       []plannedUpdate
 	rowSumFactor                  float64
 	isReleasable, needsPrediction bool
+	needsSketches                 bool
 }
 
 // PlanBatch implements Aggregator.
@@ -102,7 +104,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		divisor := max(freshDivisor+update.Staleness, minDivisor)
 		if !update.isContributor() {
 			planned.weight *= excludedWeight
-		} else if r.isExcessive(committed, update.Client, planned.weight/divisor*planned.normFactor*update.Norm) {
+		} else if r.isExcessive(committed, update.Client, planned.weight/divisor*planned.normFactor*update.Norm) || r.isDominantOnlyAsMeasured(state.Buffer, update.Client) {
 			planned.weight *= DominantClientWeight
 		}
 		planned.coefficient, planned.slotIndex = planned.weight/divisor, r.selectSlot(committed.Buffer, update.Client)
@@ -112,6 +114,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
+	batch.needsSketches = state.Buffer.hasCompleteSketches() && r.needsSketches(committed)
 	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed) && state.isRepresentedBy(committed.Buffer)
 	return batch
 }
@@ -169,9 +172,16 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	deltaSum, squares := sums.AllocateVector(DeltaSum, b.geometry.Length), bufferpool.GetFloats(rowCount)
 	defer bufferpool.PutFloats(squares)
 	clear(squares)
+	var sketch []float32
+	if b.needsSketches && update.isContributor() {
+		sketch = sums.AllocateVector(formatSegmentName(SlotSketches, update.slotIndex), getSketchLength(b.geometry.Length))
+	}
 	visitDelta(delta, deltaSum, func(offset int, values []float32) {
 		tensor.Axpy(coefficient, values, deltaSum[offset:][:len(values)])
 		b.geometry.AddSquares(squares, offset, values)
+		if sketch != nil {
+			addToSketch(sketch, b.geometry.Length, offset, coefficient, values)
+		}
 	})
 	if sums.AllocateVector(summedFlags, len(b.updates))[index]++; !update.isContributor() {
 		return
@@ -207,7 +217,22 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 		}
 	}
 	state.Buffer.measureSum(b.geometry, vectors[DeltaSum])
+	if b.needsSketches && !b.state.Buffer.hasLostSketches(vectors) {
+		b.commitSketches(state.Buffer, vectors, sums)
+	}
 	return state
+}
+
+func (b *robustBatch) commitSketches(buffer *Buffer, vectors, sums Sums) {
+	// A node of release 0.3.0 keeps the vector when it empties the buffer.
+	if buffer.SketchedUpdateCount == 0 {
+		clear(vectors[SlotSketches])
+	}
+	for index := range buffer.Slots {
+		vectors.addValues(SlotSketches, index*getSketchLength(b.geometry.Length), 1, sums[formatSegmentName(SlotSketches, index)])
+	}
+	buffer.SketchedUpdateCount = buffer.UpdateCount
+	buffer.measureSlots(vectors[SlotSketches], b.geometry.Length)
 }
 
 func (b *robustBatch) BuildEvidence(sums Sums) *Aggregate {

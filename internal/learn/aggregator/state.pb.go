@@ -376,9 +376,11 @@ type Buffer struct {
 	// The factor that a release applies to the sum. It is 0 until the typical norm is known, and then never changes.
 	Scale float64 `protobuf:"fixed64,8,opt,name=scale,proto3" json:"scale,omitempty"`
 	// The squared norm of the sum times scale, or 0 if it is not known yet.
-	SquaredNorm   float64 `protobuf:"fixed64,9,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SquaredNorm float64 `protobuf:"fixed64,9,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
+	// The number of updates that SlotSketches holds.
+	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Buffer) Reset() {
@@ -474,6 +476,13 @@ func (x *Buffer) GetSquaredNorm() float64 {
 	return 0
 }
 
+func (x *Buffer) GetSketchedUpdateCount() uint64 {
+	if x != nil {
+		return x.SketchedUpdateCount
+	}
+	return 0
+}
+
 // Slot describes the contributions of one or more clients to a buffer. A contribution is a sum of deltas times their coefficients.
 type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -484,9 +493,11 @@ type Slot struct {
 	// The part of the slot's squared norm that exists only if the deltas of each client are parallel.
 	ParallelSquaredNorm float64 `protobuf:"fixed64,4,opt,name=parallel_squared_norm,json=parallelSquaredNorm,proto3" json:"parallel_squared_norm,omitempty"`
 	// Set if client was ever erased, so that another buffer may hold a contribution of it without its key.
-	WasErased     bool `protobuf:"varint,5,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasErased bool `protobuf:"varint,5,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
+	// The part of parallel_squared_norm that the slot's sketch shows not to exist.
+	OverstatedSquaredNorm float64 `protobuf:"fixed64,6,opt,name=overstated_squared_norm,json=overstatedSquaredNorm,proto3" json:"overstated_squared_norm,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Slot) Reset() {
@@ -552,6 +563,13 @@ func (x *Slot) GetWasErased() bool {
 		return x.WasErased
 	}
 	return false
+}
+
+func (x *Slot) GetOverstatedSquaredNorm() float64 {
+	if x != nil {
+		return x.OverstatedSquaredNorm
+	}
+	return 0
 }
 
 // Base is a weight of the group's candidate at a version, or of its served model if that was lagging.
@@ -811,7 +829,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
-	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xc8\x02\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xfc\x02\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -821,14 +839,17 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x05bases\x18\x06 \x03(\v2\x15.acfl.aggregator.BaseR\x05bases\x12!\n" +
 	"\fupdate_count\x18\a \x01(\x04R\vupdateCount\x12\x14\n" +
 	"\x05scale\x18\b \x01(\x01R\x05scale\x12!\n" +
-	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\"\xb5\x01\n" +
+	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\x122\n" +
+	"\x15sketched_update_count\x18\n" +
+	" \x01(\x04R\x13sketchedUpdateCount\"\xed\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
 	"\x13other_squared_norms\x18\x03 \x01(\x01R\x11otherSquaredNorms\x122\n" +
 	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\x12\x1d\n" +
 	"\n" +
-	"was_erased\x18\x05 \x01(\bR\twasErased\"r\n" +
+	"was_erased\x18\x05 \x01(\bR\twasErased\x126\n" +
+	"\x17overstated_squared_norm\x18\x06 \x01(\x01R\x15overstatedSquaredNorm\"r\n" +
 	"\x04Base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x18\n" +

@@ -21,12 +21,14 @@ const (
 	SlotSums = "slots"
 	// ParallelSums is the part of SlotSums that exists only if the deltas of each client are parallel. It is absent unless a client has several.
 	ParallelSums = "parallel"
+	// SlotSketches has one segment for each slot, with the count sketch of the slot's part of DeltaSum.
+	SlotSketches = "sketches"
 )
 
 // summedFlags names the vector, in the Sums of an epoch, that has 1 for each update that was added.
 const summedFlags = "summed"
 
-// formatSegmentName names one segment of SlotSums or ParallelSums in the Sums of an epoch, so that a node sends only those that it touched.
+// formatSegmentName names one segment of SlotSums, ParallelSums or SlotSketches in the Sums of an epoch, so that a node sends only those that it touched.
 func formatSegmentName(name string, segment int) string { return name + strconv.Itoa(segment) }
 
 // AllocateVector returns the vector with that name, after extending it with zeros to at least length values.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
@@ -10,12 +11,16 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 	if len(clients) == 0 {
 		return
 	}
-	e.replacePool(e.state.Pool.EraseClient(clients...))
+	previous := e.state.Pool
+	e.replacePool(previous.EraseClient(clients...))
 	for id, group := range e.state.Groups {
 		group = group.clone()
 		e.state.Groups[id] = group
 		for _, client := range clients {
 			group.Check.EraseClient(client.GetContributorID())
+			if previous.GetSeed(id).GetState().Aggregator.Buffer.HasSlot(client.GetContributorID()) {
+				delete(group.Vectors, aggregator.SlotSketches)
+			}
 		}
 		// Release 0.3.0 also copied the centroid of one client into a coverage.
 		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -50,4 +51,18 @@ func TestCoverageDoesNotCopyTheSignatureOfOneClient(t *testing.T) {
 			t.Errorf("a centroid in which one client has the share %v has the coverage %v", share, actual)
 		}
 	}
+}
+
+func TestErasureRemovesTheSketchOfABufferedUpdate(t *testing.T) {
+	c := newTraining(t, []float32{1})
+	updates := c.trainClients(3, 1)
+	c.runEpoch(updates)
+	require.True(t, c.readVector(1, aggregator.SlotSketches) != nil, "the buffer has no sketches before the erasure")
+	editor := NewEditor(c.State)
+	editor.EraseClient(updates[0].Client)
+	c.State = editor.GetState()
+	c.runEpoch(updates[1:2])
+	require.True(t, c.readVector(1, aggregator.SlotSketches) == nil, "the buffer has sketches after the erasure")
+	c.runEpoch(c.trainClients(8, 1))
+	require.True(t, c.Groups[1].ReleasedVersion > 0, "the buffer was not released without its sketches")
 }

@@ -1,6 +1,10 @@
 package engine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/acfl/acfl/internal/learn/aggregator"
+)
 
 // listStoredVectors returns the size of each distinct vector of the groups, by its address.
 func (c *testTask) listStoredVectors() map[*float32]int {
@@ -30,6 +34,8 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 		if bound := c.BoundEpochBytes(0); computedBytes > bound {
 			t.Errorf("epoch %d computed %d bytes, and the bound is %d", epoch, computedBytes, bound)
 		}
+		// The bound counts the sketches apart from the model-sized vectors, since their length is limited.
+		computedBytes -= 4 * len(c.readVector(1, aggregator.SlotSketches))
 		isReleased := updateCount > 1
 		maxCounts[isReleased] = max(maxCounts[isReleased], computedBytes/(4*parameterCount))
 	}

@@ -92,5 +92,5 @@ func TestClientWithParallelDeltasDoesNotDominateRelease(t *testing.T) {
 	tensor.Axpy(-1, c.InitialModel.(Values), change)
 	require.True(t, change[lastClientIndex] > 0, "the last client's updates were not released")
 	share := change[lastClientIndex] * change[lastClientIndex] / tensor.Dot(change, change)
-	require.True(xfail.Mark(t), share <= 0.41, "one client supplies %.2f of the change's squared norm, expected at most 0.4", share)
+	require.True(t, share <= 0.41, "one client supplies %.2f of the change's squared norm, expected at most 0.4", share)
 }

@@ -8,14 +8,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -46,6 +50,7 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
+	view = omitSketches(view)
 	blobs, blobCount, err := store.OpenBlobs(ctx, view)
 	if err != nil {
 		return err
@@ -79,6 +84,16 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 		}
 	}
 	return writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_State{State: state}})
+}
+
+// omitSketches returns view without the buffers' sketches, each segment of which can describe an individual update.
+func omitSketches(view *ledger.View) *ledger.View {
+	next := *view
+	next.Catalog = proto.CloneOf(view.Catalog)
+	for _, record := range next.Catalog.Seeds {
+		record.Vectors = slices.DeleteFunc(record.Vectors, func(vector *ledgerpb.NamedVector) bool { return vector.Name == aggregator.SlotSketches })
+	}
+	return &next
 }
 
 // capturePublication returns the stored state at the seal of an epoch, and the view at its publication.

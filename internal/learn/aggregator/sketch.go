@@ -1,0 +1,86 @@
+package aggregator
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A plan knows only the norms of a client's deltas, and not the norm of their sum. A count sketch of each slot measures that.
+
+// maxSketchLength gives a squared norm a relative standard error of at most 4.4%. The sketch of a shorter model is exact.
+const maxSketchLength = 1024
+
+// sketchMargin raises a measured squared norm by 3 such errors.
+const sketchMargin = 1.15
+
+func getSketchLength(modelLength int) int { return min(modelLength, maxSketchLength) }
+
+// addToSketch adds coefficient times values, which start at offset in a model of modelLength.
+func addToSketch(sketch []float32, modelLength, offset int, coefficient float32, values []float32) {
+	if modelLength <= maxSketchLength {
+		for index, value := range values {
+			sketch[offset+index] += coefficient * value
+		}
+		return
+	}
+	buckets, signedCoefficients := (*[maxSketchLength]float32)(sketch), [2]float32{coefficient, -coefficient}
+	for index, value := range values {
+		// Sketches are stored, so this hash must never change.
+		hash := uint64(offset+index) * 0x9e3779b97f4a7c15
+		hash = (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
+		buckets[hash>>53%maxSketchLength] += signedCoefficients[hash>>63] * value
+	}
+}
+
+// needsSketches reports whether the release of the planned state can depend on them: it is
+// not releasable yet, or a client would dominate it if only that client's deltas were parallel.
+func (r Robust) needsSketches(planned *State) bool {
+	// Of two clients, one can exceed the limit as measured whenever the other does not as parallel, which would block every release.
+	if r.MinReleaseClients <= 2 || len(planned.Buffer.Slots) > maxSegmentCount {
+		return false
+	}
+	_, total := planned.Buffer.summarizeSlots((*Slot).getOrthogonalSquaredNorm)
+	return !r.IsReleasable(planned) || slices.ContainsFunc(planned.Buffer.Slots, func(slot *Slot) bool {
+		return slot.getSquaredNorm() > r.getMaxShare()*(total+slot.ParallelSquaredNorm)
+	})
+}
+
+func (b *Buffer) hasCompleteSketches() bool { return b.SketchedUpdateCount == b.UpdateCount }
+
+// hasLostSketches reports whether an erasure or a restore has removed SlotSketches from the buffer's vectors.
+func (b *Buffer) hasLostSketches(vectors Sums) bool {
+	return len(b.Slots) > 0 && vectors[SlotSketches] == nil
+}
+
+// HasSlot reports whether a segment of SlotSketches can hold the contribution of client alone.
+func (b *Buffer) HasSlot(client uint64) bool { return b.findSlot(client) >= 0 }
+
+// measureSlots sets each slot's OverstatedSquaredNorm from sketches, if those hold all updates.
+func (b *Buffer) measureSlots(sketches []float32, modelLength int) {
+	if !b.hasCompleteSketches() || len(b.Slots) > maxSegmentCount {
+		return
+	}
+	length := getSketchLength(modelLength)
+	for index, slot := range b.Slots[:min(len(b.Slots), len(sketches)/length)] {
+		norm := cmp.Or(b.Scale, 1) * computeExactNorm(sketches[index*length:][:length])
+		slot.OverstatedSquaredNorm = min(max(slot.getSquaredNorm()-norm*norm, 0), slot.ParallelSquaredNorm)
+	}
+}
+
+func (s *Slot) getMeasuredSquaredNorm() float64 { return s.getSquaredNorm() - s.OverstatedSquaredNorm }
+
+// isDominantAsMeasured reports whether slot may exceed the limit, within the error of its sketch.
+func (r Robust) isDominantAsMeasured(buffer *Buffer, slot *Slot) bool {
+	_, total := buffer.summarizeSlots((*Slot).getMeasuredSquaredNorm)
+	return min(sketchMargin*slot.getMeasuredSquaredNorm(), slot.getSquaredNorm()) > r.getMaxShare()*max(total, buffer.SquaredNorm)
+}
+
+// isDominantOnlyAsMeasured reports whether only the sketches show that client blocks the release of the committed buffer.
+func (r Robust) isDominantOnlyAsMeasured(buffer *Buffer, client uint64) bool {
+	index := buffer.findSlot(client)
+	if index < 0 || buffer.CountContributors() < r.MinReleaseClients {
+		return false
+	}
+	slot := buffer.Slots[index]
+	return r.isDominantAsMeasured(buffer, slot) && slot.getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()
+}
