@@ -14,8 +14,8 @@ import (
 //     compete, since by distance alone a dialect wins more clients of a large neighbor than it has itself.
 //     It does so earlier if it finds new clients of the community in another group, or if the migration stalls, since the
 //     remaining former clients may have left. It waits while the migrated ones are a minority, and belong to another community.
-//  3. Once it competes and transition_share of them have migrated, the reviewer may merge or retire it. A majority
-//     suffices once no other has followed for expiryMultiple times retire_after_s.
+//  3. Once it competes and transition_share of them have migrated, the reviewer may merge or retire it. With a majority, the transition
+//     also ends once no other has followed for expiryMultiple times retire_after_s. The group keeps only that protection then.
 //
 // No stage ends by time alone, since the app's release can reach a community months after the others.
 const (
@@ -50,10 +50,15 @@ func (p *Pool) IsAnchored(seed *Seed) bool {
 	return seed != nil && seed.state.Transition.GetAnchored() && p.config.TransitionShare > 0
 }
 
-// IsInTransition reports whether the reviewer must not merge or retire seed yet.
-func (p *Pool) IsInTransition(seed *Seed) bool {
+// AwaitsFormerClients reports whether the reviewer must not merge or retire seed yet. That can outlast its transition.
+func (p *Pool) AwaitsFormerClients(seed *Seed) bool {
 	transition := seed.state.Transition
-	return p.IsAnchored(seed) || !transition.GetExpired() && transition.GetMigratedClientCount() < p.config.countRequiredClients(transition)
+	return p.IsAnchored(seed) || transition.GetMigratedClientCount() < p.config.countRequiredClients(transition)
+}
+
+// IsInTransition reports whether seed is anchored, or awaits former clients that are still expected. The reviewer merges no group into it.
+func (p *Pool) IsInTransition(seed *Seed) bool {
+	return p.IsAnchored(seed) || !seed.state.Transition.GetExpired() && p.AwaitsFormerClients(seed)
 }
 
 // IsExempt reports whether the reviewer must not test seed. A pinned group needs one test to stop being anchored.

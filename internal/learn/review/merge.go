@@ -52,7 +52,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 			r.addRefutedSplit(group, failed)
 		}
 	}
-	if failed != nil && !r.pool.IsInTransition(group) && !r.pool.IsInTransition(failed.neighbor) && r.canFold(group.ID, failed.neighbor.ID) {
+	if failed != nil && !r.pool.IsInTransition(failed.neighbor) && r.canFold(group.ID, failed.neighbor.ID) {
 		activeCount, threshold := r.countActiveClients(group)
 		if activeCount < threshold || isArbitraryPart(group, activeCount, failed) || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
 			r.mergeGroup(group, failed.neighbor, failed.evidence)

@@ -57,7 +57,7 @@ func (r *round) retireAbsentGroups() {
 				sample.expiredCount++
 			}
 		}
-		if group.Pinned || r.pool.IsInTransition(group) || r.lacksCohortMembers(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
+		if group.Pinned || r.lacksCohortMembers(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {

@@ -106,7 +106,7 @@ type round struct {
 }
 
 func (r *round) canFold(group, successor uint64) bool {
-	return r.CheckFold == nil || r.CheckFold(group, successor) == nil
+	return !r.pool.AwaitsFormerClients(r.pool.GetSeed(group)) && (r.CheckFold == nil || r.CheckFold(group, successor) == nil)
 }
 
 // applyEvents lets the members of the groups that were split, merged or removed, and of replaced spares, compete again.

@@ -53,3 +53,28 @@ func TestDepartedClientsDoNotKeepNewClientsOutOfTheirDialectsGroup(t *testing.T)
 		}
 	}
 }
+
+// The migrated clients of a dialect with 100 former ones resemble the region's, or are absent. The others may still migrate.
+func TestInheritedGroupOutlastsExpiredTransitionUntilTransitionShare(t *testing.T) {
+	const regionID, dialectID, now = 1, 2, 100 * 24 * 3600
+	for _, activeCount := range []int{0, 60} {
+		for migratedCount, isKept := range map[uint64]bool{74: true, 75: false} {
+			g, r, pool := newGenerator(), New(1), newSingleGroupPool(testSignatureSize)
+			samples, region := g.drawSamples(300, nil), pool.GetSeed(regionID)
+			for index := range activeCount {
+				samples[index].Group, samples[index].Winner = dialectID, dialectID
+			}
+			r.Observe(samples, now)
+			dialect := grouping.NewInheritedSeed(region, 100, pool.GetConfig(), testSignatureSize, 0)
+			dialect.ID, region.GetState().Support, region.GetState().ActiveAt = dialectID, 240, now
+			state := dialect.GetState()
+			state.Support, state.Transition = float64(activeCount), &grouping.Transition{FormerClientCount: 100, MigratedClientCount: migratedCount, Expired: true}
+			if activeCount > 0 {
+				state.ActiveAt, state.ConfirmedClients = now, 1
+				dialect.Centroid, region.Centroid = estimateMembers(r.getSample(dialectID).members).Centroid, estimateMembers(r.getSample(regionID).members).Centroid
+			}
+			pool = applyReview(t, r, grouping.NewPool(pool.GetConfig(), []*grouping.Seed{region, dialect}), now)
+			require.True(t, (pool.GetSeed(dialectID) != nil) == isKept, "with %d migrated and %d active clients, expected that the group is kept: %t", migratedCount, activeCount, isKept)
+		}
+	}
+}
