@@ -12,3 +12,13 @@
 
 **Cost.** Up to 0.7 KB more state for each checked group. A trial of tied reports lasts up to 192 reports instead of 24.
 False reports weigh more among ties. They can then pass a model that nearly all honest clients cannot tell from the served one.
+
+## Ties narrowed the promised quorum
+
+An independent review (a model) found that every tie was left out, so 5 of 8 reports passed a trial if 3 were tied. The promise (L20) is 7 of 8.
+
+**Fix.** Ties count against the quorum again, as in 0.3.0, unless they are over a third of at least 24 reports, or of an exhausted poll. Test: `TestOccasionalTiesCountAgainstTheQuorum`.
+
+**What conflicts.** With more ties, no model reaches 16 of 24, and 0.3.0 served the initial model forever, which breaks B05 (K51).
+In `TestTiedReportsDoNotPreventReleases` a tenth of the clients reports a gain and all others tie. A false tenth can send exactly those reports, so no rule both releases there and excludes what a false fifth can explain.
+The exception stays, since K51 needs only plain use, and a bad release needs colluding clients too. Such a group still needs two standard errors over all reports, and the quorum among the untied ones.

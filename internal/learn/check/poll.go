@@ -53,9 +53,13 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 	p := &poll{
 		votes: votes, untiedCount: untiedCount, isExhausted: hasAllClients || isExhausted,
 		isComplete: hasAllClients || isExhausted && now-s.ReportersSince > reporterMemorySeconds,
-		// Each further report and each held candidate is another chance for false reports. The limit falls, so that the chances have a bounded sum.
-		probabilityLimit: maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(max(untiedCount, minClientCount))/minClientCount, 3),
 	}
+	voteCount := len(votes)
+	if p.excludesTies() {
+		voteCount = untiedCount
+	}
+	// Each further report and each held candidate is another chance for false reports. The limit falls, so that the chances have a bounded sum.
+	p.probabilityLimit = maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(max(voteCount, minClientCount))/minClientCount, 3)
 	// The estimated count includes departed clients.
 	requiredCount := minClientCount
 	if !p.isExhausted {
@@ -90,9 +94,18 @@ func (p *poll) expectsMoreVotes() bool {
 	return p.untiedCount < maxClientCount && len(p.votes) < maxVoteCount && !p.isExhausted
 }
 
-// hasQuorum reports whether count agreeing votes of estimate are too many to be false. A tie agrees with neither side.
+// hasQuorum reports whether count agreeing votes of estimate are too many to be false.
 func (p *poll) hasQuorum(count int, estimate Estimate) bool {
-	return computeFalseProbability(count, estimate.BetterCount+estimate.WorseCount) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
+	total := len(p.votes)
+	if p.excludesTies() {
+		total = estimate.BetterCount + estimate.WorseCount
+	}
+	return computeFalseProbability(count, total) <= p.probabilityLimit || p.isComplete && 2*count > len(p.votes)
+}
+
+// excludesTies reports whether over a third of a full poll's votes are tied, so that no model could reach two thirds of them.
+func (p *poll) excludesTies() bool {
+	return (len(p.votes) >= maxClientCount || p.isExhausted) && 3*p.untiedCount < 2*len(p.votes)
 }
 
 // findWinner returns the index of the best model that is significantly better than the served one and is not vetoed, or -1.

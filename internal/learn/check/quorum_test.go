@@ -74,3 +74,15 @@ func TestRestartKeepsOffersOfReportersConfirmed(t *testing.T) {
 	}
 	require.True(t, state.estimateEvaluatorShare() == 1, "the evaluator share is %v, expected 1", state.estimateEvaluatorShare())
 }
+
+func TestOccasionalTiesCountAgainstTheQuorum(t *testing.T) {
+	// In each pattern, + is a report of a gain, - one of a loss, and = a tie.
+	for pattern, isPassed := range map[string]bool{"+++++": true, "=+++++++": true, "===+++++": false, "==========+++++": false, "========--++++++++++++++": false, "========++++++++++++++++": true} {
+		state := newTrialState()
+		for client, symbol := range pattern {
+			state.AddReport(newReport(client, 0, 0, map[rune]float64{'+': -0.1, '-': 0.01}[symbol]), 0, 0)
+		}
+		result := state.DecideTrial(Population{}, 8, 0)
+		require.True(t, (result.GetVerdict() == Result_VERDICT_PASSED) == isPassed, "the reports %s gave %v; a pass is expected: %t", pattern, result, isPassed)
+	}
+}
