@@ -1,6 +1,6 @@
 # A fold during a pause replaced a trained model with the initial one
 
-**Found by** the independent tester `learning` (a model), with `reversed_merge_loses_trained_model.py`. 0.3.0 has it too. It is partly fixed.
+**Found by** the independent tester `learning` (a model), with `reversed_merge_loses_trained_model.py`. 0.3.0 has it too.
 
 In a task from `--from` without reports, a dialect's new devices trained a second group. Releases were paused, and its former devices migrated.
 The reviewer folded the trained group into the inherited one, and the error rose from 0.04 to 1.0 until the end of the run: in 10 of 10 runs, and 5 of 10 on 0.3.0.
@@ -12,11 +12,18 @@ The script now ends at 0.04 or 0.05 in 8 of 10 runs. Test: `TestReviewerFoldsNoU
 
 **Cost.** Such a fold waits for an approval or a resumption. The reviewer can merge in the other direction meanwhile, which ends the inherited ID.
 
-**What remains**, as in 0.3.0, each with an expected failure:
-
-- Once the inherited group competes, it can win the new devices without any fold. That lasted 1 to 4 epochs in 7 of those runs, and to the end in 2, and in 3 of 3 with `--burst`.
-  `TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients`.
-- A paused successor that has released a hardly trained model still takes a trained group. `TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease`.
-
 **Rejected without a trial.** A successor that takes the folded model would change its served model without an approval.
 Forbidding every fold of paused unchecked groups would end all merges and retirements in a task whose operator approves each release.
+
+## Two further ways to the same loss
+
+| Symptom | Fix | Test |
+|---|---|---|
+| Once the inherited group competed, it won the new devices without any fold: to the end in 2 of those runs, and in 3 of 3 with `--burst` | The editor drops the refit that ends the anchoring, while the paused group's served model lacks most of its training and its nearest group serves a more trained, unchecked one | `TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients` |
+| A paused successor that had released a hardly trained model still took a trained group | `CheckFold` compares the masses of the two served models | `TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease` |
+
+The script's error now stays at 0.04 in every epoch, in 3 of 3 runs with `--burst` and 3 of 3 without.
+
+**Cost.** Both wait for an approval or a resumption. A repeated test of an anchored group now has the lowest urgency, so that a long pause does not take the reviewer's work from other groups.
+
+**What remains.** The mass of a split's child starts at 0, so a young child counts as less trained than it is. Two groups that both compete can still exchange clients during a pause.

@@ -100,7 +100,7 @@ func (e *Editor) ApplyIntents(ctx context.Context, reviewed *grouping.Pool, inte
 	current := e.state.Pool
 	for _, intent := range intents {
 		endsAnchoring := intent.Type == grouping.IntentRefit && current.IsAnchored(current.GetSeed(intent.Group))
-		if e.isPinned(intent.Group) && !endsAnchoring || e.isPinned(intent.Successor) || isOutdated(intent, reviewed, current) {
+		if e.isPinned(intent.Group) && !endsAnchoring || e.isPinned(intent.Successor) || isOutdated(intent, reviewed, current) || endsAnchoring && e.state.mustStayAnchored(intent) {
 			continue
 		}
 		added, err := e.applyIntent(ctx, intent)
@@ -179,9 +179,8 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 // CheckFold returns a RejectionError if the release controls forbid the reviewer a merge or a retirement of the live group into the live successor.
 func (s *State) CheckFold(group, successor uint64) error {
 	// A model without a coverage is not retained, and a paused successor does not serve the mixed candidate.
-	hasUncheckedModel := s.Groups[group].ReleasedVersion > 0 && s.Groups[group].Vectors[servedCoverage] == nil
-	if hasUncheckedModel && s.Groups[successor].Check.Paused && s.Groups[successor].ReleasedVersion == 0 {
-		return newRejection("the clients of group %d would get the initial model from the paused group %d", group, successor)
+	if s.losesTrainedModel(group, successor) {
+		return newRejection("the clients of group %d would get a less trained model from the paused group %d", group, successor)
 	}
 	return s.checkOperatorFold(group, successor)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // applyReviewerFold returns the state after the reviewer's intent to fold group 2 into group 1. It does not change c.
@@ -41,7 +40,12 @@ func TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventPause})
 	state := c.applyReviewerFold(api.EventMerge)
 	isModelKept := state.Groups[2] != nil || slices.Equal(state.Groups[1].Vectors[ServedModel].(Values), c.Groups[2].Vectors[ServedModel].(Values))
-	require.True(xfail.Mark(t), isModelKept, "the clients of the paused group 2 get another model without an approval")
+	require.True(t, isModelKept, "the clients of the paused group 2 get another model without an approval")
+	for range 10 {
+		c.runEpoch(c.trainClients(8, 1))
+	}
+	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 1})
+	require.True(t, c.applyReviewerFold(api.EventMerge).Groups[2] == nil, "the merge was dropped after the approval of an equally trained model")
 }
 
 func TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients(t *testing.T) {
@@ -55,8 +59,15 @@ func TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients(t *testing.T) {
 		return !slices.Equal(deployment.GetModel().(Values), c.InitialModel.(Values))
 	}
 	require.True(t, getsTrainedModel(), "a new client gets the initial model while group 1 is anchored")
-	editor := NewEditor(c.State)
-	require.Value(editor.ApplyIntents(t.Context(), c.Pool, []grouping.Intent{{Type: grouping.IntentRefit, Group: 1}}))
-	c.State = editor.GetState()
-	require.True(xfail.Mark(t), getsTrainedModel(), "a client of the trained group 2 gets the initial model once the paused group 1 competes")
+	applyRefit := func() {
+		editor := NewEditor(c.State)
+		require.Value(editor.ApplyIntents(t.Context(), c.Pool, []grouping.Intent{{Type: grouping.IntentRefit, Group: 1}}))
+		c.State = editor.GetState()
+	}
+	applyRefit()
+	require.True(t, getsTrainedModel(), "a client of the trained group 2 gets the initial model once the paused group 1 competes")
+	c.runEpoch(c.trainClients(6, 1))
+	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 1})
+	applyRefit()
+	require.True(t, !c.Pool.IsAnchored(c.Pool.GetSeed(1)), "group 1 stays anchored after an approval")
 }

@@ -104,7 +104,11 @@ func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
 	if r.pool.IsAnchored(group) && (!sample.pair.keepsAnchor || len(r.listSourceGroups(group)) == 0) {
-		return math.Inf(1) // It stays due, since the intent of its refit can be lost.
+		// It stays due, since the intent of its refit can be lost. A pause can drop it for long, so the other due tests then come first.
+		if sample.pair.reviewCount > 0 {
+			return 1
+		}
+		return math.Inf(1)
 	}
 	return r.measureUrgency(sample, sample.pair, r.newTestRecord(group, r.listLargerNeighbors(group)), 3*searchGrowth)
 }

@@ -1,0 +1,26 @@
+package engine
+
+import "github.com/acfl/acfl/internal/learn/grouping"
+
+// losesTrainedModel reports whether a client that moves between two live groups exchanges an unchecked model, which
+// is no substitute, for one that holds less training and that a pause keeps from improving.
+func (s *State) losesTrainedModel(sourceID, targetID uint64) bool {
+	source, target := s.Groups[sourceID], s.Groups[targetID]
+	hasUncheckedModel := source.ReleasedVersion > 0 && source.Vectors[servedCoverage] == nil
+	return hasUncheckedModel && target.Check.Paused && (target.ReleasedVersion == 0 || s.GetBase(targetID).Mass < s.GetBase(sourceID).Mass)
+}
+
+// mustStayAnchored reports whether the refit of an anchored group must wait for an approval or a resumption. The group would
+// win the new clients of its community from the nearest competing one, while its served model lacks most of its own training.
+func (s *State) mustStayAnchored(refit grouping.Intent) bool {
+	seed := s.Pool.GetSeed(refit.Group)
+	if seed == nil || 2*s.GetBase(seed.ID).Mass >= seed.GetReleasedMass() {
+		return false
+	}
+	centroid := seed.GetCentroid()
+	if refit.Estimate != nil {
+		centroid = refit.Estimate.Centroid
+	}
+	nearest := s.Pool.FindNearestGroup(centroid, func(other *grouping.Seed) bool { return !s.Pool.IsAnchored(other) })
+	return nearest != nil && s.losesTrainedModel(nearest.ID, seed.ID)
+}
