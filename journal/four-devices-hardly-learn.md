@@ -12,7 +12,7 @@ Found by an independent review (a model): N2.14.
 The first version let every group follow whose buffer lacked clients. The independent tester `check-learning` (a model) showed that one bilingual device, alone at night, then raised the error of a converged group of 30 from 0.06 to 0.45.
 The condition above ends that: `TestOnlyASmallGroupAddsAPredictionToItsRelease`.
 
-## Still open: an early release delays the prediction
+## An early release delayed the prediction
 
 The reviewer's script (real processes, 30 daily rounds) still showed an error above 0.5 in 2 of 25 runs, against 9 of 12 on 0.3.0.
 In one failing run `small-0` kept 0.604 of the initial error and the others under 0.09, with the unreleased counts [96, 118, 0, 116, 0].
@@ -20,6 +20,8 @@ In one failing run `small-0` kept 0.604 of the initial error and the others unde
 - **Cause.** `isRepresentedBy` requires a buffer of more than twice `ReleasedUpdateCount`, which never decays. Folds of other seeds enlarge a small group's buffer, and one misassigned fifth client then releases all of it in one step. After a release of N updates, the model of 4 devices stays unchanged for N/2 rounds.
 - **Evidence.** Of 56 traced runs none exceeded 0.5, and six ended at 0.11 to 0.34, each in a group of 4 that had released 21 to 36 updates. In the worst, 36 were released in round 5, and the error stayed at 0.85 until the buffer exceeded 72 in round 24. The run with 0.604 has no trace; it is consistent with about 42 released updates.
 - **Why the first test passes.** With its seed, the small groups of `TestCommunityOfFourDevicesLearnsFromOthers` release at most 17 updates, and it measures only after round 30. It also passed with 100 seeds.
-- **Test.** `TestEarlyReleaseDoesNotDelayPredictionForSmallGroup` is an expected failure: 17 days after a release of 35 updates the error is 0.90, against 0.11 after one of 5.
-- **No fix yet.** Without the comparison with `ReleasedUpdateCount` that error is 0.09, but the comparison is part of the guard against the regression above.
-- **A related limit.** `RecentUpdates` keeps departed clients, so 4 devices never follow in a group that has released and once had 12 clients. In the engine the error was 0.84 after 200 days, against 0.05 with 11 clients. This was not seen on real processes.
+- **A related case.** `RecentUpdates` keeps departed clients, so 4 devices never followed in a group that had released and once had 12 clients: the error was 0.84 after 200 days in the engine.
+- **Fix.** A buffer counts the time for which it has had updates and lacked clients, with an outage as one day. Several clients then also follow after `retire_after_s`, or after a day if they are most of the recent ones. Removing the comparison instead would have removed the guard against the regression above.
+- **Tests.** `TestEarlyReleaseDoesNotDelayPredictionForSmallGroup` has both cases, and `TestOutageDoesNotMakeALargeGroupFollowThePrediction` the guard. The script's largest error is 0.08 in 24 runs.
+- **Cost.** A group whose community is absent for `retire_after_s` follows the prediction as far as its 2 to 4 remaining clients support.
+- **What remains.** A single remaining client never moves a model that has released, which is that guard.

@@ -16,6 +16,8 @@ const (
 	minContribution = 1e-3
 	// erasedClient replaces the key of an erased client in its slot.
 	erasedClient = math.MaxUint64
+	// minWaitSeconds lets the clients of every time zone contribute to a buffer.
+	minWaitSeconds = 24 * 3600
 )
 
 // getMaxShare returns the largest share of a release's squared norm that one client may have:
@@ -66,6 +68,15 @@ func (r Robust) LacksClients(state *State) bool {
 func (s *State) isRepresentedBy(buffer *Buffer) bool {
 	contributorCount := buffer.CountContributors()
 	return s.ReleasedUpdateCount == 0 || buffer.UpdateCount > 2*s.ReleasedUpdateCount && contributorCount > 1 && 3*contributorCount > len(s.RecentUpdates)
+}
+
+// hasWaitTimedOut reports whether the several clients of buffer have been alone for so long that the others of recentClientCount count as departed.
+func (r Robust) hasWaitTimedOut(buffer *Buffer, recentClientCount int) bool {
+	contributorCount, timeoutSeconds := buffer.CountContributors(), max(r.RetireAfterSeconds, minWaitSeconds)
+	if 2*contributorCount > recentClientCount {
+		timeoutSeconds = minWaitSeconds
+	}
+	return contributorCount > 1 && buffer.WaitedSeconds > timeoutSeconds
 }
 
 // isExcessive reports whether a further update of client, which adds addedNorm, gets DominantClientWeight.

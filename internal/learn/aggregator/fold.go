@@ -25,6 +25,10 @@ func (r Robust) FoldBuffer(successor *State, successorVectors Sums, folded *Stat
 	mix.addBuffer(folded.Buffer, foldedVectors, foldWeight)
 	mix.buffer.measureSum(r.Geometry, mix.vectors[DeltaSum])
 	mix.buffer.measureSlots(mix.vectors[SlotSketches], r.Geometry.Length)
+	// The clients of a merged group may still contribute.
+	if len(folded.RecentUpdates) == 0 {
+		mix.buffer.WaitedSeconds = successor.Buffer.WaitedSeconds
+	}
 	successor.Buffer = mix.buffer
 	for name, values := range mix.vectors {
 		successorVectors[name] = values

@@ -47,8 +47,8 @@ const (
 type Robust struct {
 	Geometry *tensor.Geometry
 	// These are described in grouping.Config.
-	ClipMultiple      float64
-	MinReleaseClients int
+	ClipMultiple, RetireAfterSeconds float64
+	MinReleaseClients                int
 }
 
 // ListVectorNames implements Aggregator.
@@ -115,7 +115,8 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 	}
 	batch.isReleasable = r.IsReleasable(committed)
 	batch.needsSketches = state.Buffer.hasCompleteSketches() && r.needsSketches(committed)
-	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed) && state.isRepresentedBy(committed.Buffer)
+	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed) &&
+		(state.isRepresentedBy(committed.Buffer) || r.hasWaitTimedOut(committed.Buffer, len(state.RecentUpdates)))
 	return batch
 }
 

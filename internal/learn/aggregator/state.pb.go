@@ -379,8 +379,10 @@ type Buffer struct {
 	SquaredNorm float64 `protobuf:"fixed64,9,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
 	// The number of updates that SlotSketches holds.
 	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time for which the group has had updates while the buffer lacked clients.
+	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Buffer) Reset() {
@@ -479,6 +481,13 @@ func (x *Buffer) GetSquaredNorm() float64 {
 func (x *Buffer) GetSketchedUpdateCount() uint64 {
 	if x != nil {
 		return x.SketchedUpdateCount
+	}
+	return 0
+}
+
+func (x *Buffer) GetWaitedSeconds() float64 {
+	if x != nil {
+		return x.WaitedSeconds
 	}
 	return 0
 }
@@ -829,7 +838,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
-	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xfc\x02\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xa3\x03\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -841,7 +850,8 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x05scale\x18\b \x01(\x01R\x05scale\x12!\n" +
 	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\x122\n" +
 	"\x15sketched_update_count\x18\n" +
-	" \x01(\x04R\x13sketchedUpdateCount\"\xed\x01\n" +
+	" \x01(\x04R\x13sketchedUpdateCount\x12%\n" +
+	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\"\xed\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +

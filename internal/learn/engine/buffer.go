@@ -19,7 +19,7 @@ func (s *State) newAggregator() aggregator.Aggregator {
 		return aggregator.Private{Mechanism: s.Privacy, Geometry: s.Layout.Geometry}
 	}
 	config := s.Pool.GetConfig()
-	return aggregator.Robust{Geometry: s.Layout.Geometry, ClipMultiple: config.ClipMultiple, MinReleaseClients: config.MinReleaseClients}
+	return aggregator.Robust{Geometry: s.Layout.Geometry, ClipMultiple: config.ClipMultiple, RetireAfterSeconds: config.RetireAfterSeconds, MinReleaseClients: config.MinReleaseClients}
 }
 
 func (e *Epoch) planBatches() {
@@ -93,6 +93,9 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 	if !e.isReleasePlanned[seed.ID] || !rule.IsReleasable(state.Aggregator) {
 		state.Aggregator.Buffer.Bases = group.interpolateBases(state.Optimizer, state.Aggregator.Buffer.Bases)
 		group.writeBuffer(buffer)
+		if rule.LacksClients(state.Aggregator) {
+			state.Aggregator.Buffer.WaitedSeconds += e.measureActiveSeconds(seed.ID)
+		}
 		if e.isReleasePlanned[seed.ID] && e.batches[seed.ID].NeedsPrediction() {
 			return e.followPrediction(ctx, seed, group, e.batches[seed.ID].BuildEvidence(sums))
 		}

@@ -6,12 +6,11 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // measureErrorAfterEarlyRelease returns the error of a group of 4 clients after dayCount daily rounds beside a large group with the same optimum.
-// Before those rounds, a fifth client causes one release of releasedCount updates, all trained from the initial model.
-func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, dayCount int) float64 {
+// Before those rounds, formerClientCount clients cause one release of releasedCount updates, all trained from the initial model.
+func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, formerClientCount, dayCount int) float64 {
 	const large, small, clientCount, secondsPerDay = 1, 2, 4, 86400
 	c := newTraining(t, []float32{10, 0}, []float32{10, 1})
 	c.clientRate = 0.2
@@ -23,7 +22,7 @@ func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, dayCount int) fl
 		c.TaskTime += secondsPerDay
 		c.runEpoch(slices.Concat(updates, c.trainClients(40, large)))
 	}
-	runDay(releasedCount, clientCount+1)
+	runDay(releasedCount, formerClientCount)
 	for range dayCount {
 		runDay(clientCount, clientCount)
 	}
@@ -34,11 +33,30 @@ func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, dayCount int) fl
 	return c.measureError(small)
 }
 
-// A group follows the prediction only once its buffer has more than twice its released updates, which takes 4 clients 18 days after a release of 35.
 func TestEarlyReleaseDoesNotDelayPredictionForSmallGroup(t *testing.T) {
-	const dayCount, maxError = 17, 0.5
-	const message = "the error is %.2f at %d days after a release of %d updates, expected less than %v"
-	controlError, actualError := measureErrorAfterEarlyRelease(t, 5, dayCount), measureErrorAfterEarlyRelease(t, 35, dayCount)
-	require.True(t, controlError < maxError, message, controlError, dayCount, 5, maxError)
-	require.True(xfail.Mark(t), actualError < maxError, message, actualError, dayCount, 35, maxError)
+	for _, test := range []struct {
+		releasedCount, formerClientCount, dayCount int
+		isFollowed                                 bool
+	}{{5, 5, 17, true}, {35, 5, 17, true}, {35, 5, 9, true}, {35, 30, 9, false}, {35, 30, 17, true}} {
+		actualError := measureErrorAfterEarlyRelease(t, test.releasedCount, test.formerClientCount, test.dayCount)
+		require.True(t, (actualError < 0.5) == test.isFollowed, "%+v: the error is %.2f, expected less than 0.5 only if isFollowed", test, actualError)
+	}
+}
+
+// The first 4 of a group's 30 clients return from an outage of a month. They support the other group's model.
+func TestOutageDoesNotMakeALargeGroupFollowThePrediction(t *testing.T) {
+	const group, other = 1, 2
+	c := newTestTask(t, make(Values, 2), []float32{10, 0}, []float32{10, 1})
+	released := c.newUpdates(30, group, c.GetBase(group), Values{0, 1})
+	c.runEpoch(slices.Concat(released, c.newUpdates(5, other, c.GetBase(other), Values{1, 0})))
+	expected := c.readVector(group, ServedModel)
+	for index := range 80 {
+		if index == 40 {
+			c.TaskTime += 30 * secondsPerDay
+		}
+		updates := c.newUpdates(1, group, c.GetBase(group), Values{1, 0})
+		updates[0].Client = released[index%4].Client
+		c.runEpoch(updates)
+	}
+	c.expectVector(group, ServedModel, expected...)
 }

@@ -92,3 +92,11 @@ func (e *Epoch) EstimateChangedBytes() map[uint64]int {
 	}
 	return changedBytes
 }
+
+// measureActiveSeconds returns what the epoch adds to the time in which the group id has had updates. An outage counts as one day.
+func (e *Epoch) measureActiveSeconds(id uint64) float64 {
+	if len(e.plan.ListServedUpdates(id)) == 0 {
+		return 0
+	}
+	return min(e.taskTime-e.previous.Pool.GetSeed(id).GetState().ActiveAt, secondsPerDay)
+}
