@@ -5,7 +5,7 @@ import "math"
 const (
 	// minDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
 	minDominantShare = 0.9
-	// unknownClient dominates a centroid of one signature that release 0.3.0 stored. Any erasure removes that centroid.
+	// unknownClient dominates a centroid of release 0.3.0 that can be the signature of one client. Any erasure removes that centroid.
 	unknownClient = math.MaxUint64
 )
 
@@ -51,7 +51,7 @@ func (s *Seed) inferMainClient() {
 	isInitial := state.Aggregator.GetReleasedUpdateCount() == 0 && state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
 	if len(recent) == 1 && (isInitial || hasOneSignature) {
 		client = recent[0].Client
-	} else if !hasOneSignature {
+	} else if !hasOneSignature && !state.canBeCheckpointOfOneClient() {
 		return
 	}
 	state.CentroidClient = &MainClient{Client: client, Share: 1}
@@ -60,6 +60,11 @@ func (s *Seed) inferMainClient() {
 			(*mean).MainClient = &MainClient{Client: client, Share: 1}
 		}
 	}
+}
+
+// canBeCheckpointOfOneClient reports whether s is from a checkpoint, which lists no clients, and neither a review nor a release shows that it had several.
+func (s *SeedState) canBeCheckpointOfOneClient() bool {
+	return s.Aggregator == nil && s.ConfirmedClients == 0 && s.Optimizer.GetReleasedMass() == 0
 }
 
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.

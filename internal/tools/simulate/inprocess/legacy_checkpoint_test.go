@@ -9,7 +9,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -22,6 +21,15 @@ func listFolds(state *engine.State) (folds []*engine.Fold) {
 		}
 	}
 	return folds
+}
+
+// convertFoldsToLegacy removes CentroidClient, which release 0.3.0 did not store, from each folded seed.
+func convertFoldsToLegacy(t *testing.T, state *engine.State) {
+	for _, fold := range listFolds(state) {
+		seed := require.Value(fold.Seed.LoadSeed(t.Context()))
+		seed.GetState().CentroidClient = nil
+		fold.Seed = engine.SaveSeed(seed)
+	}
 }
 
 // The only client of a group sends its signature twice, and the group is then retired.
@@ -41,11 +49,19 @@ func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
 	}
 	require.True(t, !isKeptAfterErasure(), "a checkpoint in the current format contains the erased client's signature")
 
-	// Release 0.3.0 stored the seed without CentroidClient.
-	for _, fold := range listFolds(f.backend.state) {
-		seed := require.Value(fold.Seed.LoadSeed(t.Context()))
-		seed.GetState().CentroidClient = nil
-		fold.Seed = engine.SaveSeed(seed)
-	}
-	require.True(xfail.Mark(t), !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+	convertFoldsToLegacy(t, f.backend.state)
+	require.True(t, !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+}
+
+func TestErasureKeepsLegacyCheckpointOfReleasedGroup(t *testing.T) {
+	f := newFleet(t)
+	f.backend.options.AssignGroup = func(simulate.CheckIn) int { return 0 }
+	community := f.addCommunity(f.drawPoint(nil, 1), 8, 0)
+	f.runRounds(2, 1, community)
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(community)}))
+	convertFoldsToLegacy(t, f.backend.state)
+	editor := engine.NewEditor(f.backend.state)
+	editor.EraseClient(grouping.ClientKey{byte(community.devices[0].Client)})
+	seed := require.Value(listFolds(editor.GetState())[0].Seed.LoadSeed(t.Context()))
+	require.True(t, seed.GetState().CentroidMass > 0, "the erasure of one of 8 clients reset the checkpoint's centroid")
 }
