@@ -17,6 +17,13 @@ If most of a new group's updates were trained from another model, its first rele
 **What remains.** A group pins one substitute. A minority that gets another, and a group without reports, still get the latest release: nothing could accept a later version for them.
 
 The independent tester `check-learning` (a model) showed with `pin_ends_with_source_group.py` that a pin ended when its group was merged, and the retained bad model arrived: 0.22 to 2.02.
-A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days without a report, since it could otherwise never advance, and at a [merge into the pinning group](merge-serves-pinned-model.md).
+A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days of updates without a report, since it could otherwise never advance, and at a [merge into the pinning group](merge-serves-pinned-model.md).
 
-In each of the three remaining cases the error rises from under 0.4 to over 4. The expected failures: `TestBadSubstituteDoesNotReachGroupWithoutReports`, `TestBadSubstituteDoesNotReachMinorityOfGroup`, `TestBadSubstituteDoesNotReachIdleGroup`.
+**An idle group lost its pin**, since those 3 days also passed without any update. Only the time in which the group has updates now counts, with a gap as at most one day.
+Tests: `TestBadSubstituteDoesNotReachIdleGroup`, `TestPinEndsOnceAnActiveGroupStopsReporting`. An idle group keeps its two models until it retires.
+
+In the two remaining cases the error rises from under 0.4 to over 4. Each has an expected failure, and these designs were rejected without a trial:
+
+- `TestBadSubstituteDoesNotReachGroupWithoutReports`. A pin that updates start would pass this test, and only delay the bad model until the pin expires. Without an expiry the group would keep the first, hardly trained version forever.
+  A delta does not say which of two models is better, since the client's learning rate is unknown.
+- `TestBadSubstituteDoesNotReachMinorityOfGroup`. A pin for each substitute keeps up to two more models on every node for each pair of neighboring groups. A minority of under 3 reporters would never advance its pin.

@@ -30,14 +30,14 @@ func (s *State) recordPinReport(report Report, losses [SourceCount]float32) {
 		s.Pin = &Pin{Group: route.Substitute}
 	}
 	pin := s.Pin
-	pin.Support, pin.UsedAt = min(pin.Support+1, maxPinSupport), max(pin.UsedAt, report.TaskTime)
+	pin.Support, pin.UnreportedSeconds = min(pin.Support+1, maxPinSupport), 0
 	if route.Deployed == PinnedSource && pin.PendingVersion != 0 && report.TaskTime >= pin.PendingSince && !hasVote(pin.Votes, report.Client) {
 		pin.Votes = append(pin.Votes, &Vote{Client: report.Client, Differences: []float32{losses[SubstituteSource] - losses[PinnedSource]}})
 	}
 }
 
-// IsExpired reports whether no reporter has had the substitute for so long that the pin might never advance.
-func (p *Pin) IsExpired(now float64) bool { return now-p.UsedAt > gainMemorySeconds }
+// IsExpired reports whether the group has been active for so long without a reporter that got the substitute, that the pin might never advance.
+func (p *Pin) IsExpired() bool { return p.UnreportedSeconds > gainMemorySeconds }
 
 // DecidePin reports whether the evaluation of the pending model has ended, and whether that model replaces the pinned one.
 // It has passed a trial of its own group, so a majority of a few clients suffices. An evaluation without votes ends once none is in transit.

@@ -434,11 +434,12 @@ type Pin struct {
 	PendingSince   float64 `protobuf:"fixed64,4,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// Each has one difference: the loss under the pending model, minus that under the pinned one.
 	Votes []*Vote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
-	// The recent reporters that got this substitute, less those that got another model, and the time of the last of the former.
-	Support       uint32  `protobuf:"varint,6,opt,name=support,proto3" json:"support,omitempty"`
-	UsedAt        float64 `protobuf:"fixed64,7,opt,name=used_at,json=usedAt,proto3" json:"used_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The recent reporters that got this substitute, less those that got another model.
+	Support uint32 `protobuf:"varint,6,opt,name=support,proto3" json:"support,omitempty"`
+	// The time for which the group has had updates since the last of the former reported.
+	UnreportedSeconds float64 `protobuf:"fixed64,8,opt,name=unreported_seconds,json=unreportedSeconds,proto3" json:"unreported_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Pin) Reset() {
@@ -513,9 +514,9 @@ func (x *Pin) GetSupport() uint32 {
 	return 0
 }
 
-func (x *Pin) GetUsedAt() float64 {
+func (x *Pin) GetUnreportedSeconds() float64 {
 	if x != nil {
-		return x.UsedAt
+		return x.UnreportedSeconds
 	}
 	return 0
 }
@@ -1340,15 +1341,15 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
 	"\x0f_represented_atB\r\n" +
-	"\v_drifted_at\"\xde\x01\n" +
+	"\v_drifted_at\"\xfa\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
 	"\x0fpending_version\x18\x03 \x01(\x04R\x0ependingVersion\x12#\n" +
 	"\rpending_since\x18\x04 \x01(\x01R\fpendingSince\x12&\n" +
 	"\x05votes\x18\x05 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
-	"\asupport\x18\x06 \x01(\rR\asupport\x12\x17\n" +
-	"\aused_at\x18\a \x01(\x01R\x06usedAt\":\n" +
+	"\asupport\x18\x06 \x01(\rR\asupport\x12-\n" +
+	"\x12unreported_seconds\x18\b \x01(\x01R\x11unreportedSecondsJ\x04\b\a\x10\b\":\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x18\n" +
 	"\adrifted\x18\x02 \x01(\bR\adrifted\"\xc5\x01\n" +

@@ -12,7 +12,7 @@ import (
 
 // isPinValid reports whether pin, of the group id, is of a live group or one whose model another group retains, and no rollback has withdrawn it.
 func (s *State) isPinValid(id uint64, pin *check.Pin) bool {
-	if pin == nil || pin.Version == 0 || pin.IsExpired(s.TaskTime) || s.Pool.IsModelDiscarded(pin.Group, pin.Version) {
+	if pin == nil || pin.Version == 0 || pin.IsExpired() || s.Pool.IsModelDiscarded(pin.Group, pin.Version) {
 		return false
 	}
 	if s.Groups[pin.Group] != nil {

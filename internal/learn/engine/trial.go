@@ -67,6 +67,9 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	if state.Pin != nil {
+		state.Pin.UnreportedSeconds += e.measureActiveSeconds(seed.ID)
+	}
 	for _, report := range e.reports[seed.ID] {
 		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
 	}

@@ -88,5 +88,16 @@ func TestBadSubstituteDoesNotReachIdleGroup(t *testing.T) {
 	advanceTwoDays()
 	c.requireTrainedModel(t, follower)
 	advanceTwoDays()
-	c.requireTrainedModel(xfail.Mark(t), follower)
+	c.requireTrainedModel(t, follower)
+	c.uploadWithoutReports(follower, 1)
+	c.requireTrainedModel(t, follower)
+}
+
+func TestPinEndsOnceAnActiveGroupStopsReporting(t *testing.T) {
+	c, _, follower := newFollowerTraining(t)
+	for day := 1; day <= 4; day++ {
+		c.TaskTime += secondsPerDay
+		c.uploadWithoutReports(follower, 1)
+		require.True(t, (c.Groups[2].Check.Pin == nil) == (day == 4), "the pin is %v on day %d, expected its end on day 4", c.Groups[2].Check.Pin, day)
+	}
 }
