@@ -21,3 +21,21 @@ On a real node, three runs of the first workload ended with 1, 2 and 5 groups, s
 
 - Stronger features still get groups: 18 with a share of 25%, and 38 in `TestPersonalVocabulariesDoNotFragmentCommunity`, an expected failure. A sample of under about 400 clients also shows too few features.
 - One strong topic for each client gives disjoint sets, so this rule cannot apply. No rule on signatures or losses can: the same data also describes 200 dialects, each with its own phrases, and each saving more than `group_cost`. `max_groups` bounds the count.
+
+## The cost narrows a promise
+
+An independent review (a model) noted that every community that saves `group_cost` is promised a group (L05). That is not restored, since it conflicts with one group for one community (L01, B07).
+Take the clients that overuse one token, and call them a dialect. No signature, delta or loss changes, and they save `group_cost`. One promise then demands a group for them, and the other forbids it.
+
+A lower `maxFeatureRatio` was tried on the test's population, one run each. A cell has the group count, which should be 2, and whether the dialect has a group:
+
+| The dialect's squared shift, in tokens | Ratio 2 (current) or 1.6 | 1.3 | Without the rule |
+|---|---|---|---|
+| 1 | 10, no | 10, no | 10, no |
+| 1.2 | 10, no | 10, no | 9, no |
+| 1.4 | 2, no | 9, yes | 10, no |
+| 1.7 | 2, yes | 9, yes | 11, yes |
+| 2 | 2, yes | 9, yes | 9, yes |
+
+So removing the rule finds no further dialect here, and fragments the language. The first two rows also show that the rule does not always prevent that.
+`TestFaintDialectIsSplitFromClientsWithManySparseFeatures` is an expected failure for the third row.

@@ -8,10 +8,12 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The clients that overuse one token are just worth a group, but every client overuses several. The dialect is more distinct.
-func TestOnlyTheDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
+// groupDialectAmongSparseFeatures trains a language and a dialect, whose squared shift is shiftMultiple times that of a token.
+// The clients that overuse one token are just worth a group, but every client overuses several.
+func groupDialectAmongSparseFeatures(t *testing.T, shiftMultiple float64) (groupCount int, isDialectSeparate bool) {
 	const signatureSize, tokenCount, personalTokenCount, squaredTokenShift = 2048, 512, 12, 0.06
 	config := grouping.DefaultConfig()
 	config.InitialSeeds = 1
@@ -23,12 +25,22 @@ func TestOnlyTheDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
 		}
 	}
 	language := p.addCommunity(nil, 1, 700)
-	dialect := p.addCommunity(language, 3*squaredTokenShift, 24)
+	dialect := p.addCommunity(language, shiftMultiple*squaredTokenShift, 24)
 	// A smaller sample shows too few of the features.
 	clients := append(language, dialect...)
 	p.uploadUpdates(clients, len(clients), 300)
 	p.uploadRounds(clients, 3)
 	pool := p.backend.state.Pool
-	require.True(t, len(pool.ListGroups()) == 2, "a language and its dialect have %d groups", len(pool.ListGroups()))
-	require.True(t, pool.Compete(p.means[0]).Group != pool.Compete(p.means[1]).Group, "the dialect is in its language's group")
+	return len(pool.ListGroups()), pool.Compete(p.means[0]).Group != pool.Compete(p.means[1]).Group
+}
+
+func TestOnlyTheDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
+	groupCount, isDialectSeparate := groupDialectAmongSparseFeatures(t, 3)
+	require.True(t, groupCount == 2, "a language and its dialect have %d groups", groupCount)
+	require.True(t, isDialectSeparate, "the dialect is in its language's group")
+}
+
+func TestFaintDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
+	groupCount, isDialectSeparate := groupDialectAmongSparseFeatures(t, 1.4)
+	require.True(xfail.Mark(t), groupCount == 2 && isDialectSeparate, "there are %d groups, expected one for the language and one for its dialect", groupCount)
 }
