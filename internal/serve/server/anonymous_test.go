@@ -16,7 +16,6 @@ import (
 
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload string) []byte {
@@ -31,17 +30,22 @@ func appendHPACKString(block []byte, text string) []byte {
 	return append(block, text...)
 }
 
+func encodeHeaderBlock(method, path string, headers ...string) string {
+	var block []byte
+	for field := range slices.Chunk(append([]string{":method", method, ":scheme", "http", ":authority", "h", ":path", path}, headers...), 2) {
+		block = appendHPACKString(appendHPACKString(append(block, 0), field[0]), field[1])
+	}
+	return string(block)
+}
+
 // stallHTTP2Replies sends requests under a flow-control window of 0, and reads the headers of their replies.
 func (f *fixture) stallHTTP2Replies(path string, requestCount uint32, headers ...string) *rawConnection {
 	const headersFrame, settingsFrame, endStreamAndHeaders = 1, 4, 5
-	var block []byte
-	for field := range slices.Chunk(append([]string{":method", "GET", ":scheme", "http", ":authority", "h", ":path", path}, headers...), 2) {
-		block = appendHPACKString(appendHPACKString(append(block, 0), field[0]), field[1])
-	}
+	block := encodeHeaderBlock("GET", path, headers...)
 	connection := f.openConnection()
 	frames := slices.Concat([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), encodeHTTP2Frame(settingsFrame, 0, 0, "\x00\x04\x00\x00\x00\x00"))
 	for index := range requestCount {
-		frames = append(frames, encodeHTTP2Frame(headersFrame, endStreamAndHeaders, 2*index+1, string(block))...)
+		frames = append(frames, encodeHTTP2Frame(headersFrame, endStreamAndHeaders, 2*index+1, block)...)
 	}
 	require.Value(connection.Write(frames))
 	for header := make([]byte, 9); requestCount > 0; {
@@ -135,6 +139,6 @@ func TestUnfinishedRequestWithThousandsOfFieldsIsRefused(t *testing.T) {
 		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Second)))
 		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1"+headers.String()) // It fails if the node refuses the request.
 		_, err := connection.Read(make([]byte, 1))
-		require.True(xfail.Mark(t), !os.IsTimeout(err), "the node keeps the request, expected a refusal")
+		require.True(t, !os.IsTimeout(err), "the node keeps the request, expected a refusal")
 	})
 }

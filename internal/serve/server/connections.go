@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -18,6 +17,7 @@ type (
 
 type connectionRecord struct {
 	connection net.Conn
+	metered    *meteredConnection
 	// pinCount is the number of admin requests in progress.
 	pinCount atomic.Int64
 
@@ -54,23 +54,18 @@ func newConnectionTable(maxCount int) (*connectionTable, error) {
 	return &connectionTable{open: open}, err
 }
 
-// unwrapTLS returns the connection that the table holds. Closing the TLS layer would write an alert, which can block.
-func unwrapTLS(connection net.Conn) net.Conn {
-	if secured, ok := connection.(*tls.Conn); ok {
-		return secured.NetConn()
-	}
-	return connection
-}
-
 func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn) context.Context {
-	record := &connectionRecord{connection: unwrapTLS(connection)}
+	metered := connection.(*meteredConnection)
+	record := &connectionRecord{connection: metered.transport, metered: metered}
 	t.records.Store(record.connection, record)
 	t.open.Add(record.connection, record)
 	return context.WithValue(context.WithValue(ctx, connectionKey{}, record.connection), connectionRecordKey{}, record)
 }
 
 func (t *connectionTable) observeState(connection net.Conn, state http.ConnState) {
-	value, found := t.records.Load(unwrapTLS(connection))
+	metered := connection.(*meteredConnection)
+	metered.observeState(state)
+	value, found := t.records.Load(metered.transport)
 	if !found {
 		return
 	}

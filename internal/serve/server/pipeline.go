@@ -111,6 +111,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	}
 	e.isAuthenticated, e.isOperator, e.isCohortMember = true, identity.Role.IsOperator(), identity.IsCohortMember
 	exemptFromStallLimit(e.ctx)
+	getConnectionRecord(e.ctx).metered.account.markAuthenticated()
 	if slices.Equal(r.roles, adminRoles) {
 		defer s.connections.pinConnection(e.ctx)()
 	}

@@ -112,14 +112,15 @@ type Options struct {
 
 // Server serves the API over HTTP/1.1 and HTTP/2.
 type Server struct {
-	tasks       TaskSet
-	options     Options
-	http        *http.Server
-	mux         *http.ServeMux
-	metrics     *metrics
-	connections *connectionTable
-	clients     *clientLimiter
-	anonymous   anonymousReplies
+	tasks           TaskSet
+	options         Options
+	http            *http.Server
+	mux             *http.ServeMux
+	metrics         *metrics
+	connections     *connectionTable
+	clients         *clientLimiter
+	anonymous       anonymousReplies
+	anonymousMemory *anonymousBudget
 	// Operators have their own budget, so that client load cannot lock them out.
 	clientBodies, operatorBodies *bodyBudget
 	crossOrigin                  http.CrossOriginProtection
@@ -129,12 +130,13 @@ type Server struct {
 // New returns a Server for tasks. options.Limits must be valid.
 func New(tasks TaskSet, options Options) (*Server, error) {
 	s := &Server{
-		tasks:          tasks,
-		options:        options,
-		mux:            http.NewServeMux(),
-		clientBodies:   newBodyBudget(options.Limits.MaxBufferedBytes, options.Limits.MaxBufferedBytes/ledger.MaxTaskCount),
-		operatorBodies: newBodyBudget(2*task.MaxTaskBytes, 0),
-		failureLog:     rate.Sometimes{Interval: failureLogInterval},
+		tasks:           tasks,
+		options:         options,
+		mux:             http.NewServeMux(),
+		anonymousMemory: newAnonymousBudget(),
+		clientBodies:    newBodyBudget(options.Limits.MaxBufferedBytes, options.Limits.MaxBufferedBytes/ledger.MaxTaskCount),
+		operatorBodies:  newBodyBudget(2*task.MaxTaskBytes, 0),
+		failureLog:      rate.Sometimes{Interval: failureLogInterval},
 	}
 	var err error
 	if s.connections, err = newConnectionTable(options.Limits.MaxConnections); err != nil {
@@ -149,10 +151,9 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(options.TLS == nil)
+	protocols.SetUnencryptedHTTP2(true) // A meteredConnection hides its TLS layer.
 	s.http = &http.Server{
-		Handler:           s.newRouter(),
+		Handler:           meterRequests(s.newRouter()),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout,
@@ -170,9 +171,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 
 // Serve accepts connections from listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	if s.options.TLS != nil {
-		listener = tlsListener{Listener: listener, config: s.options.TLS}
-	}
+	listener = meteredListener{Listener: listener, options: &s.options, budget: s.anonymousMemory}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
