@@ -3,14 +3,12 @@ package server
 import (
 	"bufio"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -111,33 +109,38 @@ func TestSlowSendersOfRefusedBodiesAreNoUnreadReplies(t *testing.T) {
 	})
 }
 
-func TestRefusedRequestWithManyFieldsIsNotKept(t *testing.T) {
-	verifier, _ := createTokens(t)
-	var names []string
-	for index := range 2 * maxDiscardFieldCount {
-		names = append(names, fmt.Sprint("X", index))
+func TestRefusalOfRequestWithManyFieldsArrivesAndFreesThem(t *testing.T) {
+	const connectionCount, maxBytesPerConnection = 100, 64 << 10
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second cycle empties each sync.Pool.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
 	}
-	for _, headers := range []string{"Transfer-Encoding: chunked\r\nTrailer: " + strings.Join(names, ",") + "\r\n", "Content-Length: 1\r\n" + strings.Join(names, ":\r\n") + ":\r\n"} {
+	verifier, _ := createTokens(t)
+	for _, fields := range []string{"Trailer: " + joinFieldNames(3000, ","), joinFieldNames(900, ":\r\n") + ":"} {
 		runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
-			connection := listener.startRequest(t, "PUT /tasks/other/v1/clients/alice/updates/1", headers)
-			require.NoError(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
-			require.Value(io.ReadAll(connection))
+			initialBytes := measureHeap()
+			for range connectionCount {
+				connection := listener.startRequest(t, "PUT /tasks/other/v1/clients/%2F/updates/1", "Transfer-Encoding: chunked\r\n"+fields+"\r\n")
+				require.Value(readReply(http.ReadResponse(bufio.NewReader(connection), nil))) //nolint:bodyclose // readReply closes it.
+				require.Value(io.WriteString(connection, "1\r\nx\r\n"))
+			}
+			heldBytes := (measureHeap() - initialBytes) / connectionCount
+			require.True(t, heldBytes <= maxBytesPerConnection, "each connection holds %d bytes, expected at most %d", heldBytes, maxBytesPerConnection)
 		})
 	}
 }
 
 // net/http keeps about 140 bytes for each field, before any handler runs.
 func TestUnfinishedRequestWithThousandsOfFieldsIsRefused(t *testing.T) {
-	var headers strings.Builder
-	for index := range int64(2600) {
-		headers.WriteString("\r\n" + strconv.FormatInt(index, 36) + ":")
-	}
 	runInSimulatedTime(t, &fakeCoordinator{}, nil, func(t *testing.T, listener pipeListener) {
 		connection, serverSide := net.Pipe()
 		defer connection.Close()
 		listener <- serverSide
 		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Second)))
-		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1"+headers.String()) // It fails if the node refuses the request.
+		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.1\r\n"+joinFieldNames(2600, ":\r\n")) // It fails if the node refuses the request.
 		_, err := connection.Read(make([]byte, 1))
 		require.True(t, !os.IsTimeout(err), "the node keeps the request, expected a refusal")
 	})

@@ -69,8 +69,12 @@ func newExchange(writer http.ResponseWriter, request *http.Request, limits *conf
 
 // computeDeadline returns the time by which a transfer of byteCount bytes that starts now must end.
 func (e *exchange) computeDeadline(byteCount int64) time.Time {
-	seconds := float64(byteCount) / float64(e.limits.MinBytesPerSecond)
-	return time.Now().Add(e.limits.TransferTimeout.Duration + time.Duration(seconds*float64(time.Second)))
+	return time.Now().Add(computeTimeout(e.limits, byteCount))
+}
+
+func computeTimeout(limits *config.Limits, byteCount int64) time.Duration {
+	seconds := float64(byteCount) / float64(limits.MinBytesPerSecond)
+	return limits.TransferTimeout.Duration + time.Duration(seconds*float64(time.Second))
 }
 
 func (e *exchange) WriteHeader(status int) {

@@ -21,6 +21,7 @@ import (
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/auth"
+	"github.com/acfl/acfl/internal/serve/config"
 )
 
 const (
@@ -30,8 +31,6 @@ const (
 	rateLimitDelay = 500 * time.Millisecond
 	// maxDiscardBytes is the largest refused body that is read to its end; no valid request is larger.
 	maxDiscardBytes = task.MaxTaskBytes
-	// maxDiscardFieldCount bounds the parsed headers that a refused request holds while its body is read.
-	maxDiscardFieldCount = 100
 	// discardChunkBytes is the part of a refused body that is read under one deadline.
 	discardChunkBytes = 32 << 10
 )
@@ -256,25 +255,24 @@ func (e *exchange) prepareEarlyReply() (mustDiscard bool) {
 }
 
 // discardBody sends the reply, then consumes the body so that the connection stays usable.
-// The deadline grows with the bytes that have arrived, not with Content-Length, which a caller without a token chooses.
 func (e *exchange) discardBody() {
-	startTime, err := time.Now(), e.controller.Flush()
-	fieldCount := len(e.request.Trailer)
-	for _, values := range e.request.Header {
-		fieldCount += len(values)
-	}
-	if fieldCount > maxDiscardFieldCount {
-		// net/http reads the body before it closes the connection.
-		_ = e.controller.SetReadDeadline(startTime)
-		panic(http.ErrAbortHandler)
-	}
-	for byteCount := int64(0); err == nil && byteCount <= maxDiscardBytes; byteCount += discardChunkBytes {
-		if err = e.controller.SetReadDeadline(e.computeDeadline(byteCount + discardChunkBytes).Add(-time.Since(startTime))); err == nil {
-			_, err = io.CopyN(io.Discard, e.request.Body, discardChunkBytes)
-		}
-	}
-	if !errors.Is(err, io.EOF) {
+	// Parsed fields take many times their size, and a proxy's connection is outside the anonymousBudget.
+	e.request.Header, e.request.Trailer = nil, nil
+	if e.controller.Flush() != nil || !discardInput(e.request.Body, e.controller.SetReadDeadline, e.limits) {
 		// The connection must close, or the rest of the body would be parsed as a request.
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// discardInput reads input, and reports whether it has ended.
+// The deadline grows with the bytes that have arrived, not with Content-Length, which a caller without a token chooses.
+func discardInput(input io.Reader, setDeadline func(time.Time) error, limits *config.Limits) (isComplete bool) {
+	var err error
+	startTime := time.Now()
+	for byteCount := int64(0); err == nil && byteCount <= maxDiscardBytes; byteCount += discardChunkBytes {
+		if err = setDeadline(startTime.Add(computeTimeout(limits, byteCount+discardChunkBytes))); err == nil {
+			_, err = io.CopyN(io.Discard, input, discardChunkBytes)
+		}
+	}
+	return errors.Is(err, io.EOF)
 }

@@ -112,7 +112,8 @@ func (s *Server) newRouter() http.Handler {
 	}})
 	refusePath := s.newHandler(route{name: "unknown", handle: refuseUnknownPath})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request = selectTask(request)
+		// The request is changed in place: with a copy, net/http would keep the fields that discardBody frees.
+		selectTask(request)
 		if suffix, isClientPath := strings.CutPrefix(request.URL.EscapedPath(), clientPathPrefix); isClientPath {
 			switch segment, _, _ := strings.Cut(suffix, "/"); segment {
 			case "", ".", "..":
@@ -122,7 +123,6 @@ func (s *Server) newRouter() http.Handler {
 				return
 			case "%2F", "%2f":
 				// The mux takes a segment that decodes to "/" for a trailing slash, so it gets the undecoded path.
-				request = request.Clone(request.Context())
 				request.URL.Path, request.URL.RawPath = clientPathPrefix+suffix, ""
 				request.SetPathValue(slashClientIDName, "/")
 			}
@@ -141,18 +141,15 @@ func (s *Server) newRouter() http.Handler {
 }
 
 // selectTask moves the name of the task from the base path of request to the path value taskNameKey.
-func selectTask(request *http.Request) *http.Request {
+func selectTask(request *http.Request) {
 	suffix, isNamed := strings.CutPrefix(request.URL.EscapedPath(), api.TasksPath)
 	name, suffix, _ := strings.Cut(suffix, "/")
 	if !isNamed || name == "" {
-		return request
+		return
 	}
-	request = request.WithContext(request.Context())
-	request.URL = new(*request.URL)
 	request.URL.RawPath = "/" + suffix
 	request.URL.Path, _ = url.PathUnescape(request.URL.RawPath) // EscapedPath returns a valid encoding.
 	request.SetPathValue(taskNameKey, name)
-	return request
 }
 
 // isFinalPath reports whether the mux serves escapedPath without a redirect.
