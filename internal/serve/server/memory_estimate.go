@@ -136,6 +136,8 @@ func (m *memoryEstimate) startHTTP1Request() {
 	m.requestBytes, m.lineCount = m.pipelinedBytes, 0
 }
 
+func (m *memoryEstimate) dropHTTP1Request() { m.requestBytes = 0 }
+
 func (m *memoryEstimate) finishStream() {
 	if m.streamCount--; m.streamCount == 0 {
 		m.requestBytes = 0

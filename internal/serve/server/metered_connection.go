@@ -2,10 +2,14 @@ package server
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/serve/config"
 )
 
 // maxHeaderLineCount bounds the unfinished HTTP/1 headers of a connection that has not authenticated.
@@ -29,23 +33,45 @@ type meteredConnection struct {
 	pendingHandshake *tls.Conn
 	account          anonymousAccount
 	phase            atomic.Int32
+	limits           *config.Limits
+	// headerErr is the failure of a read in phaseReadingHeaders.
+	headerErr error
 }
 
-func (c *meteredConnection) Read(buffer []byte) (int, error) {
+// plaintextReader applies maxCiphertextBytes to each read of stream.
+type plaintextReader struct {
+	stream net.Conn
+	socket *meteredSocket
+}
+
+func (r plaintextReader) Read(buffer []byte) (int, error) {
+	r.socket.ciphertextBytes = 0
+	return r.stream.Read(buffer)
+}
+
+func (c *meteredConnection) Read(buffer []byte) (count int, err error) {
+	isReadingHeaders := c.phase.Load() == phaseReadingHeaders
 	if c.account.isAuthenticated.Load() {
-		return c.Conn.Read(buffer)
+		count, err = c.Conn.Read(buffer)
+	} else {
+		count, err = c.readAnonymousInput(buffer, isReadingHeaders)
 	}
+	if isReadingHeaders {
+		c.headerErr = err
+	}
+	return count, err
+}
+
+func (c *meteredConnection) readAnonymousInput(buffer []byte, isReadingHeaders bool) (int, error) {
 	if err := c.completeHandshake(); err != nil {
 		return 0, err
 	}
 	// Only the reader changes the fields of the estimate that it reads here without the mutex.
-	estimate, isReadingHeaders := &c.account.estimate, c.phase.Load() == phaseReadingHeaders
+	estimate := &c.account.estimate
 	if isReadingHeaders && estimate.lineCount > maxHeaderLineCount {
-		c.transport.Close()
-		return 0, net.ErrClosed
+		return 0, errTooManyHeaderLines
 	}
-	c.socket.ciphertextBytes = 0
-	count, err := c.Conn.Read(buffer[:min(len(buffer), estimate.getReadLimit(isReadingHeaders))])
+	count, err := plaintextReader{c.Conn, &c.socket}.Read(buffer[:min(len(buffer), estimate.getReadLimit(isReadingHeaders))])
 	if err := c.reserveBytes(func(m *memoryEstimate) { m.recordInput(buffer[:count], isReadingHeaders) }); err != nil {
 		return 0, err
 	}
@@ -74,6 +100,10 @@ func (c *meteredConnection) completeHandshake() error {
 	// Setting a deadline fails only on a closed connection, where the next read fails too.
 	_ = c.SetDeadline(time.Now().Add(headerTimeout))
 	if err := secured.Handshake(); err != nil {
+		// Conn is set if the first bytes are no TLS record.
+		if invalid, ok := errors.AsType[tls.RecordHeaderError](err); ok && invalid.Conn != nil {
+			c.refuseRequest(&c.socket, api.NewProblem(api.CodeForbidden, "this port requires TLS; the URL must start with https://"))
+		}
 		c.transport.Close()
 		return err
 	}
@@ -82,6 +112,10 @@ func (c *meteredConnection) completeHandshake() error {
 }
 
 func (c *meteredConnection) Write(data []byte) (int, error) {
+	if c.phase.Load() < phaseHandlerStarted {
+		c.refuseRequest(c.Conn, convertLibraryRefusal(data, c.headerErr))
+		return len(data), nil
+	}
 	count, err := c.Conn.Write(data)
 	c.account.releaseBytes(func(m *memoryEstimate) { m.recordOutput(count) })
 	return count, err

@@ -169,21 +169,10 @@ func (s *Server) serveModel(e *exchange, model api.Model, hasFrozen bool, cacheC
 	}
 	e.setModelHeaders(body, cacheControl)
 	return e.coalesceWrites(func() error {
-		http.ServeContent(preconditionFilter{e}, e.request, "", time.Time{}, io.NewSectionReader(body, 0, body.countBytes()))
-		if e.status == 0 {
-			return api.NewProblem(api.CodePreconditionFailed, "If-Match does not list the ETag, %s", body.ETag)
-		}
-		return nil
+		return e.runLibraryHandler(func(writer http.ResponseWriter, request *http.Request) {
+			http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(body, 0, body.countBytes()))
+		})
 	})
-}
-
-// preconditionFilter drops the 412 of http.ServeContent, which has no problem document.
-type preconditionFilter struct{ *exchange }
-
-func (f preconditionFilter) WriteHeader(status int) {
-	if status != http.StatusPreconditionFailed {
-		f.exchange.WriteHeader(status)
-	}
 }
 
 // writeCheckInModel sends body, or status 204 if the client has it or prefers to get it from its URL.

@@ -25,6 +25,7 @@ import (
 )
 
 const (
+	problemContentType   = "application/problem+json"
 	maxRetryAfterSeconds = 3
 	// rateLimitDelay precedes a 429. A client that ignores Retry-After then gets one request through each
 	// connection in that time. See journal/admission.md.
@@ -230,7 +231,7 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		e.Header().Set("Connection", "close")
 	}
 	mustDiscard := e.prepareEarlyReply()
-	e.mustDiscardBody = e.writeDocument(problem.Status, "application/problem+json", problem) == nil && mustDiscard
+	e.mustDiscardBody = e.writeDocument(problem.Status, problemContentType, problem) == nil && mustDiscard
 }
 
 // isReadOnly reports whether the request changes no state, even if it succeeds.
@@ -258,6 +259,7 @@ func (e *exchange) prepareEarlyReply() (mustDiscard bool) {
 func (e *exchange) discardBody() {
 	// Parsed fields take many times their size, and a proxy's connection is outside the anonymousBudget.
 	e.request.Header, e.request.Trailer = nil, nil
+	getConnectionRecord(e.request.Context()).metered.account.releaseBytes((*memoryEstimate).dropHTTP1Request)
 	if e.controller.Flush() != nil || !discardInput(e.request.Body, e.controller.SetReadDeadline, e.limits) {
 		// The connection must close, or the rest of the body would be parsed as a request.
 		panic(http.ErrAbortHandler)

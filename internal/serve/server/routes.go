@@ -128,7 +128,8 @@ func (s *Server) newRouter() http.Handler {
 			}
 		}
 		// A redirect of the mux would lack the base path, and so lead to the default task.
-		if request.PathValue(taskNameKey) != "" && !isFinalPath(request.URL.EscapedPath()) {
+		// The mux refuses the target "*" and that of CONNECT without a problem document.
+		if request.PathValue(taskNameKey) != "" && !isFinalPath(request.URL.EscapedPath()) || !strings.HasPrefix(request.URL.Path, "/") {
 			refusePath.ServeHTTP(writer, request)
 			return
 		}
@@ -163,8 +164,7 @@ func refuseUnknownPath(e *exchange) error {
 
 func adaptHandler(handler http.Handler) func(*exchange) error {
 	return func(e *exchange) error {
-		handler.ServeHTTP(e, e.request)
-		return nil
+		return e.runLibraryHandler(handler.ServeHTTP)
 	}
 }
 

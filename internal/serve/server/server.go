@@ -163,6 +163,8 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnContext:    s.connections.addConnection,
 		ConnState:      s.connections.observeState,
+		// A meteredConnection takes a reply without a call of Handler for a refusal.
+		DisableGeneralOptionsHandler: true,
 		// Anyone can cause these messages, mostly failed handshakes.
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}

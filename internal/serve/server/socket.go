@@ -23,7 +23,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &meteredConnection{socket: meteredSocket{Conn: accepted}, account: anonymousAccount{budget: l.budget}}
+	c := &meteredConnection{socket: meteredSocket{Conn: accepted}, account: anonymousAccount{budget: l.budget}, limits: &l.options.Limits}
 	c.socket.account, c.account.socket = &c.account, &c.socket
 	c.Conn, c.transport = &c.socket, &c.socket
 	if l.options.TLS != nil {
