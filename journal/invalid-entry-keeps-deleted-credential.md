@@ -4,7 +4,14 @@
 
 **Cause.** One malformed line of `operator-tokens`, or a key set with only unusable keys, kept the whole file's previous content.
 
-**Fix.** The valid lines apply, and a key file that can be parsed keeps only the previous keys that it still lists. A file of which nothing can be parsed
-keeps its previous content, since it may be half written. An empty key file revokes its keys; the independent tester `tester-operator` (a model) showed that case on a running node. No cost.
+**Withdrawn fix.** Applying the valid entries of an invalid file broke the promise that such a file keeps its previous content (O26; a review by a model).
+The two demands conflict: a copy that was cut off within a line has the same bytes as a file whose later entries were deleted and whose last one was mistyped.
+The promise decides, and the log and the reload failure metric report the file. `TestInvalidEntryKeepsNoDeletedCredential` asserted the opposite, and is gone.
 
-**Tests.** `TestInvalidEntryKeepsNoDeletedCredential` and `TestEmptiedKeyFileRevokesItsKey`, which fail without the fix.
+**Fix.** Each file keeps its last valid content, whatever the others hold. A `kid` that two files define differently is reported, and invalidates neither.
+A file from which all entries were deleted revokes them, since the last credential must be removable too: an empty `operator-tokens` or `KID.pem`
+(the independent tester `tester-operator`, a model), and `{"keys": []}`. An empty JSON file is malformed, and keeps its keys.
+
+**Cost.** An entry that is deleted from an invalid file stays valid until that file is repaired.
+
+**Tests.** `TestInvalidFileKeepsItsWholePreviousContent`, `TestConflictingFileKeepsNoRemovedKeyOfAnother` and `TestEmptiedKeyFileRevokesItsKey`.

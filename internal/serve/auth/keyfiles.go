@@ -22,13 +22,10 @@ import (
 var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
 
 // clientKeyMap holds the keys that verify client tokens, by kid.
-type clientKeyMap map[string]loadedKey
+type clientKeyMap map[string]clientKey
 
-// loadedKey is a key with the path of its file.
-type loadedKey struct {
-	clientKey
-	path string
-}
+// keyFileMap holds the last valid content of each key file, by its path.
+type keyFileMap map[string]clientKeyMap
 
 // keyEntry is one key of a file, or in err the reason why it cannot verify tokens.
 type keyEntry struct {
@@ -43,45 +40,44 @@ var errNoEntry = errors.New("has no entry")
 // isRemoval reports whether err shows that a file's credentials were removed, and not that they cannot be read.
 func isRemoval(err error) bool { return errors.Is(err, errNoEntry) || errors.Is(err, os.ErrNotExist) }
 
-// loadClientKeys reads the KID.pem files and the JSON key files of directory. An invalid file keeps its keys of previous,
-// except those that it can be seen to list no more.
-func loadClientKeys(directory string, previous clientKeyMap, logger *slog.Logger) (clientKeyMap, error) {
-	files, err := os.ReadDir(directory)
+// loadKeyFiles reads the KID.pem files and the JSON key files of directory. An invalid file keeps its content of previous.
+func loadKeyFiles(directory string, previous keyFileMap, logger *slog.Logger) (keyFileMap, error) {
+	entries, err := os.ReadDir(directory)
 	if err != nil && !isRemoval(err) {
 		return previous, err
 	}
-	keys, errs := clientKeyMap{}, []error{err}
-	var invalidPaths []string
-	for _, file := range files {
+	files, errs := keyFileMap{}, []error{err}
+	for _, file := range entries {
 		// macOS writes the extended attributes of NAME to ._NAME in archives and on foreign file systems.
 		if strings.HasPrefix(file.Name(), "._") || !slices.Contains([]string{".pem", ".json", ".jwks"}, filepath.Ext(file.Name())) {
 			continue
 		}
-		path := filepath.Join(directory, file.Name())
-		extended := maps.Clone(keys)
-		if err := extended.loadFile(path, logger); err == nil {
-			keys = extended
+		path, keys := filepath.Join(directory, file.Name()), clientKeyMap{}
+		if err := keys.loadFile(path, logger); err == nil {
+			files[path] = keys
 		} else if errs = append(errs, fmt.Errorf("%s: %w", path, err)); !isRemoval(err) {
-			invalidPaths = append(invalidPaths, path)
+			files[path] = previous[path]
 		}
 	}
-	for keyID, key := range previous {
-		if _, found := keys[keyID]; !found && slices.Contains(invalidPaths, key.path) && !isKeyRemoved(keyID, key) {
-			keys[keyID] = key
-		}
-	}
-	if len(keys) == 0 {
-		logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", directory)
-	}
-	return keys, errors.Join(errs...)
+	return files, errors.Join(errs...)
 }
 
-// isKeyRemoved reports whether the file of key can be parsed, and has no entry keyID or another key under that ID.
-func isKeyRemoved(keyID string, key loadedKey) bool {
-	entries, err := readKeyFile(key.path)
-	return err == nil && !slices.ContainsFunc(entries, func(entry keyEntry) bool {
-		return entry.keyID == keyID && (entry.err != nil || key.isEqual(entry.key))
-	})
+// mergeKeys returns the keys of all files. Of two different keys with one kid, that of previous stays in use, or else the first.
+// Such a conflict invalidates neither file, so that one file cannot keep another's removed key in use.
+func (f keyFileMap) mergeKeys(previous clientKeyMap) (keys clientKeyMap, err error) {
+	keys, paths := clientKeyMap{}, map[string]string{}
+	for _, path := range slices.Sorted(maps.Keys(f)) {
+		for keyID, key := range f[path] {
+			if other, found := keys[keyID]; found && !other.isEqual(key) {
+				err = errors.Join(err, fmt.Errorf("%s: kid %q already names a different key in %s", path, keyID, paths[keyID]))
+				if current, found := previous[keyID]; !found || !current.isEqual(key) {
+					continue
+				}
+			}
+			keys[keyID], paths[keyID] = key, path
+		}
+	}
+	return keys, err
 }
 
 func (k clientKey) isEqual(other clientKey) bool {
@@ -110,7 +106,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 		case found && !other.isEqual(entry.key):
 			return fmt.Errorf("kid %q already names a different key", entry.keyID)
 		default:
-			m[entry.keyID] = loadedKey{entry.key, path}
+			m[entry.keyID] = entry.key
 		}
 	}
 	if len(skipReasons) == len(entries) {
@@ -122,10 +118,14 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 // readKeyFile reads a PEM file, a JSON Web Key Set, or a JSON object from kid to PEM text, as Firebase publishes.
 func readKeyFile(path string) (entries []keyEntry, _ error) {
 	content, err := textfile.Read(path)
-	if err != nil || len(bytes.TrimSpace(content)) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	if keyID, isPEM := strings.CutSuffix(filepath.Base(path), ".pem"); isPEM {
+		// Deleting the key leaves a PEM file empty. An empty JSON file is malformed, as after a failed download.
+		if len(bytes.TrimSpace(content)) == 0 {
+			return nil, nil
+		}
 		return []keyEntry{parsePEMEntry(keyID, content)}, nil
 	}
 	var set struct{ Keys []json.RawMessage }

@@ -48,23 +48,37 @@ func TestInvalidFileKeepsOnlyItsOwnCredentials(t *testing.T) {
 	requireIdentity(t, verifier, viewerToken, Identity{})
 }
 
-func TestInvalidEntryKeepsNoDeletedCredential(t *testing.T) {
+func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 	settings, _, adminToken := createSettings(t)
 	signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
-	key := require.Value(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}.MarshalJSON())
-	writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, key))
+	writeEditedFile(t, setPath, encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
 	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
-	requireIdentity(t, verifier, token, aliceIdentity)
 
 	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
-	writeEditedFile(t, settings.OperatorTokensFile, "admin mistyped\n"+viewerLine)
-	writeEditedFile(t, setPath, `{"keys": [{"kid": "other", "kty": "unknown"}]}`)
-	err := verifier.Reload()
-	require.ErrorContains(t, err, "keys.jwks")
-	require.ErrorContains(t, err, "entry 1")
-	requireIdentity(t, verifier, token, Identity{})
-	requireIdentity(t, verifier, adminToken, Identity{})
-	requireIdentity(t, verifier, viewerToken, Identity{Role: RoleViewer})
+	writeEditedFile(t, settings.OperatorTokensFile, viewerLine+"\nadmin 12ab")
+	for _, content := range []string{"", encodeJWKS(), encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
+		writeEditedFile(t, setPath, content)
+		err := verifier.Reload()
+		require.ErrorContains(t, err, "keys.jwks")
+		require.ErrorContains(t, err, settings.OperatorTokensFile)
+		requireIdentity(t, verifier, token, aliceIdentity)
+		requireIdentity(t, verifier, adminToken, Identity{Role: RoleAdmin})
+		requireIdentity(t, verifier, viewerToken, Identity{})
+	}
+}
+
+func TestConflictingFileKeepsNoRemovedKeyOfAnother(t *testing.T) {
+	settings, _, _ := createSettings(t)
+	kept, removed := require.Value(GenerateSigner()), require.Value(GenerateSigner())
+	keptKey, setPath := jose.JSONWebKey{Key: kept.key.Public(), KeyID: kept.KeyID}, filepath.Join(settings.ClientKeysDirectory, "b.jwks")
+	writeEditedFile(t, setPath, encodeJWKS(keptKey, jose.JSONWebKey{Key: removed.key.Public(), KeyID: removed.KeyID}))
+	verifier := require.Value(NewVerifier(settings, discardLogger))
+
+	writeEditedFile(t, setPath, encodeJWKS(keptKey))
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "a.jwks"), encodeJWKS(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: kept.KeyID}))
+	require.ErrorContains(t, verifier.Reload(), "a.jwks")
+	requireIdentity(t, verifier, require.Value(kept.IssueToken("alice", time.Hour)), aliceIdentity)
+	requireIdentity(t, verifier, require.Value(removed.IssueToken("alice", time.Hour)), Identity{})
 }
 
 func TestEmptiedKeyFileRevokesItsKey(t *testing.T) {

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,31 +20,25 @@ func GenerateOperatorToken(role Role) (token, line string) {
 }
 
 // loadOperatorRoles reads lines of "ROLE SHA256". Errors omit the line, which could be a misplaced token.
-// Despite an invalid line it returns the valid ones, so that the line cannot keep a deleted entry in use.
 func loadOperatorRoles(path string) (map[tokenDigest]Role, error) {
 	lines, err := textfile.ReadLines(path)
 	if err != nil {
 		return nil, err
 	}
 	roles := map[tokenDigest]Role{}
-	var lineErr error
 	for index, line := range lines {
 		name, digestText, _ := strings.Cut(line, " ")
 		role := Role(name)
 		digest, err := hex.DecodeString(strings.TrimSpace(digestText))
 		if err != nil || len(digest) != sha256.Size || !role.IsOperator() {
-			lineErr = cmp.Or(lineErr, fmt.Errorf(`%s: entry %d is not "admin SHA256" or "viewer SHA256"`, path, index+1))
-			continue
+			return nil, fmt.Errorf(`%s: entry %d is not "admin SHA256" or "viewer SHA256"`, path, index+1)
 		}
 		roles[tokenDigest(digest)] = role
 	}
 	if len(lines) == 0 {
 		return nil, fmt.Errorf("%s %w", path, errNoEntry)
 	}
-	if len(roles) == 0 {
-		return nil, lineErr
-	}
-	return roles, lineErr
+	return roles, nil
 }
 
 // GenerateTicketKey returns a new line of tickets.keys_file.

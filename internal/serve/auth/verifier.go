@@ -105,6 +105,7 @@ func HasCohortClaim(token string) bool {
 
 // keySet is the result of one load. The cache belongs to it, so that removing a key revokes cached tokens too.
 type keySet struct {
+	keyFiles      keyFileMap
 	clientKeys    clientKeyMap
 	operatorRoles map[tokenDigest]Role
 	cache         *lru.Cache[tokenDigest, cachedToken]
@@ -139,18 +140,22 @@ func (v *Verifier) loadFiles() (keysErr, rolesErr error) {
 		return err, nil
 	}
 	previous := cmp.Or(v.keys.Load(), &keySet{})
-	clientKeys, keysErr := loadClientKeys(v.settings.ClientKeysDirectory, previous.clientKeys, v.logger)
-	if keysErr != nil {
+	keyFiles, filesErr := loadKeyFiles(v.settings.ClientKeysDirectory, previous.keyFiles, v.logger)
+	clientKeys, conflictErr := keyFiles.mergeKeys(previous.clientKeys)
+	if len(clientKeys) == 0 {
+		v.logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", v.settings.ClientKeysDirectory)
+	}
+	if keysErr = errors.Join(filesErr, conflictErr); keysErr != nil {
 		keysErr = fmt.Errorf("auth.client_keys_directory: %w", keysErr)
 	}
 	operatorRoles, rolesErr := loadOperatorRoles(v.settings.OperatorTokensFile)
 	if rolesErr != nil {
-		if operatorRoles == nil && !isRemoval(rolesErr) {
+		if !isRemoval(rolesErr) {
 			operatorRoles = previous.operatorRoles
 		}
 		rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr)
 	}
-	v.keys.Store(&keySet{clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
+	v.keys.Store(&keySet{keyFiles: keyFiles, clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
 	return keysErr, rolesErr
 }
 
