@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -30,7 +31,15 @@ func CreateCluster(directory string, inventory *Inventory, configure Configure, 
 		}
 	}
 	inventory.FormatVersion, inventory.ClusterID = inventoryFormatVersion, strings.ToLower(rand.Text())
-	if err := FinishCreation(directory); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	unlock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := finishCreationLocked(directory); err != nil {
 		return err
 	}
 	if err := requireAbsent(filepath.Join(directory, OperatorDirectory)); err != nil {
@@ -77,6 +86,11 @@ func writeCluster(directory string, inventory *Inventory, configs []config.Confi
 // AddNode writes the directory of an added or replacement node. It has no data, so the node joins as a learner.
 // A call whose process was killed leaves either the complete directory, or none, and can then be repeated.
 func AddNode(directory string, node Node, configure Configure) (*Inventory, error) {
+	unlock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	operatorDirectory := filepath.Join(directory, OperatorDirectory)
 	inventory, err := LoadInventory(operatorDirectory)
 	if err != nil {

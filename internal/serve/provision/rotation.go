@@ -10,6 +10,11 @@ import (
 
 // updateNodes calls prepare, if it is not nil, and then update for each node of the secure cluster in directory.
 func updateNodes(directory string, prepare func(*Inventory) error, update func(*Inventory, Node) error) (*Inventory, error) {
+	unlock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	inventory, err := LoadInventory(filepath.Join(directory, OperatorDirectory))
 	if err != nil {
 		return nil, err

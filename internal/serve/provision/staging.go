@@ -19,9 +19,6 @@ const (
 
 // createAtomically adds to directory the entries that create writes, none of which may exist.
 func createAtomically(directory string, create func(stagingDirectory string) error) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
 	stagingDirectory, err := os.MkdirTemp(directory, stagingPrefix)
 	if err != nil {
 		return err
@@ -42,7 +39,7 @@ func createAtomically(directory string, create func(stagingDirectory string) err
 	if err := os.Rename(stagingDirectory, filepath.Join(directory, createdDirectory)); err != nil {
 		return err
 	}
-	return FinishCreation(directory)
+	return finishCreationLocked(directory)
 }
 
 // createDirectoryAtomically creates path with the entries that create writes. One rename commits it, so it needs no FinishCreation.
@@ -64,6 +61,15 @@ func createDirectoryAtomically(path string, create func(stagingDirectory string)
 
 // FinishCreation moves a committed cluster into place, if there is one, and removes the staging directories of killed processes.
 func FinishCreation(directory string) error {
+	unlock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return finishCreationLocked(directory)
+}
+
+func finishCreationLocked(directory string) error {
 	source := filepath.Join(directory, createdDirectory)
 	entries, err := os.ReadDir(source)
 	if errors.Is(err, fs.ErrNotExist) {
