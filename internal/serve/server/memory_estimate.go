@@ -54,11 +54,13 @@ type memoryEstimate struct {
 	// streamCount includes each stream until its handler returns, and permanently if net/http calls none.
 	streamCount          int
 	unansweredFrameCount int
+	// frameQueueCapacity is the maximum of unansweredFrameCount, since net/http's queue never shrinks.
+	frameQueueCapacity int
 }
 
 // countBytes leaves out the first stream, which maxStalledConnectionCount bounds.
 func (m *memoryEstimate) countBytes() int {
-	return m.requestBytes + m.frameBufferBytes + max(0, m.streamCount-1)*bytesPerStream + m.unansweredFrameCount*bytesPerFrame
+	return m.requestBytes + m.frameBufferBytes + max(0, m.streamCount-1)*bytesPerStream + m.frameQueueCapacity*bytesPerFrame
 }
 
 func (m *memoryEstimate) isHTTP2() bool { return m.prefaceBytes == len(http2Preface) }
@@ -116,6 +118,7 @@ func (m *memoryEstimate) recordFrame(header []byte) {
 	}
 	m.remainingPayloadBytes, m.frameBufferBytes = payloadBytes, max(m.frameBufferBytes, payloadBytes)
 	m.unansweredFrameCount++
+	m.frameQueueCapacity = max(m.frameQueueCapacity, m.unansweredFrameCount)
 	if frameType == frameTypeHeaders && streamID > m.lastStreamID {
 		m.lastStreamID = streamID
 		m.streamCount++
