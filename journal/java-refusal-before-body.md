@@ -6,9 +6,13 @@
 
 **Fix.** The attempt after an incomplete write sends `Expect: 100-continue`. The JDK keeps only the status of a refusal at that point, so one that is not final by its status is followed by a plain attempt.
 
-**Cost.** Behind a proxy that ignores the header, that attempt waits for the request timeout.
+That attempt writes its body in one call: the JDK reports a failed write only at the next, so it also reads a refusal that follows status 100.
+It reads the `Retry-After` of a reply to the header, whose loss the independent tester `check-clients` (a model) noted, after `setDoInput(false)`, which prevents a second request.
 
-**Left.** A proxy that answers 100 and then resets, or a platform that ignores the header. Android was not run, and is likely such a platform. Only another HTTP implementation could read those replies,
-or the `Retry-After` of a reply to the header, which the independent tester `check-clients` (a model) noted. Expected failures: `EarlyReplyTest`.
+**Failed attempt.** Writing the remaining chunks after a failure: the JDK does not count them, and refuses to read the reply.
 
-**Tests.** `SenderTest.refusalIsReadAfterFailedWrite`, and the conformance scenario `refusal_before_body`.
+**Cost.** Behind a proxy that ignores the header, that attempt waits for the request timeout. A stall within its body is detected only after the timeout plus the body's time at 8 KiB/s.
+
+**Left.** A platform that ignores the header. Android was not run, and is likely such a platform.
+
+**Tests.** `SenderTest.refusalIsReadAfterFailedWrite`, `EarlyReplyTest`, and the conformance scenario `refusal_before_body`.

@@ -197,17 +197,28 @@ final class Exchange implements Closeable {
     if (body != null) {
       isWriteIncomplete = true;
       try (OutputStream output = connection.getOutputStream()) {
+        int chunkLength = Bytes.CHUNK_LENGTH;
+        if (expectsContinue) {
+          // The JDK reports a failed write only at the next one, so it reads the reply after a
+          // single write. That write shows no progress, and gets the time of a slow link.
+          chunkLength = body.length;
+          drainTime = startTime + computeDrainNanos(body.length);
+        }
         for (int offset = 0; offset < body.length; ) {
-          int length = Math.min(Bytes.CHUNK_LENGTH, body.length - offset);
+          int length = Math.min(chunkLength, body.length - offset);
           output.write(body, offset, length);
           offset += length;
           long elapsedNanos = System.nanoTime() - startTime;
           drainTime = startTime + Math.max(elapsedNanos, computeDrainNanos(offset));
         }
       } catch (ProtocolException refusal) {
-        // The JDK throws this for a status other than 100. It then keeps only that status, and any
-        // other method of connection would send the request again.
-        throw expectsContinue ? new ExpectationException(connection.getResponseCode()) : refusal;
+        if (!expectsContinue) {
+          throw refusal;
+        }
+        // The JDK throws this for a status other than 100, and discards the reply's body.
+        // With doInput set, reading a header would send the request again.
+        connection.setDoInput(false);
+        throw new ExpectationException(connection.getResponseCode(), parseRetryAfterMillis());
       }
       isWriteIncomplete = false;
     }
@@ -231,10 +242,12 @@ final class Exchange implements Closeable {
     private static final long serialVersionUID = 1;
 
     final int status;
+    final long retryAfterMillis;
 
-    ExpectationException(int status) {
+    ExpectationException(int status, long retryAfterMillis) {
       super("the reply before the request's body has status " + status);
       this.status = status;
+      this.retryAfterMillis = retryAfterMillis;
     }
   }
 

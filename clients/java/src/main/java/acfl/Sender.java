@@ -155,6 +155,9 @@ final class Sender {
       } else {
         isOutcomeUnknown |= !isConnectFailure(failure);
       }
+      if (failure instanceof Exchange.ExpectationException reply) {
+        delayMillis += reply.retryAfterMillis;
+      }
       if (!isCertificateFailure(failure)) {
         consecutiveCertificateFailureCount = 0;
       } else if (++consecutiveCertificateFailureCount == endpoints.size()) {

@@ -3,7 +3,6 @@ package acfl;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
-import static org.junit.Assert.fail;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,10 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.AssumptionViolatedException;
 import org.junit.Test;
 
-/** Known issues of README.md with a proxy that replies before it has read an upload's body. */
+/** A proxy replies before it has read an upload's body. */
 public final class EarlyReplyTest {
   private interface Proxy {
     void writeReply(Socket connection, boolean expectsContinue) throws IOException;
@@ -27,16 +25,6 @@ public final class EarlyReplyTest {
 
   // For each request, whether it had the header "Expect: 100-continue".
   private final List<Boolean> expectations = new CopyOnWriteArrayList<>();
-
-  /** Skips the test if assertion fails, and fails the test if assertion holds. */
-  private static void expectFailure(Runnable assertion) {
-    try {
-      assertion.run();
-    } catch (AssertionError failure) {
-      throw new AssumptionViolatedException("expected failure: " + failure.getMessage());
-    }
-    fail("the assertion holds; remove expectFailure, and the known issue in README.md");
-  }
 
   private static void writeHead(Socket connection, String head) throws IOException {
     String reply = "HTTP/1.1 " + head + "\r\n\r\n";
@@ -87,7 +75,7 @@ public final class EarlyReplyTest {
               }
               writeHead(connection, "413 Content Too Large\r\nContent-Length: 0");
             });
-    expectFailure(() -> assertEquals(RefusedException.class, error.getClass()));
+    assertEquals(RefusedException.class, error.getClass());
   }
 
   @Test(timeout = 60_000)
@@ -99,6 +87,6 @@ public final class EarlyReplyTest {
           writeHead(connection, head + "\r\nContent-Length: 0");
         });
     // Retry-After exceeds retryTimeout, so the first reply that is read should end the call.
-    expectFailure(() -> assertEquals(List.of(false, true), expectations));
+    assertEquals(List.of(false, true), expectations);
   }
 }
