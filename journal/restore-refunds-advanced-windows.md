@@ -18,4 +18,4 @@
 |---|---|
 | A restore into another cluster | No fix is possible: it has only the backup and its clock |
 | Viewers see exact counts | No bug. The guarantee is against clients, and the manual excludes operator endpoints. Noise in these counts would need a budget of its own, and would void the audit of acknowledged updates |
-| Latency of the model cache | Open, and not attempted. `TestPrivateModelCacheDoesNotRevealRequestedGroup`, an expected failure, shows the state of the cache; the latency was not measured. A node could encode every group's model at the first request for one, which multiplies that work by the number of groups. That would still leave the differences, which are cached for each pair of a model and a base, and the evictions from a full cache |
+| Latency of the model cache | [Partly fixed](private-model-cache.md) |

@@ -196,6 +196,15 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 }
 
 func (s *Store) getWholeModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
+	if state.releasedModels[getNameStem(source.name)].isCurrent && state.Privacy != nil {
+		if _, isCached := s.bodies.findModel(bodyKey{name: source.name}); !isCached {
+			s.cacheCurrentModels(ctx, state, source.encoding)
+		}
+	}
+	return s.cacheWholeModel(ctx, state, source)
+}
+
+func (s *Store) cacheWholeModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
 	return s.bodies.getModel(ctx, bodyKey{name: source.name}, func(ctx context.Context) ([]byte, error) {
 		return s.encodeModel(ctx, state, source, "", nil)
 	})

@@ -14,9 +14,9 @@ import (
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// A cached body is served without an encoding, so the latency of a download reveals the cache's content.
-func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
-	state := &State{
+// createPrivateState returns a state with two served models, and their names.
+func createPrivateState(encoding api.Encoding) (state *State, requested, other string) {
+	state = &State{
 		State:          &engine.State{Privacy: &privacy.Mechanism{}},
 		View:           &ledger.View{Control: &ledgerpb.Control{Task: &ledgerpb.Task{Id: "private"}}},
 		Task:           require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))),
@@ -25,12 +25,26 @@ func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
 	addServedModel := func(fraction float32) (name string) {
 		model := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction}
 		state.releasedModels[formatNameStem(state.View, model)] = releasedModel{vector: model, isCurrent: true}
-		return state.FormatModelName(model, api.EncodingF32)
+		return state.FormatModelName(model, encoding)
 	}
-	requested, other := addServedModel(0.25), addServedModel(0.5)
+	return state, addServedModel(0.25), addServedModel(0.5)
+}
+
+// A cached body is served without an encoding, so the latency of a download reveals the cache's content.
+func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
+	state, requested, other := createPrivateState(api.EncodingF32)
 	store := &Store{bodies: newBodyCache(NewBaseCache())}
 	require.Value(store.GetNamedModel(t.Context(), state, requested, ""))
 	_, isRequestedCached := store.bodies.findModel(bodyKey{name: requested})
 	_, isOtherCached := store.bodies.findModel(bodyKey{name: other})
-	require.True(xfail.Mark(t), isRequestedCached == isOtherCached, "only the model that a client requested is cached")
+	require.True(t, isRequestedCached == isOtherCached, "only the model that a client requested is cached")
+}
+
+func TestPrivateModelCacheDoesNotRevealRequestedDifference(t *testing.T) {
+	state, requested, other := createPrivateState(api.EncodingPacked)
+	store := &Store{bodies: newBodyCache(NewBaseCache())}
+	require.Value(store.GetNamedModel(t.Context(), state, requested, other))
+	_, isRequestedCached := store.bodies.findModel(bodyKey{requested, other})
+	_, isOtherCached := store.bodies.findModel(bodyKey{other, requested})
+	require.True(xfail.Mark(t), isRequestedCached == isOtherCached, "only the difference that a client requested is cached")
 }
