@@ -14,9 +14,31 @@
 
 **Test.** `TestUnreadRepliesOfHTTPLibraryAreBounded`, which fails without the fix.
 
-## Still open
+## Memory that net/http holds before any handler runs
 
-A second test by `check-edge` showed what net/http holds before any handler runs: 360 KB for unfinished HTTP/1.1 headers of 2,600 fields, 665 KB for unread
-PING acknowledgments, and peaks of 3.4 to 4.6 GB from 500 to 1,000 HTTP/2 connections within the 200 ms (`TestUnfinishedRequestWithThousandsOfFieldsIsRefused`
-shows the first). The supplied nginx serves no HTTP/2, and refuses that many fields. Left to try: a bound on the bytes read before authentication, and
-a semaphore for the HTTP/2 connections that are active before it.
+**Symptom.** A second test by `check-edge` showed 360 KB for unfinished HTTP/1.1 headers of 2,600 fields, 665 KB for unread
+PING acknowledgments, and peaks of 3.4 to 4.6 GB from 500 to 1,000 HTTP/2 connections within the 200 ms.
+
+**Fix.** The node ends TLS below net/http, and estimates from the plain text what net/http will hold. Until a connection authenticates, its input passes only once
+that memory is reserved: 32 KiB of its own, which cover an ordinary request, and the rest from a shared 64 MiB. A waiting connection evicts the holders that are
+0.5 s old, or have 8 MiB. TLS buffers at most 20 KiB without application data.
+
+Peak resident memory of one node with TLS and `GOMAXPROCS=4`, in MB, from one run each:
+
+| Input | Connections | Before | After |
+|---|---|---|---|
+| 2,600 unfinished fields | 4,000 | 1,306 | 58 |
+| 250 streams at once | 1,000 | 6,004 | 274 |
+| The same with `te: x` | 1,000 | 6,471 | 192 |
+| The same with resets | 1,000 | 7,332 | 349 |
+| 9,000 PINGs | 1,000 | 571 | 333 |
+
+During the bursts, 3,000 connections that paused within their headers all authenticated.
+
+**Failed attempts.** Without eviction, four stalled connections blocked each further burst for 10 s. Counting the frame queue's length, not its capacity, left 742 MB for the PINGs.
+
+**Cost.** Before authentication, a mutex for each read and write. net/http no longer checks HTTP/2's list of TLS 1.2 cipher suites.
+The total still grows with the connections, up to `limits.max_connections`: 9,500 took 0.5 GB when idle, and at most 1.6 GB.
+
+**Tests.** `TestUnfinishedRequestWithThousandsOfFieldsIsRefused`, `TestInputBeforeAuthenticationIsBounded`, `TestOversizedTLSHandshakeIsRefused`,
+`TestFullAnonymousBudgetDelaysNoOrdinaryRequest` and `TestClosedConnectionsReturnAnonymousBudget`.

@@ -42,6 +42,16 @@ func (q *evictionQueue) addEntry(connection net.Conn, maxCount int) (remove func
 	}
 }
 
+// closeOldest closes the connection of the oldest entry, unless that is exempt. The entry's owner removes it.
+func (q *evictionQueue) closeOldest(exempt net.Conn) {
+	q.mutex.Lock()
+	oldest := q.connections.Front()
+	q.mutex.Unlock()
+	if oldest != nil && oldest.Value != exempt {
+		oldest.Value.(net.Conn).Close()
+	}
+}
+
 // addEntryAfterDelay is addEntry after stallDelay, unless remove is called first.
 func (q *evictionQueue) addEntryAfterDelay(connection net.Conn, maxCount int) (remove func()) {
 	added := make(chan func(), 1)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -20,22 +21,26 @@ const (
 	anonymousBudgetBytes = 64 << 20
 	// anonymousEvictionAge is the time for which a connection may hold a part of the budget that another waits for.
 	anonymousEvictionAge = 500 * time.Millisecond
+	// A connection that holds largeReservationBytes, which no single request needs, is evicted at any age.
+	largeReservationBytes = anonymousBudgetBytes / 8
 )
 
 // anonymousBudget bounds the memory of the connections that have not authenticated.
 type anonymousBudget struct {
 	*semaphore.Weighted
-	waiterCount atomic.Int64
+	waiterCount  atomic.Int64
+	largeHolders evictionQueue
 }
 
 func newAnonymousBudget() *anonymousBudget {
 	return &anonymousBudget{Weighted: semaphore.NewWeighted(anonymousBudgetBytes)}
 }
 
-func (b *anonymousBudget) acquireBytes(ctx context.Context, byteCount int64) error {
+func (b *anonymousBudget) acquireBytes(ctx context.Context, socket net.Conn, byteCount int64) error {
 	if b.TryAcquire(byteCount) {
 		return nil
 	}
+	b.largeHolders.closeOldest(socket)
 	b.waiterCount.Add(1)
 	defer b.waiterCount.Add(-1)
 	return b.Acquire(ctx, byteCount)
@@ -55,6 +60,8 @@ type anonymousAccount struct {
 	cancelWait context.CancelFunc
 	// evictionTimer is set while reservedBytes is positive.
 	evictionTimer *time.Timer
+	// removeLargeHolder is set while reservedBytes is at least largeReservationBytes.
+	removeLargeHolder func()
 }
 
 // reserveBytes applies update and waits until the estimate is covered, for at most headerTimeout.
@@ -68,7 +75,7 @@ func (a *anonymousAccount) reserveBytes(update func(*memoryEstimate)) error {
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		a.cancelWait = cancel
 		a.mutex.Unlock()
-		err := a.budget.acquireBytes(ctx, missingBytes)
+		err := a.budget.acquireBytes(ctx, a.socket, missingBytes)
 		cancel()
 		a.mutex.Lock()
 		if a.cancelWait = nil; err == nil {
@@ -119,6 +126,12 @@ func (a *anonymousAccount) releaseExcessLocked() (missingBytes int64) {
 	} else if a.reservedBytes == 0 && a.evictionTimer != nil {
 		a.evictionTimer.Stop()
 		a.evictionTimer = nil
+	}
+	if a.reservedBytes >= largeReservationBytes && a.removeLargeHolder == nil {
+		a.removeLargeHolder = a.budget.largeHolders.addEntry(a.socket, math.MaxInt)
+	} else if a.reservedBytes < largeReservationBytes && a.removeLargeHolder != nil {
+		a.removeLargeHolder()
+		a.removeLargeHolder = nil
 	}
 	return requiredBytes - a.reservedBytes
 }

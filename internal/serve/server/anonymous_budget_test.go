@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -47,7 +47,7 @@ func TestInputBeforeAuthenticationIsBounded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
-				var completeCount atomic.Int64
+				complete := make(chan net.Conn, c.connectionCount)
 				input := []byte(c.input)
 				for range c.connectionCount {
 					connection, serverSide := net.Pipe()
@@ -55,13 +55,19 @@ func TestInputBeforeAuthenticationIsBounded(t *testing.T) {
 					listener <- serverSide
 					go func() {
 						if _, err := connection.Write(input); err == nil {
-							completeCount.Add(1)
+							complete <- connection
 						}
 					}()
 					synctest.Wait()
 				}
-				count := completeCount.Load()
-				require.True(t, count > 0 && count < c.connectionCount, "the node read the whole input of %d of %d connections, expected only a part of them", count, c.connectionCount)
+				var count int64
+				for range len(complete) {
+					// SetDeadline fails if the node has closed the pipe.
+					if (<-complete).SetDeadline(time.Time{}) == nil {
+						count++
+					}
+				}
+				require.True(t, count > 0 && count < c.connectionCount, "the node holds the whole input of %d of %d connections, expected only a part of them", count, c.connectionCount)
 			})
 		})
 	}
