@@ -14,3 +14,8 @@ A holder who forges a membership in a poll is believed by a node without a leade
 is a malicious node, and outside the fault model. Rotating the authority ends all three. A blocked client's downloads and single tokens are as documented.
 
 **Test.** `TestRemovedMemberCanNeitherReadNorChangeData`, which fails without the fix.
+
+**Rejected for a replaced machine** (`TestReplacedMachineCannotReadData`), by reading the code. Comparing the caller's IP address with the member's fails behind a NAT or a service.
+Comparing its certificate with the one at the member's address fails open while the replacement is down, and interrupts calls at each renewal. With either, the holder
+could still request its own replacement, since that open method checks only the node ID. A fix must record the certificate's issue time in the membership when a node
+is replaced or added, and check it for the open methods too. That changes the stored membership and the join protocol, and was not attempted.
