@@ -111,3 +111,24 @@ func TestBadChecksumWaitsForPeersThatIntersectEveryMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesWithBadChecksumsDoNotCountEachOthersDisks(t *testing.T) {
+	for _, nodeCount := range []int{4, 5, 7} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runClusterTest(t, nodeCount, 69, nil, func(t *testing.T, c *testCluster) {
+				leader, followers := c.findRoles()
+				damaged, stale := followers[:nodeCount/2], followers[nodeCount/2:]
+				c.crashNodes(stale...)
+				c.writeKeys(leader, 5)
+				c.crashNodes(c.listRunning()...)
+				for _, nodeID := range damaged {
+					c.corruptLastKey(c.nodes[nodeID].disk)
+				}
+				c.startNodes(followers...)
+				require.ErrorIs(t, c.tryWrite(c.nodes[stale[0]].Replica, 4*recoveryGrace), context.DeadlineExceeded)
+				c.startNodes(leader)
+				c.waitForConvergence()
+			})
+		})
+	}
+}

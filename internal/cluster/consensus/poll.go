@@ -77,6 +77,7 @@ func (r *recovery) answerPoll(ctx context.Context, request *wire.PollRequest) (*
 		reply.Term, reply.LeaderNodeId = status.GetTerm(), extractNodeID(status.Lead)
 		reply.Fence, reply.Membership = r.fences[request.RaftId], r.membership
 		reply.History, reply.FinalCommit = r.history.describeHistory(), r.leadership.finalCommit
+		reply.HasBadChecksum = r.hasBadChecksum
 		reply.Match = &wire.Position{Index: status.Progress[request.RaftId].Match}
 		// A removed node stops on the strength of reply.Membership, which any fsync makes durable.
 		needsSync := isNewer || r.membership.Index > 0 && r.membership.FindMember(extractNodeID(request.RaftId)) == nil

@@ -321,9 +321,10 @@ func (r *recovery) summarizeAnswers() (term uint64, floor *wire.Position, isSuff
 	}
 	isPastGrace := time.Since(r.startTime) >= recoveryGrace
 	hasMajority := r.newest.HasMajority(func(member *wire.Member) bool { return isRecent(member.NodeId) })
-	// Unless the other disks that answered intersect every majority, a dropped entry may be committed and in no answer.
+	// Unless the intact disks that answered intersect every majority, a dropped entry may be committed and in no answer.
 	mayMissEntry := r.hasBadChecksum && !r.isSoleVoter() && r.newest.HasMajority(func(member *wire.Member) bool {
-		return !isRecent(member.NodeId) || r.answers[member.NodeId].GetRaftId() != member.VoterId
+		answer := r.answers[member.NodeId]
+		return !isRecent(member.NodeId) || answer.GetRaftId() != member.VoterId || answer.GetHasBadChecksum()
 	})
 	return term, floor, isComplete || (isPastGrace && hasMajority && !mayMissEntry)
 }

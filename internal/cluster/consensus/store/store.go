@@ -118,6 +118,10 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 	s.options = s.buildOptions(logger)
 	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
 	if err == nil {
+		// Without its pointer to the manifest, Pebble would take the store for a new one.
+		s.options.ErrorIfNotExists, err = consumeWALMarker(s.fs, directory)
+	}
+	if err == nil {
 		s.db, err = pebble.Open(directory, s.options)
 	}
 	if err != nil {
@@ -157,6 +161,7 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 		Logger:                      pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.checkResult(info.Details) },
+			WALCreated:     func(info pebble.WALCreateInfo) { _ = s.checkResult(s.moveWALMarker(info)) },
 		},
 	}
 	// The flush of a logged ingestion reads tables. If one is damaged, pebble.Open repeats that flush forever.

@@ -804,9 +804,11 @@ type PollReply struct {
 	LeaderNodeId uint64      `protobuf:"varint,7,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	History      *History    `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
 	// The latest term that this incarnation has finished leading, and an upper bound of the commit index in that term.
-	FinalCommit   *Position `protobuf:"bytes,9,opt,name=final_commit,json=finalCommit,proto3" json:"final_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FinalCommit *Position `protobuf:"bytes,9,opt,name=final_commit,json=finalCommit,proto3" json:"final_commit,omitempty"`
+	// The log ended in a bad checksum, so last may be behind an entry that this node acknowledged.
+	HasBadChecksum bool `protobuf:"varint,10,opt,name=has_bad_checksum,json=hasBadChecksum,proto3" json:"has_bad_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -900,6 +902,13 @@ func (x *PollReply) GetFinalCommit() *Position {
 		return x.FinalCommit
 	}
 	return nil
+}
+
+func (x *PollReply) GetHasBadChecksum() bool {
+	if x != nil {
+		return x.HasBadChecksum
+	}
+	return false
 }
 
 // ProbeRequest asks for a node's Raft ID and its state hash at index.
@@ -1390,7 +1399,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\v2\x18.acfl.consensus.PositionR\aapplied\x12*\n" +
 	"\x0eentry_checksum\x18\x02 \x01(\x06H\x00R\rentryChecksum\x88\x01\x01\x120\n" +
 	"\x14conflicting_raft_ids\x18\x03 \x03(\x04R\x12conflictingRaftIdsB\x11\n" +
-	"\x0f_entry_checksum\"\x9b\x03\n" +
+	"\x0f_entry_checksum\"\xc5\x03\n" +
 	"\tPollReply\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -1402,7 +1411,9 @@ const file_wire_proto_rawDesc = "" +
 	"membership\x12$\n" +
 	"\x0eleader_node_id\x18\a \x01(\x04R\fleaderNodeId\x121\n" +
 	"\ahistory\x18\b \x01(\v2\x17.acfl.consensus.HistoryR\ahistory\x12;\n" +
-	"\ffinal_commit\x18\t \x01(\v2\x18.acfl.consensus.PositionR\vfinalCommit\"$\n" +
+	"\ffinal_commit\x18\t \x01(\v2\x18.acfl.consensus.PositionR\vfinalCommit\x12(\n" +
+	"\x10has_bad_checksum\x18\n" +
+	" \x01(\bR\x0ehasBadChecksum\"$\n" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x97\x01\n" +
 	"\n" +

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+const savedFenceCount = 4
+
+// saveFencesInSeparateWALs creates a store whose last fence is only in the newest WAL.
+func saveFencesInSeparateWALs(t *testing.T, disk vfs.FS) {
+	s, _ := openStore(t, disk)
+	require.NoError(t, s.Bootstrap(&wire.Identity{RaftId: 1}, &wire.Membership{Index: 1}))
+	for raftID := range uint64(savedFenceCount) {
+		if raftID == 1 {
+			s.Close()
+			s, _ = openStore(t, disk)
+		} else {
+			require.NoError(t, s.db.Flush())
+		}
+		require.NoError(t, s.SaveFence(raftID, &wire.Incarnation{Number: 1}))
+	}
+	s.Close()
+}
+
+func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
+	disk := vfs.NewMem()
+	saveFencesInSeparateWALs(t, disk)
+	for _, name := range require.Value(disk.List(testDirectory)) {
+		damaged := vfs.NewMem()
+		require.Value(vfs.Clone(disk, damaged, testDirectory, testDirectory))
+		require.NoError(t, damaged.Remove(damaged.PathJoin(testDirectory, name)))
+		s, contents, err := tryOpenStore(damaged)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		require.NoError(t, err)
+		s.Close()
+		if len(contents.Fences) != savedFenceCount {
+			t.Errorf("without %s the store opened with %d of %d fences", name, len(contents.Fences), savedFenceCount)
+		}
+	}
+}
+
+// An I/O error leaves the directory as a crash would.
+func TestCrashAtAnyWriteOfOpenIsNoDamage(t *testing.T) {
+	for crashIndex, hasCrashed := int64(1), true; hasCrashed; crashIndex++ {
+		disk := vfs.NewMem()
+		saveFencesInSeparateWALs(t, disk)
+		var writeCount atomic.Int64
+		s, _, err := tryOpenStore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate {
+				time.Sleep(time.Millisecond) // Lets Pebble's background deletions go first.
+			}
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && writeCount.Add(1) == crashIndex {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		if hasCrashed = err != nil; !hasCrashed {
+			s.Close()
+		}
+		s, contents := openStore(t, disk)
+		s.Close()
+		require.True(t, len(contents.Fences) == savedFenceCount, "a crash at write %d left %d fences", crashIndex, len(contents.Fences))
+	}
+}
