@@ -114,7 +114,7 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	case *ledgerpb.Command_Publish:
 		err = l.publishEpoch(store, kind.Publish, command.FormatVersion)
 	case *ledgerpb.Command_CreateTask:
-		err = l.createTask(store, kind.CreateTask, command.FormatVersion)
+		err = l.createTask(store, kind.CreateTask, command.TaskNumber, command.FormatVersion)
 	case *ledgerpb.Command_Part:
 		if kind.Part.Last {
 			return l.applyParts(store, kind.Part)

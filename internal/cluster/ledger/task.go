@@ -36,7 +36,7 @@ func (l *Ledger) checkNamespaceOpen(store kv.Store, namespace uint32) error {
 	return err
 }
 
-func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatVersion uint32) error {
+func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNumber uint64, formatVersion uint32) error {
 	namespace := create.Task.GetNamespace()
 	if err := l.checkNamespaceOpen(store, namespace); err != nil {
 		return err
@@ -48,7 +48,7 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 		return newRejection("another restore of this task failed meanwhile, which deleted the blobs of both; repeat the command")
 	}
 	if formatVersion >= Format3 {
-		if err := l.copyBlocks(store, namespace, formatVersion); err != nil {
+		if err := l.copyBlocks(store, taskNumber, namespace, formatVersion); err != nil {
 			return err
 		}
 	}
@@ -71,19 +71,29 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, formatV
 }
 
 // copyBlocks repeats in namespace the blocks, and from Format4 the unblocks, that were applied while the ledger had no task.
-func (l *Ledger) copyBlocks(store kv.Store, namespace, formatVersion uint32) (err error) {
+// The default ledger's unblocks can precede an imported block, whereas a named ledger is added for the import.
+func (l *Ledger) copyBlocks(store kv.Store, taskNumber uint64, namespace, formatVersion uint32) (err error) {
 	scanErr := l.view.ScanClients(store, func(entry *ledgerpb.ClientEntry) bool {
 		if !entry.Client.Blocked && formatVersion < Format4 {
 			return true
 		}
 		client := &ledgerpb.Client{}
-		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err == nil {
+		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err != nil {
+			return false
+		}
+		if taskNumber != DefaultTaskNumber || entry.Client.Blocked || !client.Blocked || IsBlockLifted(client, entry.Client) {
 			client.Blocked, client.BlockChangeUnixMilliseconds = entry.Client.Blocked, entry.Client.BlockChangeUnixMilliseconds
 			writeClient(store, namespace, entry.Key, client)
 		}
-		return err == nil
+		return true
 	})
 	return errors.Join(scanErr, err)
+}
+
+// IsBlockLifted reports whether current records an unblock in the millisecond of imported's block, or later.
+// A block without a time stays, since another cluster may have set it after that unblock.
+func IsBlockLifted(imported, current *ledgerpb.Client) bool {
+	return imported.BlockChangeUnixMilliseconds != 0 && !current.Blocked && current.BlockChangeUnixMilliseconds >= imported.BlockChangeUnixMilliseconds
 }
 
 func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
