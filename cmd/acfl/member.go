@@ -3,10 +3,13 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/serve/provision"
 )
 
@@ -54,13 +57,28 @@ func removeMember(call operatorCall, nodeID uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := call.admin.RemoveMember(call.ctx, nodeID); err != nil || call.target.OperatorDirectory == "" {
+	err = call.admin.RemoveMember(call.ctx, nodeID)
+	if call.target.OperatorDirectory == "" {
+		return err
+	}
+	// An interrupted command can have removed the node from the cluster, but not from the inventory.
+	if err != nil && (!isNonMemberError(err, nodeID) || !isInInventory(call.target.OperatorDirectory, status.ClusterID, nodeID)) {
 		return err
 	}
 	if err := provision.RemoveNode(call.target.OperatorDirectory, status.ClusterID, nodeID); err != nil {
 		return fmt.Errorf("node %d is removed from the cluster, but not from the inventory: %w", nodeID, err)
 	}
 	return nil
+}
+
+func isNonMemberError(err error, nodeID uint64) bool {
+	return client.HasCode(err, api.CodeOperationRejected) && strings.Contains(err.Error(), fmt.Sprintf("node %d is not a member of the cluster", nodeID))
+}
+
+func isInInventory(operatorDirectory, clusterID string, nodeID uint64) bool {
+	inventory, err := provision.LoadInventory(operatorDirectory)
+	return err == nil && inventory.ClusterID == clusterID &&
+		slices.ContainsFunc(inventory.Nodes, func(node provision.Node) bool { return node.ID == nodeID })
 }
 
 func defineMemberChange(command *cobra.Command, result string, change func(call operatorCall, nodeID uint64) error) *cobra.Command {

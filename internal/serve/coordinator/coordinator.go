@@ -59,6 +59,8 @@ type Options struct {
 	Tasks *TaskSet
 	// Repaired is closed once the cluster depends on nothing that this node's disk may have lost before its start.
 	Repaired <-chan struct{}
+	// CompleteRemoval returns once no task's data depends on the disk of a former member.
+	CompleteRemoval func(context.Context) error
 }
 
 // Coordinator serves the requests for one task that reach this node.

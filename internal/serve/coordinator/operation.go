@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -187,6 +188,7 @@ func (c *Coordinator) ReplaceMember(ctx context.Context, member api.Member) erro
 
 // RemoveMember removes another node permanently, and returns once no data depends on its disk.
 // A removed node cannot learn when that is, so it refers the caller to another node.
+// A nodeID that is not a member is rejected only after the same wait, because an interrupted call may have removed it.
 func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if nodeID == c.NodeID && len(c.Ledger.GetView().Control.Voters) > 1 {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot remove itself; send the request to another node", nodeID)
@@ -194,7 +196,14 @@ func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if err := c.checkRemovalDuringUpgrade(ctx, nodeID); err != nil {
 		return err
 	}
-	return c.changeMembers(ctx, func(ctx context.Context) error { return c.Ledger.Replica.RemoveMember(ctx, nodeID) })
+	return c.changeMembers(ctx, func(ctx context.Context) error {
+		err := c.Ledger.Replica.RemoveMember(ctx, nodeID)
+		isMember := slices.ContainsFunc(c.Ledger.Replica.GetStatus().Members, func(member consensus.Member) bool { return member.NodeID == nodeID })
+		if errors.Is(err, consensus.ErrRejected) && !isMember {
+			return cmp.Or(c.CompleteRemoval(ctx), err)
+		}
+		return err
+	})
 }
 
 func (c *Coordinator) changeMembers(ctx context.Context, change func(context.Context) error) error {

@@ -53,3 +53,19 @@ func TestFailingMembershipChangesPublishFewEpochs(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRemovalWaitsUntilNoDataDependsOnRemovedNode(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, failing, other := c.listNodes()
+		// An absent node ID has the same state as one whose removal was interrupted after its commit.
+		const removedNodeID = 4
+		c.areBlobsFailing[failing].Store(true)
+		c.contributeUpdate(leader, 0, 0)
+		require.ErrorContains(c, c.getCoordinator(failing).RemoveMember(c.ctx, removedNodeID), "node 4 is not a member")
+		appliedCount := c.getCoordinator(failing).GetStatus().AppliedUpdateCount
+		require.True(c, appliedCount == 1, "%d updates are published after the reply, expected 1", appliedCount)
+
+		c.stopNode(other)
+		require.ErrorContains(c, c.getCoordinator(leader).RemoveMember(c.ctx, removedNodeID), "no majority holds every blob")
+	})
+}

@@ -102,6 +102,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,
 		Capacity: monitor, Transport: peers, Registerer: o.Registerer, Tasks: &n.taskSet, Repaired: n.repaired,
+		CompleteRemoval: n.prepareToReconfigure,
 	})
 	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, t.coordinator.Run)
 	return t, nil
