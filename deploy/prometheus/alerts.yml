@@ -129,11 +129,14 @@ groups:
           description: Inspect its events, then consider "acfl group split" or "acfl group rollback".
 
       - alert: AcflGroupNotLearning
+        # A healthy private task clips most deltas, and releases only once in a window.
         expr: |
-          max by (task, group) (acfl_group_clipped_share + acfl_group_excluded_share) > 0.3
-          or max by (task, group) (min_over_time(acfl_group_unreleased_updates[30m])) > 100
-          unless max by (task, group) (resets(acfl_group_unreleased_updates[30m])) > 0
-          unless on (task) acfl_privacy_window
+          (
+            max by (task, group) (acfl_group_clipped_share + acfl_group_excluded_share) > 0.3
+            or max by (task, group) (min_over_time(acfl_group_unreleased_updates[30m])) > 100
+            unless max by (task, group) (resets(acfl_group_unreleased_updates[30m])) > 0
+          ) unless on (task) acfl_privacy_window
+          or max by (task, group) (acfl_group_excluded_share) > 0.3
         for: 30m
         labels: {severity: warning}
         annotations:

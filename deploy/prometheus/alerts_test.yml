@@ -85,6 +85,21 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{task="ordinary"}', value: 1}]
 
+  - name: clipped updates cause an alert only without privacy, and excluded ones in every task
+    interval: 1m
+    input_series:
+      - {series: acfl_privacy_window, values: 1x60}
+      - {series: 'acfl_group_clipped_share{group="1"}', values: 0.9x60}
+      - {series: 'acfl_group_excluded_share{group="1"}', values: 0.1x60}
+      - {series: 'acfl_group_clipped_share{group="2"}', values: 0.4x60}
+      - {series: 'acfl_group_excluded_share{group="2"}', values: 0.5x60}
+      - {series: 'acfl_group_clipped_share{task="ordinary",group="1"}', values: 0.2x60}
+      - {series: 'acfl_group_excluded_share{task="ordinary",group="1"}', values: 0.2x60}
+    promql_expr_test:
+      - expr: count by (task, group) (ALERTS{alertname="AcflGroupNotLearning",alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{labels: '{group="2"}', value: 1}, {labels: '{task="ordinary",group="1"}', value: 1}]
+
   - name: a discarded replica is reported for an hour, also if that preceded the first scrape
     interval: 1m
     input_series:
