@@ -49,7 +49,8 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 		return errors.New(remote.Message)
 	case errors.Is(err, transport.ErrUnreachable):
 		return transport.ErrUnreachable
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil:
+		// A call to this node returns the handler's own error, which can wrap the handler's shorter deadline.
 		return fmt.Errorf("no linearizable read within %v", memberProbeTimeout)
 	case err != nil:
 		return err

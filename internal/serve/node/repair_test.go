@@ -51,6 +51,11 @@ func TestNodeWithoutItsPayloadsDoesNotReportServing(t *testing.T) {
 }
 
 func TestProbeNamesNodeThatLacksFragments(t *testing.T) {
+	t.Run("from the ingress", func(t *testing.T) { checkProbeNamesSlowNode(t, 1) })
+	t.Run("from another node", func(t *testing.T) { checkProbeNamesSlowNode(t, 2) })
+}
+
+func checkProbeNamesSlowNode(t *testing.T, probingNodeID uint64) {
 	const syncDelay = 3 * time.Second
 	runWithCluster(t, func(c *testCluster) {
 		var isSlow atomic.Bool
@@ -66,8 +71,8 @@ func TestProbeNamesNodeThatLacksFragments(t *testing.T) {
 		c.startNode(3)
 		time.Sleep(startupDuration)
 		getIngressReason := func() string {
-			members := c.getCoordinator(2).GetStatus().Members
-			c.nodes[2].ProbeMembers(c.ctx, members)
+			members := c.getCoordinator(probingNodeID).GetStatus().Members
+			c.nodes[probingNodeID].ProbeMembers(c.ctx, members)
 			return members[0].UnavailableReason
 		}
 		isSlow.Store(true)
