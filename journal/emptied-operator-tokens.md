@@ -6,7 +6,7 @@
 
 **Cause.** A start treated every report of the load as fatal.
 
-**Fix.** A token file without entries is a warning at a start. A client key file without entries still stops one and is named, since deleting it is a valid revocation.
+**Fix.** A token file without entries is a warning at a start. revocation-prevents-start.md extends that to the other revocations.
 
 **Test.** `TestNodeStartsWithEmptiedOperatorTokens`.
 

@@ -163,5 +163,5 @@ groups:
         expr: increase(acfl_reload_failures_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.instance }} could not reload its credentials and keeps the previous ones.
-          description: Its log names the invalid file.
+          summary: Node {{ $labels.instance }} could not reload a credential file.
+          description: Its log names the file. An invalid one keeps its previous credentials; a client key file or token file that is missing or has no entry revokes them.

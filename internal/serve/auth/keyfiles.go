@@ -41,10 +41,11 @@ var errNoEntry = errors.New("has no entry")
 func isRemoval(err error) bool { return errors.Is(err, errNoEntry) || errors.Is(err, os.ErrNotExist) }
 
 // loadKeyFiles reads the KID.pem files and the JSON key files of directory. An invalid file keeps its content of previous.
-func loadKeyFiles(directory string, previous keyFileMap, logger *slog.Logger) (keyFileMap, error) {
+// removalErr reports the files whose keys were all removed, and err every other problem, including a missing directory.
+func loadKeyFiles(directory string, previous keyFileMap, logger *slog.Logger) (files keyFileMap, removalErr, err error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !isRemoval(err) {
-		return previous, err
+		return previous, nil, err
 	}
 	files, errs := keyFileMap{}, []error{err}
 	for _, file := range entries {
@@ -55,11 +56,13 @@ func loadKeyFiles(directory string, previous keyFileMap, logger *slog.Logger) (k
 		path, keys := filepath.Join(directory, file.Name()), clientKeyMap{}
 		if err := keys.loadFile(path, logger); err == nil {
 			files[path] = keys
-		} else if errs = append(errs, fmt.Errorf("%s: %w", path, err)); !isRemoval(err) {
-			files[path] = previous[path]
+		} else if err = fmt.Errorf("%s: %w", path, err); isRemoval(err) {
+			removalErr = errors.Join(removalErr, err)
+		} else {
+			files[path], errs = previous[path], append(errs, err)
 		}
 	}
-	return files, errors.Join(errs...)
+	return files, removalErr, errors.Join(errs...)
 }
 
 // mergeKeys returns the keys of all files. Of two different keys with one kid, that of previous stays in use, or else the first.

@@ -54,7 +54,6 @@ func TestInvalidJWKSNamesItsCause(t *testing.T) {
 	key := require.Value(GenerateSigner()).key
 	for expected, content := range map[string]string{
 		"not a JSON Web Key Set": "<html>",
-		"no usable key":          "{}",
 		"expected a kid":         encodeJWKS(jose.JSONWebKey{Key: key.Public()}),
 		"private":                encodeJWKS(jose.JSONWebKey{Key: key, KeyID: "a"}),
 		"symmetric":              encodeJWKS(jose.JSONWebKey{Key: []byte("secret"), KeyID: "a"}),

@@ -120,43 +120,45 @@ type Verifier struct {
 }
 
 // NewVerifier loads the files that settings names. logger receives a warning for each key that a load skips.
-// An operator token file without entries is only a warning here, so that a revocation does not prevent the next start.
+// A file that is missing or has no entry is only a warning here, so that a revocation does not prevent the next start.
 func NewVerifier(settings config.Auth, logger *slog.Logger) (*Verifier, error) {
 	v := &Verifier{settings: settings, logger: logger, parser: jwt.NewParser(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway))}
-	keysErr, rolesErr := v.loadFiles()
-	if errors.Is(rolesErr, errNoEntry) {
-		logger.Warn("no operator token is valid", "reason", rolesErr)
-		rolesErr = nil
+	removalErr, err := v.loadFiles()
+	if removalErr != nil {
+		logger.Warn("a credential file is missing or has no entry, so its tokens are refused", "reason", removalErr)
 	}
-	return v, errors.Join(keysErr, rolesErr)
+	return v, err
 }
 
 // Reload reads the files again. An invalid file keeps its previous credentials, and has no effect on those of the others.
 func (v *Verifier) Reload() error { return errors.Join(v.loadFiles()) }
 
-func (v *Verifier) loadFiles() (keysErr, rolesErr error) {
+// loadFiles reports the files whose credentials were all removed in removalErr, and every other problem in err.
+func (v *Verifier) loadFiles() (removalErr, err error) {
 	cache, err := lru.New[tokenDigest, cachedToken](maxCachedTokenCount)
 	if err != nil {
-		return err, nil
+		return nil, err
 	}
 	previous := cmp.Or(v.keys.Load(), &keySet{})
-	keyFiles, filesErr := loadKeyFiles(v.settings.ClientKeysDirectory, previous.keyFiles, v.logger)
+	keyFiles, removalErr, filesErr := loadKeyFiles(v.settings.ClientKeysDirectory, previous.keyFiles, v.logger)
 	clientKeys, conflictErr := keyFiles.mergeKeys(previous.clientKeys)
 	if len(clientKeys) == 0 {
 		v.logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", v.settings.ClientKeysDirectory)
 	}
-	if keysErr = errors.Join(filesErr, conflictErr); keysErr != nil {
+	keysErr := errors.Join(filesErr, conflictErr)
+	if keysErr != nil {
 		keysErr = fmt.Errorf("auth.client_keys_directory: %w", keysErr)
 	}
 	operatorRoles, rolesErr := loadOperatorRoles(v.settings.OperatorTokensFile)
 	if rolesErr != nil {
-		if !isRemoval(rolesErr) {
+		if rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr); isRemoval(rolesErr) {
+			removalErr, rolesErr = errors.Join(removalErr, rolesErr), nil
+		} else {
 			operatorRoles = previous.operatorRoles
 		}
-		rolesErr = fmt.Errorf("auth.operator_tokens_file: %w", rolesErr)
 	}
 	v.keys.Store(&keySet{keyFiles: keyFiles, clientKeys: clientKeys, operatorRoles: operatorRoles, cache: cache})
-	return keysErr, rolesErr
+	return removalErr, errors.Join(keysErr, rolesErr)
 }
 
 // Verify returns the holder of token. Its errors never contain the token.
