@@ -77,5 +77,15 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout/2)
 	defer cancel()
-	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), cmp.Or(n.checkRepaired(ctx), n.checkMargins(ctx))
+	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkMargins(ctx))
+}
+
+// checkPayloadStores fails while this node refuses a task's fragments, because stopping another node can then stop that task's uploads.
+func (n *Node) checkPayloadStores(ctx context.Context) error {
+	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, _ context.Context) error {
+		if err := t.coordinator.Payloads.CheckWritable(); err != nil && t.ledger.GetView().HasTask() {
+			return fmt.Errorf("it stores no payloads: %w", err)
+		}
+		return nil
+	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -21,6 +22,24 @@ func TestProbeReportsReachableMemberThatDoesNotServe(t *testing.T) {
 		if members[0].UnavailableReason != "" || members[1].UnavailableReason != "" || members[2].UnavailableReason == "" || !members[2].Reachable {
 			c.Errorf("members are %+v, expected that only node 3 is unavailable, although it is reachable", members)
 		}
+	})
+}
+
+func TestProbeReportsMemberThatStoresNoPayloads(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		getReason := func(nodeID uint64) string {
+			members := c.getCoordinator(1).GetStatus().Members
+			c.nodes[1].ProbeMembers(c.ctx, members)
+			return members[nodeID-1].UnavailableReason
+		}
+		c.setFreeBytes(3, 100<<20)
+		reason := getReason(3)
+		require.True(c, strings.Contains(reason, "it stores no payloads"), "the reason is %q, expected it to report the full disk", reason)
+		reason = getReason(2)
+		require.True(c, reason == "", "the reason of a healthy node is %q, expected none", reason)
+		c.setFreeBytes(3, 100<<30)
+		reason = getReason(3)
+		require.True(c, reason == "", "the reason is %q with free space, expected none", reason)
 	})
 }
 
