@@ -20,7 +20,17 @@ and a layer that caches a tensor in `eval()` raised `AttributeError`.
 **Fix.** `eval()` is called on the whole module, while only the overrides that themselves change a tensor are replaced. A layer that changes a tensor other than a parameter keeps its `training` flag,
 so it does not read its cache. The probe shares attributes that cannot be copied. Merging and then unmerging was not used, because it rounds the frozen weights.
 
-**Left.** An override that changes a tensor and also turns off augmentation is still skipped: `test_signature_calls_train_method_that_changes_tensor` is the expected failure.
+## Overrides that change a buffer
 
-**A regression of this fix, open.** The independent tester `final` (a model) showed that a layer whose override changes a buffer keeps its training mode, and so its own dropout.
-The fix stays, since the cases that it repairs include failed rounds. `test_signature_calls_train_method_that_changes_tensor` has this case too.
+The independent tester `final` (a model) showed that a layer whose override changes a buffer kept its training mode, and so its own dropout: a regression of the fix above.
+
+**Cause.** Any changed tensor counted, although only one that holds a trainable weight can stop a gradient.
+
+**Fix.** Two probes get different random trainable weights. An override that changes no parameter is skipped only if the probes' other tensors differ.
+Such a layer stays in training mode, so the dropout functions of `torch.nn.functional` are turned off during the signature.
+
+**Cost.** A second temporary copy of the layer, once in a process.
+
+**Left.** Other augmentation stays on if the same override that merges or caches a weight turns it off.
+
+**Tests.** `test_signature_calls_train_method_that_changes_tensor`, and the case `CachingDropoutLinear`.

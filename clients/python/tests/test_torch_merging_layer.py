@@ -9,7 +9,6 @@ from torch import nn
 
 import acfl
 from acfl.torch import TorchLearner, encode_task
-from known_issue import expect_failure
 
 
 class MergingLinear(nn.Linear):
@@ -112,6 +111,11 @@ class CachingLinear(nn.Linear):
         return inputs @ self.weight.T + (self.bias if self.training else self.cached_bias)
 
 
+class CachingDropoutLinear(CachingLinear):
+    def forward(self, inputs):
+        return super().forward(nn.functional.dropout(inputs, 0.5, self.training))
+
+
 def create_frozen_layer():
     return nn.Linear(4, 4).requires_grad_(False)
 
@@ -122,6 +126,7 @@ def create_frozen_layer():
         (DropoutNetwork, create_frozen_layer),
         (DropoutNetwork, MergingLinear),
         (DropoutNetwork, CachingLinear),
+        (DropoutNetwork, CachingDropoutLinear),
         (UncopyableNetwork, create_frozen_layer),
     ],
 )
@@ -134,9 +139,15 @@ def test_signature_calls_train_method_that_merges_nothing(cluster, network_type,
     assert first.tolist() == second.tolist(), "the signatures of equal data differ"
 
 
-@expect_failure("^the signatures of equal data differ")
 @pytest.mark.parametrize("network_type", [TensorRateNetwork, ModeBufferNetwork])
 def test_signature_calls_train_method_that_changes_tensor(cluster, network_type):
     test_signature_calls_train_method_that_merges_nothing(
         cluster, network_type, create_frozen_layer
     )
+
+
+def test_signature_has_gradient_of_cached_weight(cluster):
+    module = CachingLinear()
+    cluster.create_task(encode_task(module))
+    learner = TorchLearner(module, compute_losses, [torch.randn(32, 4)])
+    assert learner.compute_signature(cluster.get_reference(), {}).any()

@@ -2,17 +2,24 @@
 
 import copy
 from collections.abc import Iterable
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from enum import Enum, auto
 from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import torch
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
+
+_DROPOUT_FUNCTIONS = (
+    *(functional.dropout, functional.dropout1d, functional.dropout2d, functional.dropout3d),
+    *(functional.alpha_dropout, functional.feature_alpha_dropout),
+)
 
 
 class _ModeEffect(Enum):
-    """The tensors that a layer's own train or eval method changes."""
+    """The tensors in which a layer's own train or eval method stores its trainable weights."""
 
     NONE = auto()
     PARAMETERS = auto()
@@ -23,9 +30,9 @@ _probe_results: WeakKeyDictionary[torch.nn.Module, _ModeEffect] = WeakKeyDiction
 
 
 def set_mode_without_merging(module: torch.nn.Module, is_training: bool) -> None:
-    """Call module.train() or module.eval(), but skip each override that changes a tensor.
+    """Call module.train() or module.eval(), but skip each override that merges or caches a weight.
 
-    Such an override can merge an adapter, which stops its gradient.
+    Such an override stops the gradient of that weight.
     """
     with ExitStack() as stack:
         # Descendants come first, so that the probe of a layer shows only its own effect.
@@ -38,6 +45,19 @@ def set_mode_without_merging(module: torch.nn.Module, is_training: bool) -> None
                     attributes[name] = method
                     stack.callback(attributes.pop, name)
         _call_mode_method(module, is_training)
+
+
+def disable_remaining_dropout(module: torch.nn.Module) -> AbstractContextManager[object]:
+    """Turn off the dropout of the layers that set_mode_without_merging leaves in training mode."""
+    effects = map(_probe_results.get, module.modules())
+    return _DropoutDisabler() if _ModeEffect.OTHER_TENSORS in effects else nullcontext()
+
+
+class _DropoutDisabler(TorchFunctionMode):
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func in _DROPOUT_FUNCTIONS:
+            kwargs = {**kwargs, "training": False}
+        return func(*args, **(kwargs or {}))
 
 
 def _call_mode_method(module: torch.nn.Module, is_training: bool) -> None:
@@ -63,22 +83,25 @@ def _get_mode_effect(layer: torch.nn.Module) -> _ModeEffect:
         return _ModeEffect.NONE
     if layer not in _probe_results:
         try:
-            _probe_results[layer] = _measure_mode_effect(_create_probe(layer))
+            _probe_results[layer] = _measure_mode_effect(layer)
         except Exception:
             # A layer whose probe fails may still merge.
             _probe_results[layer] = _ModeEffect.PARAMETERS
     return _probe_results[layer]
 
 
-def _create_probe(module: torch.nn.Module) -> torch.nn.Module:
-    """Return a copy of module whose parameters are ones, because a new adapter is zero.
+def _create_probe(module: torch.nn.Module, seed: int) -> torch.nn.Module:
+    """Return a copy of module whose trainable weights are random, because a new adapter is zero.
 
-    It shares the attributes that cannot be copied, such as a lock.
+    Its frozen weights are ones. It shares the attributes that cannot be copied, such as a lock.
     """
-    replacements: dict[int, Any] = {
-        id(weight): torch.nn.Parameter(torch.ones_like(weight, device="cpu"), weight.requires_grad)
-        for weight in module.parameters()
-    }
+    generator = torch.Generator().manual_seed(seed)
+    replacements: dict[int, Any] = {}
+    for weight in module.parameters():
+        values = torch.ones_like(weight, device="cpu")
+        if weight.requires_grad:
+            values.normal_(generator=generator)
+        replacements[id(weight)] = torch.nn.Parameter(values, weight.requires_grad)
     members = (*module.modules(), *module.parameters(), *module.buffers())
     memo = {id(member): member for member in members}
     for value in _list_attributes(module):
@@ -89,16 +112,22 @@ def _create_probe(module: torch.nn.Module) -> torch.nn.Module:
     return copy.deepcopy(module, replacements)
 
 
-def _measure_mode_effect(probe: torch.nn.Module) -> _ModeEffect:
-    parameter_checksums, other_checksums = set(), set()
-    # The probe ends in its initial mode, because it can share attributes with the original.
-    for is_training in (not probe.training, probe.training):
-        parameter_checksums.add(_compute_checksums(probe.parameters()))
-        other_checksums.add(_compute_checksums((*probe.buffers(), *_list_attributes(probe))))
-        _call_mode_method(probe, is_training)
-    if len(parameter_checksums) > 1:
-        return _ModeEffect.PARAMETERS
-    return _ModeEffect.OTHER_TENSORS if len(other_checksums) > 1 else _ModeEffect.NONE
+def _measure_mode_effect(layer: torch.nn.Module) -> _ModeEffect:
+    other_checksums: tuple[list[object], ...] = ([], [])
+    for seed, checksums in enumerate(other_checksums):
+        probe = _create_probe(layer, seed)
+        parameter_checksums = _compute_checksums(probe.parameters())
+        is_merging = False
+        # The probe ends in its initial mode, because it can share attributes with the original.
+        for is_training in (not probe.training, probe.training):
+            _call_mode_method(probe, is_training)
+            is_merging |= _compute_checksums(probe.parameters()) != parameter_checksums
+            checksums.append(_compute_checksums((*probe.buffers(), *_list_attributes(probe))))
+        if is_merging:
+            return _ModeEffect.PARAMETERS
+    # A tensor that is equal in both probes, such as a dropout rate, holds no trainable weight.
+    first, second = other_checksums
+    return _ModeEffect.NONE if first == second else _ModeEffect.OTHER_TENSORS
 
 
 def _list_attributes(module: torch.nn.Module) -> list[object]:
@@ -107,8 +136,8 @@ def _list_attributes(module: torch.nn.Module) -> list[object]:
 
 def _compute_checksums(values: Iterable[object]) -> tuple[str, ...]:
     return tuple(
-        # A NaN equals itself as a string.
-        repr(value.detach().cpu().sum(dtype=torch.float64).item())
+        # A NaN equals itself as a string. A plain sum is constant for normalized values.
+        repr(value.detach().cpu().to_dense().flatten().cumsum(0, dtype=torch.float64).sum().item())
         for value in values
         if isinstance(value, torch.Tensor)
     )

@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from acfl._encoding import Parameters
-from acfl._torch_adapters import set_mode_without_merging
+from acfl._torch_adapters import disable_remaining_dropout, set_mode_without_merging
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
@@ -109,7 +109,8 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     for recurrent_layer in dropouts:
         recurrent_layer.training, recurrent_layer.dropout = True, 0.0
     try:
-        yield
+        with disable_remaining_dropout(module):
+            yield
     finally:
         set_mode_without_merging(module, modes[module])
         for layer, is_training in modes.items():
