@@ -30,7 +30,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). `TestRegressionOverReleasesDoesNotIsolateUpdate` |
 | K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
 | K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
-| K23 | Unprepared Adam sends biased deltas | Open | `test_mean_flower_update_raises_rare_token` shows a Flower step with a closure. Other frameworks have no test. No fix was attempted |
+| K23 | Unprepared Adam sends biased deltas | Fixed for PyTorch | [adam-step-with-closure.md](adam-step-with-closure.md). Other frameworks keep the bias, and have no test |
 | K24 | Nothing detects overfitting without loss reports | Reduced; open | [unchecked-overfitting.md](unchecked-overfitting.md). The smallest case of `TestUncheckedGroupsDoNotOverfit` |
 | K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
 | K26 | A minority has no veto | Open | [Three attempts](harm-without-a-group.md). `TestReleasesDoNotHarmMinority` |

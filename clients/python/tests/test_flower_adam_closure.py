@@ -5,7 +5,6 @@ import pytest
 import torch
 
 from acfl.flower import FlowerLearner
-from known_issue import expect_failure
 
 
 class TokenClient:
@@ -31,9 +30,7 @@ class TokenClient:
         return [logits.detach().numpy()], 1, {}
 
 
-@pytest.mark.parametrize(
-    "uses_closure", [False, pytest.param(True, marks=expect_failure("^the mean update lowers"))]
-)
+@pytest.mark.parametrize("uses_closure", [False, True])
 def test_mean_flower_update_raises_rare_token(uses_closure):
     initial = {"0": np.zeros(100, np.float32)}
     learners = [FlowerLearner(TokenClient(token, uses_closure)) for token in range(10)]

@@ -37,7 +37,7 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
         return optimizer
     for group in optimizer.param_groups:
         group["betas"] = (0 * group["betas"][0], group["betas"][1])
-    optimizer.register_step_pre_hook(disable_compilation(_raise_second_moments))
+    optimizer.register_step_pre_hook(disable_compilation(_prepare_step))
     _prepared_optimizers.add(optimizer)
     return optimizer
 
@@ -51,8 +51,7 @@ def prepare_new_optimizers() -> Iterator[None]:
 
 class _Preparer(StepObserver):
     def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
-        if not is_closure_step:
-            prepare_optimizer(optimizer)
+        prepare_optimizer(optimizer)
 
 
 def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
@@ -62,10 +61,22 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
     )
 
 
-def _raise_second_moments(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
-    # A closure computes the gradients after this hook has run.
-    if has_closure(args, kwargs):
-        return
+def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
+    """Return the arguments of a step that raises the second moments once it has its gradients."""
+    if not has_closure(args, kwargs):
+        _raise_second_moments(optimizer)
+        return args, kwargs
+    closure = args[1] if len(args) > 1 else kwargs["closure"]
+
+    def run_closure() -> Any:
+        loss = closure()
+        _raise_second_moments(optimizer)
+        return loss
+
+    return args[:1], {"closure": disable_compilation(run_closure)}
+
+
+def _raise_second_moments(optimizer: torch.optim.Optimizer) -> None:
     for group in optimizer.param_groups:
         for weight in group["params"]:
             # Adam itself refuses a sparse gradient.
