@@ -112,7 +112,7 @@ def fake_flower(monkeypatch):
 def run_app_round(cluster, fake_flower):
     arrays = ArrayRecord({name: Array(np.zeros(1)) for name in ARRAY_NAMES})
     cluster.create_task(encode_task(arrays, client_config={"lr": 0.5}))
-    context = SimpleNamespace(run_id=1, node_id=2, node_config={"targets": [[2], [4]]})
+    context = SimpleNamespace(run_id=1, node_id=2, node_config={"targets": [[2], [4]]}, state={})
     client = acfl.Client(cluster, "device", None)
     return lambda app=run_app, array_names=ARRAY_NAMES, **options: acfl.run_round(
         client, ClientAppLearner(app, context, array_names, **options)
@@ -157,3 +157,17 @@ def test_round_runs_client_fn_app_and_its_client(cluster, fake_flower):
         result = acfl.run_round(acfl.Client(cluster, type(learner).__name__, None), learner)
         assert result.receipt.sequence == 1
         assert result.losses["local"] == sum(index**2 for index in range(11)) / 4
+
+
+def test_round_leaves_context_state_of_one_training(run_app_round):
+    states = []
+
+    def run_counting_app(message, context):
+        if message.metadata.message_type == "train":
+            context.state.setdefault("counters", MetricRecord(trainings=0))["trainings"] += 1
+            states.append(context.state)
+        return run_app(message, context)
+
+    for _ in range(2):
+        run_app_round(run_counting_app)
+    assert states[-1] == {"counters": {"trainings": 2}}

@@ -1,4 +1,4 @@
-"""Module state outside a Flower client's arrays should advance only in the uploaded training."""
+"""Module state outside a Flower client's arrays advances only in the uploaded training."""
 
 import copy
 
@@ -9,7 +9,6 @@ from torch import nn
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import ConfigurableClient
-from known_issue import expect_failure
 
 
 class BufferCounter(nn.Module):
@@ -42,11 +41,7 @@ class CountingClient(ConfigurableClient):
 
 @pytest.mark.parametrize(
     ("counter_type", "is_replaced"),
-    [
-        (BufferCounter, False),
-        pytest.param(BufferCounter, True, marks=expect_failure("^the module counts")),
-        pytest.param(ExtraStateCounter, False, marks=expect_failure("^the module counts")),
-    ],
+    [(BufferCounter, False), (BufferCounter, True), (ExtraStateCounter, False)],
 )
 def test_round_leaves_module_state_of_one_fit(cluster, counter_type, is_replaced):
     app = CountingClient(counter_type(), is_replaced)

@@ -17,7 +17,7 @@ def add_noise(array):
 
 
 class RecordingClient(ConfigurableClient):
-    """Keeps the last result of fit, and evaluates its training data without noise."""
+    """Passes each result of fit to record_result, and evaluates its training data without noise."""
 
     def create_optimizer(self):
         return torch.optim.SGD(self.module.parameters(), lr=LEARNING_RATE)
@@ -27,8 +27,12 @@ class RecordingClient(ConfigurableClient):
 
     def fit(self, arrays, config):
         trained, example_count, _ = super().fit(arrays, config)
-        self.result = self.perturb_result(arrays, trained)
-        return self.result, example_count, {}
+        result = self.perturb_result(arrays, trained)
+        self.record_result(result)
+        return result, example_count, {}
+
+    def record_result(self, result):
+        pass
 
     def evaluate(self, arrays, config):
         tensors = dict(zip(self.module.state_dict(), map(torch.tensor, arrays), strict=True))
@@ -200,9 +204,11 @@ def reference(cluster):
 
 
 def assert_signature_of_result(reference, client):
+    results = []
+    client.record_result = results.append
     signature = FlowerLearner(client).compute_signature(reference, {})
     sketch = reference.compute_signature(
-        {name: reference.parameters[name] - client.result[int(name)] for name in "0123"}
+        {name: reference.parameters[name] - results[-1][int(name)] for name in "0123"}
     )
     assert np.allclose(signature, sketch / np.linalg.norm(sketch), rtol=0, atol=1e-5), (
         f"the signature bypasses the noise of {type(client).__name__}"

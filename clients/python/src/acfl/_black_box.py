@@ -15,11 +15,13 @@ journal/flower-signature.md compares the alternatives.
 import math
 import sys
 from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 import numpy as np
 
 import acfl
+from acfl._client_state import StateSnapshot
 from acfl._noise import PerturbedTrainingError
 
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
@@ -55,19 +57,21 @@ class BlackBoxLearner(acfl.Learner):
             from acfl._torch_recorder import record_log_loss_gradient
 
             try:
-                with self.isolate_training():
+                with self._isolate_all_state(reference):
                     gradient = record_log_loss_gradient(
                         lambda model: self.train(model, config)[0],
                         reference.parameters,
                         reference.weights,
                     )
             except PerturbedTrainingError:
-                return self._compute_training_direction(reference, config)
+                with self.isolate_training():
+                    return self._compute_training_direction(reference, config)
             if gradient is not None:
                 return reference.compute_signature(gradient)
         loss = self.evaluate(reference.parameters, config)
         if not (loss and math.isfinite(loss)):
-            return self._compute_training_direction(reference, config)
+            with self._isolate_all_state(reference):
+                return self._compute_training_direction(reference, config)
         second_loss = self._require_loss(reference.parameters, config)
         if not math.isclose(loss, second_loss, rel_tol=_LOSS_TOLERANCE):
             raise ValueError(
@@ -80,12 +84,35 @@ class BlackBoxLearner(acfl.Learner):
         ]
         return np.array(derivatives, dtype=np.float32) / np.float32(abs(loss))
 
+    def _snapshot_state(self, reference: acfl.Reference) -> StateSnapshot:
+        """Return a snapshot of the state that isolate_training does not cover."""
+        return StateSnapshot()
+
+    @contextmanager
+    def _isolate_all_state(self, reference: acfl.Reference) -> Iterator[None]:
+        """Undo the block's trainings, none of which may send a noisy result.
+
+        The client's own state can include its privacy accountant and the seed of its next noise.
+        """
+        snapshot = self._snapshot_state(reference)
+        try:
+            with self.isolate_training():
+                yield
+        finally:
+            snapshot.restore_state()
+
+    def _isolate_local_training(
+        self, reference: acfl.Reference, signature: acfl.Signature | None
+    ) -> AbstractContextManager[None]:
+        # The local model's loss is sent. A stored signature shows noise only by its unit length.
+        is_noisy = signature is None or math.isclose(np.linalg.norm(signature), 1, rel_tol=1e-5)
+        return self.isolate_training() if is_noisy else self._isolate_all_state(reference)
+
     def _compute_training_direction(
         self, reference: acfl.Reference, config: Any
     ) -> acfl.Signature | None:
         """Return the unit-length sketch of the reference model minus the result of training it."""
-        with self.isolate_training():
-            trained, example_count = self.train(reference.parameters, config)
+        trained, example_count = self.train(reference.parameters, config)
         if example_count == 0:
             return None
         change = {name: reference.parameters[name] - trained[name] for name in reference.weights}

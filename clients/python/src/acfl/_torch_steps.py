@@ -1,7 +1,6 @@
 """Observation of the optimizer steps inside an application's training function."""
 
 import copy
-from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
@@ -13,6 +12,14 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import (
     register_optimizer_step_post_hook,
     register_optimizer_step_pre_hook,
+)
+
+from acfl._object_graph import (
+    get_attributes,
+    is_application_object,
+    list_reachable_objects,
+    restore_contents,
+    snapshot_contents,
 )
 
 
@@ -51,47 +58,52 @@ def has_closure(args: Any, kwargs: Any) -> bool:
 
 
 @contextmanager
-def isolate_optimizers(attributes: Iterable[object]) -> Iterator[None]:
-    """Keep this block's steps out of all optimizers' states and the schedulers in attributes."""
+def isolate_optimizers(client: object) -> Iterator[None]:
+    """Keep this block's steps out of all optimizers' states and the schedulers of client."""
+
+    def list_children(item: object) -> Iterable[object]:
+        is_state = isinstance(item, LRScheduler) or (
+            callable(item) and is_application_object(item, client)
+        )
+        return [get_attributes(item)] if is_state else []
+
     with ExitStack() as stack, observe_steps(_StateIsolator(stack)):
-        _preserve_schedulers([item for item in attributes if isinstance(item, LRScheduler)], stack)
+        for item in list_reachable_objects(_list_schedulers(client), list_children):
+            stack.callback(snapshot_contents(item))
+            # A wrapper may skip LRScheduler.__init__.
+            if isinstance(item, LRScheduler) and (optimizer := getattr(item, "optimizer", None)):
+                stack.callback(snapshot_hyperparameters(optimizer))
         yield
 
 
-def _preserve_schedulers(schedulers: Iterable[LRScheduler], stack: ExitStack) -> None:
-    """Make stack restore the learning rates, attributes, containers and nested schedulers.
+def _list_schedulers(client: object) -> list[LRScheduler]:
+    """Return the schedulers in the attributes of client, also inside containers and wrappers."""
 
-    No object is replaced by a copy, because the application can hold other references to it.
-    """
-    pending: list[object] = list(schedulers)
-    visited_ids = set()
-    while pending:
-        if id(item := pending.pop()) in visited_ids:
-            continue
-        visited_ids.add(id(item))
-        if isinstance(item, LRScheduler):
-            pending.append(vars(item))
-            # A wrapper may skip LRScheduler.__init__.
-            if optimizer := getattr(item, "optimizer", None):
-                rates = [group["lr"] for group in optimizer.param_groups]
-                stack.callback(_restore_rates, optimizer, rates)
-        elif type(item) in (dict, defaultdict, list, deque, set):
-            stack.callback(_restore_contents, item, copy.copy(item))
-        if isinstance(item, (dict, list, tuple)):
-            pending.extend(item.values() if isinstance(item, dict) else item)
+    def list_wrapped_schedulers(item: object) -> list[LRScheduler]:
+        values = [] if type(item) is type(client) else list(get_attributes(item).values())
+        return [value for value in values if issubclass(type(value), LRScheduler)]
+
+    items = list_reachable_objects([get_attributes(client)], list_wrapped_schedulers)
+    return [item for item in items if issubclass(type(item), LRScheduler)]
 
 
-def _restore_rates(optimizer: torch.optim.Optimizer, rates: Iterable[Any]) -> None:
-    for group, rate in zip(optimizer.param_groups, rates, strict=False):
-        group["lr"] = rate
+def snapshot_hyperparameters(optimizer: torch.optim.Optimizer) -> Callable[[], None]:
+    """Return a function that restores the learning rate and the other options of each group."""
+    # prepare_optimizer sets betas only once.
+    originals = [
+        {key: value for key, value in group.items() if key not in ("params", "betas")}
+        for group in getattr(optimizer, "param_groups", ())
+    ]
+    restore_functions = [snapshot_contents(v) for group in originals for v in group.values()]
 
+    def restore_hyperparameters() -> None:
+        # load_state_dict replaces the groups.
+        for group, original in zip(getattr(optimizer, "param_groups", ()), originals, strict=False):
+            group.update(original)
+        for restore in restore_functions:
+            restore()
 
-def _restore_contents(container: Any, contents: Any) -> None:
-    container.clear()
-    if isinstance(container, (list, deque)):
-        container.extend(contents)
-    else:
-        container.update(contents)
+    return restore_hyperparameters
 
 
 class _StateIsolator(StepObserver):
@@ -106,7 +118,7 @@ class _StateIsolator(StepObserver):
             return
         # The mapping is modified in place, because a wrapper can share it with its base optimizer.
         original = self._originals[optimizer] = dict(optimizer.state)
-        self._stack.callback(_restore_contents, optimizer.state, original)
+        self._stack.callback(restore_contents, optimizer.state, original)
         if "state" in vars(optimizer):
             # load_state_dict replaces the mapping.
             self._stack.callback(setattr, optimizer, "state", optimizer.state)
