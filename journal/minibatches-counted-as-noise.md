@@ -12,3 +12,5 @@
 unless the evaluation uses it, and an evaluation of 0 examples avoids it.
 
 **Tests.** `test_random_minibatches_are_not_noise`. `test_undetected_noise_is_not_bypassed[OtherFrameworkClient]` is the expected failure.
+
+The [detection by repetition](flower-noise-detection-by-repetition.md) has since replaced this one, and the expected failures above pass.

@@ -136,7 +136,7 @@ def test_signature_is_recomputed_only_for_new_data(cluster):
         with patch.object(numpy_client, "fit", wraps=numpy_client.fit) as fit:
             acfl.run_round(client, FlowerLearner(numpy_client))
         fit_counts.append(fit.call_count)
-    assert fit_counts == [3, 2, 3]
+    assert fit_counts == [5, 2, 5]
 
 
 def test_client_without_evaluate_or_pytorch_trains(cluster, reference, monkeypatch):

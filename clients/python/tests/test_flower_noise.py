@@ -203,10 +203,10 @@ def reference(cluster):
     return cluster.get_reference()
 
 
-def assert_signature_of_result(reference, client):
+def assert_signature_of_result(reference, client, adds_noise=None):
     results = []
     client.record_result = results.append
-    signature = FlowerLearner(client).compute_signature(reference, {})
+    signature = FlowerLearner(client, adds_noise=adds_noise).compute_signature(reference, {})
     sketch = reference.compute_signature(
         {name: reference.parameters[name] - results[-1][int(name)] for name in "0123"}
     )
@@ -274,17 +274,91 @@ class NonzeroDeltaNoiseClient(DeltaClient):
         return add_noise(delta) if delta.any() else delta
 
 
-@expect_failure("^the signature bypasses")
+class SparsifiedNoiseClient(DeltaClient):
+    def transform_delta(self, delta):
+        noisy = add_noise(delta)
+        return noisy * (np.abs(noisy) >= np.quantile(np.abs(noisy), 0.9))
+
+
+class RoundScheduleClient(RecordingClient):
+    round_count = 0
+
+    def create_optimizer(self):
+        self.round_count += 1
+        rate = LEARNING_RATE * (2 + np.cos(self.round_count))
+        return torch.optim.SGD(self.module.parameters(), rate, momentum=0.9, weight_decay=0.01)
+
+
+class CounterSeedClient(RoundScheduleClient, DeltaClient):
+    def transform_delta(self, delta):
+        random = np.random.RandomState(self.round_count)
+        return delta + np.float32(random.normal(0, NOISE_DEVIATION, delta.shape))
+
+
+class EarlyStoppingClient(GradientNoiseClient):
+    def perturb_result(self, initial, trained):
+        gain = self.evaluate(initial, {})[0] - self.evaluate(trained, {})[0]
+        return trained if gain > 1e-3 else initial
+
+
+class RandomMaskClient(DeltaClient):
+    def transform_delta(self, delta):
+        return delta * (torch.rand(delta.shape).numpy() < 0.5)
+
+
+class ConstantSeedClient(DeltaClient):
+    def transform_delta(self, delta):
+        return delta + np.random.RandomState(0).normal(0, NOISE_DEVIATION, delta.shape)
+
+
 @pytest.mark.parametrize(
     "client_type",
     [
         *(ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient),
         *(SeededGeneratorClient, SeededOtherFrameworkClient, ClampedNoiseClient),
         *(TernaryNoiseClient, RandomizedResponseClient, NonzeroDeltaNoiseClient),
+        *(SparsifiedNoiseClient, CounterSeedClient, EarlyStoppingClient),
     ],
 )
 def test_undetected_noise_is_not_bypassed(reference, client_type):
     assert_signature_of_result(reference, client_type())
+
+
+@pytest.mark.parametrize(
+    "adds_noise", [True, pytest.param(None, marks=expect_failure("^the signature bypasses"))]
+)
+def test_constant_noise_of_private_generator_is_not_bypassed(reference, adds_noise):
+    assert_signature_of_result(reference, ConstantSeedClient(), adds_noise)
+
+
+def test_round_counts_each_noisy_result_and_repeats_no_seed(cluster, reference):
+    app, client = CounterSeedClient(), acfl.Client(cluster, "device", None)
+    # The signature is computed once. Each round trains for its upload and for the local loss.
+    for expected_count in (3, 5):
+        acfl.run_round(client, FlowerLearner(app))
+        assert app.round_count == expected_count
+
+
+def test_stored_signature_is_not_sent_once_noise_is_declared(reference):
+    learners = (FlowerLearner(RecordingClient(), adds_noise=value) for value in (None, True, False))
+    assert len({learner.compute_fingerprint(reference, {}) for learner in learners}) == 3
+
+
+def test_detection_restores_seeding_functions(reference):
+    originals = (np.random.default_rng, np.random.seed)
+    FlowerLearner(SeededGeneratorClient()).compute_signature(reference, {})
+    assert (np.random.default_rng, np.random.seed) == originals
+
+
+def test_dropout_and_augmentation_are_not_noise(reference):
+    class AugmentingClient(RegularizingClient):
+        def compute_logits(self, inputs):
+            inputs = inputs + 0.01 * torch.randn_like(inputs)
+            return self.module(torch.nn.functional.dropout(inputs, 0.01))
+
+    expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
+    actual = FlowerLearner(AugmentingClient()).compute_signature(reference, {})
+    assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize("batch_count", [1, 240])
@@ -309,6 +383,8 @@ def test_signature_that_0_3_0_stored_is_not_sent(cluster, reference):
         NormalizingClient,
         QuantizingClient,
         StochasticRoundingClient,
+        RandomMaskClient,
+        RoundScheduleClient,
         ErrorFeedbackClient,
         OwnAdaptiveClient,
     ],
@@ -319,7 +395,8 @@ def test_compression_and_own_optimizers_are_not_noise(reference, client_type):
     np.testing.assert_allclose(actual, expected, atol=1e-6)
 
 
-def test_random_minibatches_are_not_noise(reference):
+@pytest.mark.parametrize("adds_noise", [None, False])
+def test_random_minibatches_are_not_noise(reference, adds_noise):
     class SamplingClient(RecordingClient):
         """Each training changes another array, so the changes are uncorrelated."""
 
@@ -335,7 +412,7 @@ def test_random_minibatches_are_not_noise(reference):
             return [array + 0.01 for array in arrays], 1, {}
 
     np.testing.assert_array_equal(
-        FlowerLearner(SamplingClient()).compute_signature(reference, {}),
+        FlowerLearner(SamplingClient(), adds_noise=adds_noise).compute_signature(reference, {}),
         FlowerLearner(ConstantClient()).compute_signature(reference, {}),
     )
 
@@ -355,12 +432,7 @@ def compress_to_low_rank(delta):
 
 
 @pytest.mark.parametrize(
-    "compress_delta",
-    [
-        compress_to_sign,
-        compress_to_two_bits,
-        pytest.param(compress_to_low_rank, marks=expect_failure("^the residual counts as noise")),
-    ],
+    "compress_delta", [compress_to_sign, compress_to_two_bits, compress_to_low_rank]
 )
 def test_residual_of_error_feedback_is_not_noise(reference, compress_delta):
     class ResidualClient(DeltaClient):
@@ -376,3 +448,40 @@ def test_residual_of_error_feedback_is_not_noise(reference, compress_delta):
     expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
     actual = FlowerLearner(ResidualClient()).compute_signature(reference, {})
     assert np.allclose(actual, expected, rtol=0, atol=1e-6), "the residual counts as noise"
+
+
+@pytest.mark.parametrize(
+    "adds_noise", [False, pytest.param(None, marks=expect_failure("^the residual counts as noise"))]
+)
+def test_residual_outside_client_is_not_noise(reference, adds_noise):
+    residuals = [0]
+
+    class ResidualClient(DeltaClient):
+        def transform_delta(self, delta):
+            compressed = compress_to_sign(delta + residuals[0])
+            residuals[0] += delta - compressed
+            return compressed
+
+    expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
+    client = ResidualClient()
+    client.fit(client.initial_arrays, {})
+    actual = FlowerLearner(client, adds_noise=adds_noise).compute_signature(reference, {})
+    assert np.allclose(actual, expected, rtol=0, atol=1e-6), "the residual counts as noise"
+
+
+def test_detection_does_not_train_personal_weight_that_fit_saves(reference):
+    storage = [torch.ones(4)]
+
+    class PersonalClient(RecordingClient):
+        def create_optimizer(self):
+            self.bias = torch.nn.Parameter(storage[-1].clone())
+            return torch.optim.AdamW([*self.module.parameters(), self.bias], LEARNING_RATE)
+
+        def compute_logits(self, inputs):
+            return self.module(inputs) + self.bias
+
+        def record_result(self, result):
+            storage.append(self.bias.detach().clone())
+
+    FlowerLearner(PersonalClient()).compute_signature(reference, {})
+    assert storage[-1].tolist() == [1] * 4

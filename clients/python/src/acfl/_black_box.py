@@ -7,22 +7,25 @@ client's amount of data. BlackBoxLearner uses the first of these that applies:
 2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
 3. The direction of training.
 
-A PyTorch training that adds noise gets the third, which reveals only that training's result.
+A training that may add noise gets the third, which reveals only that training's result.
 
 journal/flower-signature.md compares the alternatives.
 """
 
+import logging
 import math
 import sys
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
 
 import acfl
 from acfl._client_state import StateSnapshot
-from acfl._noise import PerturbedTrainingError
+from acfl._noise import detect_noise
+from acfl._random_streams import offset_random_streams
 
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
 # in the rounding of a float32 loss; a much longer one measures curvature instead of the gradient.
@@ -31,12 +34,19 @@ _STEP_LENGTH = 0.02
 _PROBE_COUNT = 2
 # The relative difference up to which two evaluations of one model count as equal.
 _LOSS_TOLERANCE = 1e-6
-# Signatures that 0.3.0 stored, without this prefix, can bypass the noise of a training.
-_FINGERPRINT_PREFIX = "2:"
+# The keys are the values of adds_noise. Signatures that 0.3.0 stored have no prefix.
+_FINGERPRINT_PREFIXES = {None: "detected:", True: "noisy:", False: "noise-free:"}
+
+_logger = logging.getLogger("acfl")
 
 
 class BlackBoxLearner(acfl.Learner):
     """Derives signatures from train and evaluate, which must not modify their arguments."""
+
+    def __init__(self, adds_noise: bool | None) -> None:
+        if adds_noise not in (None, True, False):
+            raise ValueError(f"adds_noise is {adds_noise!r}, expected True, False or None")
+        self._adds_noise = adds_noise
 
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
         losses = [
@@ -45,7 +55,7 @@ class BlackBoxLearner(acfl.Learner):
         ]
         if not all(loss and math.isfinite(loss) for loss in losses):
             return None
-        return _FINGERPRINT_PREFIX + repr(losses)
+        return _FINGERPRINT_PREFIXES[self._adds_noise] + repr(losses)
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
         """Return the sketched gradient of the loss, divided by the loss's magnitude.
@@ -53,6 +63,9 @@ class BlackBoxLearner(acfl.Learner):
         The division cancels any factor in the loss, so an evaluate that returns a sum over
         examples or batches, as many do, gives the same signature as one that returns the mean.
         """
+        if self._is_training_noisy(reference, config):
+            with self.isolate_training():
+                return self._compute_training_direction(reference, config)
         if "torch" in sys.modules:
             from acfl._torch_recorder import record_log_loss_gradient
 
@@ -63,7 +76,8 @@ class BlackBoxLearner(acfl.Learner):
                         reference.parameters,
                         reference.weights,
                     )
-            except PerturbedTrainingError:
+            except ArithmeticError:
+                # Clipping can divide by the norm of the change, which is 0 in a recording.
                 with self.isolate_training():
                     return self._compute_training_direction(reference, config)
             if gradient is not None:
@@ -83,6 +97,48 @@ class BlackBoxLearner(acfl.Learner):
             for direction in _generate_directions(reference)
         ]
         return np.array(derivatives, dtype=np.float32) / np.float32(abs(loss))
+
+    def _is_training_noisy(self, reference: acfl.Reference, config: Any) -> bool:
+        if self._adds_noise is not None:
+            return self._adds_noise
+        with self._isolate_all_state(reference):
+            try:
+                is_noisy = detect_noise(
+                    reference.parameters,
+                    partial(self._run_probe, reference, config),
+                    partial(self._snapshot_state, reference),
+                )
+            except ArithmeticError:
+                is_noisy = True
+        if is_noisy:
+            _warn_of_random_training()
+        return is_noisy
+
+    def _run_probe(
+        self, reference: acfl.Reference, config: Any, random_offset: int
+    ) -> acfl.Parameters:
+        """Return the weights after a training for detect_noise."""
+        results: list[acfl.Parameters] = []
+
+        def train_model(parameters: acfl.Parameters) -> acfl.Parameters:
+            trained, example_count = self.train(parameters, config)
+            results.append(trained if example_count else {})
+            return results[0]
+
+        with self.isolate_training(), offset_random_streams(random_offset):
+            if "torch" in sys.modules:
+                from acfl._torch_recorder import train_with_fixed_gradients
+
+                if weights := train_with_fixed_gradients(
+                    train_model, reference.parameters, reference.weights, random_offset
+                ):
+                    return weights
+            else:
+                train_model(reference.parameters)
+            names = reference.weights.keys() & results[0].keys()
+            # Running statistics depend on the order of the examples, whatever the gradients are.
+            names = names.difference(reference.statistic_names) or names
+            return {name: np.array(results[0][name]) for name in names}
 
     def _snapshot_state(self, reference: acfl.Reference) -> StateSnapshot:
         """Return a snapshot of the state that isolate_training does not cover."""
@@ -105,7 +161,8 @@ class BlackBoxLearner(acfl.Learner):
         self, reference: acfl.Reference, signature: acfl.Signature | None
     ) -> AbstractContextManager[None]:
         # The local model's loss is sent. A stored signature shows noise only by its unit length.
-        is_noisy = signature is None or math.isclose(np.linalg.norm(signature), 1, rel_tol=1e-5)
+        if (is_noisy := self._adds_noise) is None:
+            is_noisy = signature is None or math.isclose(np.linalg.norm(signature), 1, rel_tol=1e-5)
         return self.isolate_training() if is_noisy else self._isolate_all_state(reference)
 
     def _compute_training_direction(
@@ -143,6 +200,15 @@ class BlackBoxLearner(acfl.Learner):
         if loss is None:
             raise ValueError("evaluate returned 0 examples during the computation of a signature")
         return loss
+
+
+@cache
+def _warn_of_random_training() -> None:
+    _logger.warning(
+        "the result of a training is random, so it may add noise for privacy, and the signature "
+        "derives from that result alone; if it adds none, pass adds_noise=False for better groups, "
+        "and otherwise adds_noise=True"
+    )
 
 
 def _generate_directions(reference: acfl.Reference) -> Iterator[acfl.Parameters]:

@@ -26,10 +26,10 @@ from acfl._object_graph import (
 class StepObserver:
     """Receives the steps of every optimizer. A subclass's step can enclose that of its base."""
 
-    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
+    def begin_step(self, optimizer: torch.optim.Optimizer) -> None:
         """Run before the step, and before the optimizer's own hooks."""
 
-    def end_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
+    def end_step(self, optimizer: torch.optim.Optimizer) -> None:
         """Run after the step, unless it raises."""
 
 
@@ -50,11 +50,6 @@ def observe_steps(observer: StepObserver) -> Iterator[None]:
 def disable_compilation(hook: Callable[..., None]) -> Any:
     """Make hook run as plain Python inside a step that torch.compile traces."""
     return torch.compiler.disable(hook)  # type: ignore[no-untyped-call]
-
-
-def has_closure(args: Any, kwargs: Any) -> bool:
-    """Report whether the arguments of a step hook include a closure."""
-    return any(map(callable, (*args[1:], *kwargs.values())))
 
 
 @contextmanager
@@ -113,7 +108,7 @@ class _StateIsolator(StepObserver):
         self._stack = stack
         self._originals: dict[torch.optim.Optimizer, Any] = {}
 
-    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
+    def begin_step(self, optimizer: torch.optim.Optimizer) -> None:
         if optimizer in self._originals:
             return
         # The mapping is modified in place, because a wrapper can share it with its base optimizer.
@@ -149,9 +144,9 @@ def _register_global_hooks() -> None:
 
 def _begin_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
     for observer in _observers.get():
-        observer.begin_step(optimizer, has_closure(args, kwargs))
+        observer.begin_step(optimizer)
 
 
 def _end_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
     for observer in reversed(_observers.get()):
-        observer.end_step(optimizer, has_closure(args, kwargs))
+        observer.end_step(optimizer)

@@ -139,9 +139,15 @@ class FlowerLearner(_FlowerAdapter):
     """Adapts a NumPyClient, or a Client such as a client_fn returns.
 
     If it implements evaluate, that must be deterministic.
+
+    Args:
+        numpy_client: The application's client.
+        adds_noise: True if the training clips or adds noise for privacy, so that the signature must
+            derive from its result. None detects noise, and takes a random training for noisy.
     """
 
-    def __init__(self, numpy_client: NumPyClient | Any) -> None:
+    def __init__(self, numpy_client: NumPyClient | Any, *, adds_noise: bool | None = None) -> None:
+        super().__init__(adds_noise)
         if not hasattr(numpy_client, "fit"):
             raise TypeError(
                 f"numpy_client is a {type(numpy_client).__name__}, which has no fit method; "
@@ -233,6 +239,7 @@ class ClientAppLearner(_FlowerAdapter):
         array_names: The keys of the model's ArrayRecord, in order. A task does not store the order.
             None stands for a task that was made from a list of arrays.
         loss_metric: The metric of the evaluate function's reply that holds the loss.
+        adds_noise: As for FlowerLearner.
     """
 
     def __init__(
@@ -242,7 +249,9 @@ class ClientAppLearner(_FlowerAdapter):
         array_names: Iterable[str] | None = None,
         *,
         loss_metric: str = "eval_loss",
+        adds_noise: bool | None = None,
     ) -> None:
+        super().__init__(adds_noise)
         self._flower = importlib.import_module("flwr.app")
         self._app = app
         self._context = context
@@ -274,7 +283,7 @@ class ClientAppLearner(_FlowerAdapter):
         return _get_metric(content, self._loss_metric)
 
     def _snapshot_state(self, reference: acfl.Reference) -> StateSnapshot:
-        return RecordSnapshot(getattr(self._context, "state", {}))
+        return RecordSnapshot(getattr(self._context, "state", {}), self._flower.ArrayRecord)
 
     def _send_message(self, message_type: str, parameters: acfl.Parameters, config: Any) -> Any:
         """Call the app, and return the RecordDict of its reply."""
