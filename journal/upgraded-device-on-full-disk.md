@@ -10,6 +10,15 @@
 
 **Cost.** Each `Connect` downloads the reference until the write succeeds.
 
-**Left.** Java and Python cannot empty an outbox that 0.3.0 wrote until space is free, because it has no reserve. Nothing is lost. `test_outbox_without_reserve_is_emptied_on_full_disk` is the expected failure.
-
 **Test.** `TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced`.
+
+## An outbox of 0.3.0 in Java and Python
+
+The same tester showed that each call resent such an update and then failed, until space was free. That outbox has no reserve for the write that empties it.
+
+**Fix.** If that write fails, the outbox is empty in memory, and a later write stores that. The sequence number is already durable, so a restart only causes a duplicate.
+SQLite without a journal would need no space, but a crash could then corrupt the local tensors.
+
+**Cost.** The update's bytes stay on disk until that write.
+
+**Tests.** `test_outbox_without_reserve_is_emptied_on_full_disk`, `test_next_write_stores_postponed_deletion` and `diskSpaceIsFreedBeforeOutboxIsEmptied`.

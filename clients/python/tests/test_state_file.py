@@ -8,7 +8,6 @@ import pytest
 
 import acfl
 from acfl._state import State
-from known_issue import expect_failure
 
 # The byte of a SQLite header above whose value 2 the database is read-only.
 WRITE_VERSION_OFFSET = 18
@@ -54,7 +53,6 @@ def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
             client.save_local_tensors({"personal": np.ones(1_000_000)})
 
 
-@expect_failure("database or disk is full", acfl.AcflError)
 def test_outbox_without_reserve_is_emptied_on_full_disk(tmp_path):
     with closing(State(tmp_path / "state.db")) as state:
         # Release 0.3.0 did not call reserve_space.
@@ -62,6 +60,17 @@ def test_outbox_without_reserve_is_emptied_on_full_disk(tmp_path):
         state._database = FullDiskConnection(state._database, tmp_path)
         state.delete_values(["outbox.body"])
         assert state.get_value("outbox.body") is None
+
+
+def test_next_write_stores_postponed_deletion(tmp_path):
+    with closing(State(tmp_path / "state.db")) as state:
+        state.set_values({"outbox.body": bytes(1000), "outbox.sequence": 1})
+        state._database = FullDiskConnection(state._database, tmp_path)
+        state.delete_values(["outbox.body", "outbox.sequence"])
+        state._database = state._database.connection
+        state.set_values({"outbox.sequence": 2})
+    with closing(State(tmp_path / "state.db")) as state:
+        assert (state.get_value("outbox.body"), state.get_value("outbox.sequence")) == (None, 2)
 
 
 def test_damaged_write_version_is_named(tmp_path):

@@ -22,6 +22,7 @@ While the outbox holds an update, the file PATH-reserve holds the disk space for
 """
 
 import json
+import logging
 import os
 import sqlite3
 import zlib
@@ -38,6 +39,8 @@ _MIN_RESERVE_BYTES = 128 << 10
 _VALUE_BYTES_PER_JOURNAL_BYTE = 500
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
+_logger = logging.getLogger("acfl")
+
 
 class ChecksumError(AcflError):
     """A stored value differs from the one that was written."""
@@ -48,6 +51,7 @@ class State:
 
     def __init__(self, path: str | os.PathLike[str] | None) -> None:
         self._path = path
+        self._pending_deletions: set[str] = set()
         self._reserve_path = None if path is None else Path(f"{os.path.abspath(path)}-reserve")
         try:
             if path is not None:
@@ -104,6 +108,8 @@ class State:
 
     def get_value(self, key: str, default: Any = None) -> Any:
         """Return the value of key. A damaged value raises ChecksumError."""
+        if key in self._pending_deletions:
+            return default
         query = "SELECT value, checksum FROM state WHERE key = ?"
         try:
             row = self._database.execute(query, (key,)).fetchone()
@@ -122,12 +128,13 @@ class State:
         with self._convert_write_errors(), self._database:
             for namespace in deleted_namespaces:
                 self._database.execute("DELETE FROM state WHERE key GLOB ?", (f"{namespace}.*",))
-            for key, value in values.items():
+            for key, value in {**dict.fromkeys(self._pending_deletions), **values}.items():
                 if value is None:
                     self._database.execute("DELETE FROM state WHERE key = ?", (key,))
                 else:
                     row = (key, value, _compute_checksum(key, value))
                     self._database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
+        self._pending_deletions.clear()
 
     def reserve_space(self, value_bytes: int) -> None:
         """Allocate the disk space that delete_values needs for values of value_bytes in total."""
@@ -138,19 +145,28 @@ class State:
                 self._reserve_path.write_bytes(content)
 
     def delete_values(self, keys: Iterable[str]) -> None:
-        """Delete keys in one transaction. After reserve_space that succeeds on a full disk."""
-        values = dict.fromkeys(keys)
+        """Delete keys in one transaction. After reserve_space that succeeds on a full disk.
+
+        If it fails, the keys read as absent, and stay in the file until the next successful write.
+        """
+        self._pending_deletions.update(keys)
+        try:
+            self._write_deletions()
+        except AcflError as error:
+            _logger.warning("postponing the deletion of a completed upload: %s", error)
+
+    def _write_deletions(self) -> None:
         with self._convert_write_errors():
             if self._reserve_path is not None:
                 self._reserve_path.unlink(missing_ok=True)
             try:
-                self.set_values(values)
+                self.set_values({})
             except AcflError:
                 # Overwriting the values with zeros first copies them to the journal. FAST leaves
                 # their pages as they are, until later values reuse them.
                 self._database.execute("PRAGMA secure_delete = FAST")
                 try:
-                    self.set_values(values)
+                    self.set_values({})
                 finally:
                     self._database.execute("PRAGMA secure_delete = ON")
 

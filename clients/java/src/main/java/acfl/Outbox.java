@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The update in flight, and the sequence counter. The file is the only copy of both, so a failed
- * write cannot leave memory and disk in disagreement. Its key is the client ID, and its body is:
+ * The update in flight, and the sequence counter. The file is the only copy of both. Its key is the
+ * client ID, and its body is:
  *
  * <pre>
  * sequence: u64 | example count: u32 | ticket length: u16 | ticket | body length: u32 | body
@@ -46,6 +47,8 @@ final class Outbox {
   private final String clientId;
   private final String clientPath;
   private final String taskPath;
+  // The file can still hold this update, although its outcome is known. Sequences start at 1.
+  private long completedSequence;
 
   Outbox(
       StateDirectory directory,
@@ -96,7 +99,7 @@ final class Outbox {
                   new Acknowledgment(
                       Receipt.parseBody(reply.readBody(), entry.sequence),
                       reply.getHeader("Acfl-Evaluate").equals("1")));
-      saveEntry(Entry.createEmpty(entry.sequence));
+      removeUpdate(entry.sequence);
       return acknowledgment;
     } catch (RefusedException refusal) {
       // A conflict proves that another body holds this number, so this one was never applied.
@@ -107,9 +110,19 @@ final class Outbox {
         return sendEntry(next, renumberCount + 1);
       }
       if (!PRESERVING_CODES.contains(refusal.getCode())) {
-        saveEntry(Entry.createEmpty(entry.sequence));
+        removeUpdate(entry.sequence);
       }
       throw refusal;
+    }
+  }
+
+  /** A failed write is not an error, because the cluster deduplicates a resend after a restart. */
+  private void removeUpdate(long sequence) throws IOException {
+    try {
+      saveEntry(Entry.createEmpty(sequence));
+    } catch (UncheckedIOException error) {
+      completedSequence = sequence;
+      Client.LOGGER.warning("postponing the deletion of a completed upload: " + error.getMessage());
     }
   }
 
@@ -132,7 +145,8 @@ final class Outbox {
         new Entry(input.readLong(), input.readInt(), input.readUTF(), new byte[input.readInt()]);
     input.readFully(entry.body);
     String storedTaskPath = input.available() > 0 ? input.readUTF() : "";
-    return storedTaskPath.equals(taskPath) ? entry : Entry.createEmpty(entry.sequence);
+    boolean isPending = storedTaskPath.equals(taskPath) && entry.sequence != completedSequence;
+    return isPending ? entry : Entry.createEmpty(entry.sequence);
   }
 
   private void saveEntry(Entry entry) throws IOException {
@@ -152,5 +166,6 @@ final class Outbox {
       reserve.deleteFile();
     }
     directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
+    completedSequence = 0;
   }
 }

@@ -6,7 +6,6 @@ import static org.junit.Assert.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -41,7 +40,8 @@ public final class OutboxTest {
       var sender = new Sender(new Options("http://localhost:" + server.getAddress().getPort()));
       var outbox = new Outbox(directory, sender, "client", "/v1/clients/client", "/v1");
       var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0);
-      assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
+      assertThrows(RefusedException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
+      assertFalse(outbox.hasUpdate());
     } finally {
       server.stop(0);
     }
