@@ -18,4 +18,6 @@ Without PyTorch, only the result of `fit` depends on the training data, and it a
 
 - **K22.** The direction of `fit`, times the held-out slope along it, has a size effect of 0.37, so it would exchange merged communities for K38. Expected failure: `test_signature_follows_training_data`.
 - **K38.** The change divided by the square root of the example count has 0.49. Expected failure: `test_signature_without_evaluation_does_not_depend_on_amount_of_data`.
+- Two estimates of the total step size failed too. The change divided by the held-out loss's linear change along it has 0.43.
+  Divided by the contraction of a random offset in a second training, it has 0.86.
 - **K55** cannot be fixed in a client. The signatures of 0.2.0 and 0.3.0 are both released and differ, so a new one can equal only one of them. It equals that of 0.3.0.
