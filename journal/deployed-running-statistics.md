@@ -16,3 +16,6 @@ would move by only 10% for each batch. InstanceNorm is estimated too, and a laye
 **Tests.** `test_torch_running_statistics.py`, with an expected failure for what is left.
 
 Revised for [private and existing tasks](statistics-broke-task-creation.md) and [large variances](large-running-variance.md).
+
+No client can fix what is left: frozen statistics are never uploaded, so neither the cluster nor a device without data has them. An error would end rounds that work with a pre-trained model's statistics.
+The round logs a warning that names the tensors (`test_device_without_data_warns_of_frozen_statistics`).

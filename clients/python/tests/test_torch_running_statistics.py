@@ -57,6 +57,14 @@ def test_device_without_data_gets_usable_frozen_statistics(cluster):
     assert_trained_statistics(cluster, nn.BatchNorm1d, 0, ["*.running_*"])
 
 
+@pytest.mark.parametrize("local_tensors", [[], ["running_*"]])
+def test_device_without_data_warns_of_frozen_statistics(cluster, caplog, local_tensors):
+    module = nn.BatchNorm1d(4)
+    cluster.create_task(encode_task(module, local_tensors=local_tensors))
+    acfl.run_round(acfl.Client(cluster, "device", None), TorchLearner(module, compute_losses, []))
+    assert ("the task freezes ['running_mean']" in caplog.text) == bool(local_tensors)
+
+
 def export_parameters(module):
     return {name: tensor.numpy().copy() for name, tensor in module.state_dict().items()}
 

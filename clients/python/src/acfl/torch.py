@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
@@ -36,6 +37,8 @@ from acfl._torch_state import (
 from acfl._torch_statistics import estimate_statistics, list_tracking_layers, update_spectral_norms
 
 __all__ = ["LossFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
+
+_logger = logging.getLogger("acfl")
 
 
 @disable_autocast_cache()
@@ -169,6 +172,13 @@ class TorchLearner(acfl.Learner):
             gradient = compute_mean_gradient(
                 self._module, self._loss_function, self._training_batches, trainable
             )
+            means = {layer.running_mean for layer in list_tracking_layers(self._module)}
+            if gradient is None and (frozen_means := means - set(trainable.values())):
+                _logger.warning(
+                    "training_batches has no examples and the task freezes %s, so the running "
+                    "statistics may not match the served weights",
+                    sorted(name for name, tensor in tensors.items() if tensor in frozen_means),
+                )
         return None if gradient is None else reference.compute_signature(gradient)
 
     @disable_autocast_cache()
