@@ -1,5 +1,7 @@
 """The signature of a Flower client that adds noise reveals only the result of its fit."""
 
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -314,8 +316,8 @@ class ConstantSeedClient(DeltaClient):
 @pytest.mark.parametrize(
     "client_type",
     [
-        *(ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient),
-        *(SeededGeneratorClient, SeededOtherFrameworkClient, ClampedNoiseClient),
+        *(ProportionalNoiseClient, SeededNoiseClient, SignNoiseClient),
+        *(SeededGeneratorClient, ClampedNoiseClient),
         *(TernaryNoiseClient, RandomizedResponseClient, NonzeroDeltaNoiseClient),
         *(SparsifiedNoiseClient, CounterSeedClient, EarlyStoppingClient),
     ],
@@ -329,6 +331,14 @@ def test_undetected_noise_is_not_bypassed(reference, client_type):
 )
 def test_constant_noise_of_private_generator_is_not_bypassed(reference, adds_noise):
     assert_signature_of_result(reference, ConstantSeedClient(), adds_noise)
+
+
+@pytest.mark.parametrize("client_type", [OtherFrameworkClient, SeededOtherFrameworkClient])
+@pytest.mark.parametrize(
+    "adds_noise", [True, pytest.param(None, marks=expect_failure("^the signature bypasses"))]
+)
+def test_noise_without_backward_is_not_bypassed(reference, client_type, adds_noise):
+    assert_signature_of_result(reference, client_type(), adds_noise)
 
 
 def test_round_counts_each_noisy_result_and_repeats_no_seed(cluster, reference):
@@ -395,26 +405,41 @@ def test_compression_and_own_optimizers_are_not_noise(reference, client_type):
     np.testing.assert_allclose(actual, expected, atol=1e-6)
 
 
-@pytest.mark.parametrize("adds_noise", [None, False])
-def test_random_minibatches_are_not_noise(reference, adds_noise):
-    class SamplingClient(RecordingClient):
-        """Each training changes another array, so the changes are uncorrelated."""
+@pytest.mark.parametrize("is_torch_imported", [False, True])
+def test_random_minibatches_are_not_noise(reference, monkeypatch, is_torch_imported):
+    random, batches = np.random.default_rng(0), []
+    examples = random.normal(size=(100, *reference.parameters["0"].shape))
 
-        training_count = 0
+    class SamplingClient:
+        def fit(self, arrays, config):
+            batches.append(random.choice(examples, 4))
+            return [arrays[0] + 0.1 * (batches[-1].mean(0) - arrays[0]), *arrays[1:]], 4, {}
+
+        def evaluate(self, arrays, config):
+            return np.mean((arrays[0] - examples) ** 2), len(examples), {}
+
+    if not is_torch_imported:
+        monkeypatch.delitem(sys.modules, "torch")
+    expected = FlowerLearner(SamplingClient(), adds_noise=False).compute_signature(reference, {})
+    batches.clear()
+    actual = FlowerLearner(SamplingClient()).compute_signature(reference, {})
+    np.testing.assert_array_equal(actual, expected)
+    # One training shows that the client calls no backward.
+    assert len(batches) == int(is_torch_imported)
+
+
+def test_noisy_client_without_backward_or_evaluation_repeats_no_seed(cluster, reference):
+    class ArrayClient(ConfigurableClient):
+        seed = 0
 
         def fit(self, arrays, config):
-            self.training_count += 1
-            arrays[self.training_count % len(arrays)] += 0.01
-            return arrays, 1, {}
+            self.seed += 1
+            random = np.random.RandomState(self.seed)
+            return [random.normal(array, NOISE_DEVIATION) for array in arrays], 1, {}
 
-    class ConstantClient(RecordingClient):
-        def fit(self, arrays, config):
-            return [array + 0.01 for array in arrays], 1, {}
-
-    np.testing.assert_array_equal(
-        FlowerLearner(SamplingClient(), adds_noise=adds_noise).compute_signature(reference, {}),
-        FlowerLearner(ConstantClient()).compute_signature(reference, {}),
-    )
+    app = ArrayClient()
+    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
+    assert app.seed == 2
 
 
 def compress_to_sign(delta):

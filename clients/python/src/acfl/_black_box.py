@@ -7,7 +7,8 @@ client's amount of data. BlackBoxLearner uses the first of these that applies:
 2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
 3. The direction of training.
 
-A training that may add noise gets the third, which reveals only that training's result.
+A training that adds noise gets the third, which reveals only that training's result. Without
+PyTorch's backward, noise looks like shuffling, so only adds_noise=True replaces the second.
 
 journal/flower-signature.md compares the alternatives.
 """
@@ -16,7 +17,7 @@ import logging
 import math
 import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import cache, partial
 from typing import Any
 
@@ -38,6 +39,10 @@ _LOSS_TOLERANCE = 1e-6
 _FINGERPRINT_PREFIXES = {None: "detected:", True: "noisy:", False: "noise-free:"}
 
 _logger = logging.getLogger("acfl")
+
+
+class _EvaluationOnlyError(Exception):
+    """The learner evaluates and calls no backward, so noise does not select its signature."""
 
 
 class BlackBoxLearner(acfl.Learner):
@@ -63,27 +68,13 @@ class BlackBoxLearner(acfl.Learner):
         The division cancels any factor in the loss, so an evaluate that returns a sum over
         examples or batches, as many do, gives the same signature as one that returns the mean.
         """
-        if self._is_training_noisy(reference, config):
-            with self.isolate_training():
-                return self._compute_training_direction(reference, config)
-        if "torch" in sys.modules:
-            from acfl._torch_recorder import record_log_loss_gradient
-
-            try:
-                with self._isolate_all_state(reference):
-                    gradient = record_log_loss_gradient(
-                        lambda model: self.train(model, config)[0],
-                        reference.parameters,
-                        reference.weights,
-                    )
-            except ArithmeticError:
-                # Clipping can divide by the norm of the change, which is 0 in a recording.
+        with suppress(_EvaluationOnlyError):
+            if self._is_training_noisy(reference, config):
                 with self.isolate_training():
                     return self._compute_training_direction(reference, config)
-            if gradient is not None:
-                return reference.compute_signature(gradient)
-        loss = self.evaluate(reference.parameters, config)
-        if not (loss and math.isfinite(loss)):
+            if (signature := self._record_signature(reference, config)) is not None:
+                return signature
+        if (loss := self._evaluate_reference(reference, config)) is None:
             with self._isolate_all_state(reference):
                 return self._compute_training_direction(reference, config)
         second_loss = self._require_loss(reference.parameters, config)
@@ -98,14 +89,42 @@ class BlackBoxLearner(acfl.Learner):
         ]
         return np.array(derivatives, dtype=np.float32) / np.float32(abs(loss))
 
+    def _record_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
+        """Return the signature from PyTorch's backward passes, or None if they give none."""
+        if "torch" not in sys.modules:
+            return None
+        from acfl._torch_recorder import record_log_loss_gradient
+
+        try:
+            with self._isolate_all_state(reference):
+                gradient = record_log_loss_gradient(
+                    lambda model: self.train(model, config)[0],
+                    reference.parameters,
+                    reference.weights,
+                )
+        except ArithmeticError:
+            # Clipping can divide by the norm of the change, which is 0 in a recording.
+            with self.isolate_training():
+                return self._compute_training_direction(reference, config)
+        return None if gradient is None else reference.compute_signature(gradient)
+
+    def _evaluate_reference(self, reference: acfl.Reference, config: Any) -> float | None:
+        """Return the reference model's loss, or None unless it is finite and nonzero."""
+        loss = self.evaluate(reference.parameters, config)
+        return loss if loss and math.isfinite(loss) else None
+
     def _is_training_noisy(self, reference: acfl.Reference, config: Any) -> bool:
+        """Raise _EvaluationOnlyError once the result is known to have no effect."""
         if self._adds_noise is not None:
             return self._adds_noise
+        has_evaluation = self._evaluate_reference(reference, config) is not None
+        if has_evaluation and "torch" not in sys.modules:
+            raise _EvaluationOnlyError
         with self._isolate_all_state(reference):
             try:
                 is_noisy = detect_noise(
                     reference.parameters,
-                    partial(self._run_probe, reference, config),
+                    partial(self._run_probe, reference, config, has_evaluation),
                     partial(self._snapshot_state, reference),
                 )
             except ArithmeticError:
@@ -115,7 +134,7 @@ class BlackBoxLearner(acfl.Learner):
         return is_noisy
 
     def _run_probe(
-        self, reference: acfl.Reference, config: Any, random_offset: int
+        self, reference: acfl.Reference, config: Any, has_evaluation: bool, random_offset: int
     ) -> acfl.Parameters:
         """Return the weights after a training for detect_noise."""
         results: list[acfl.Parameters] = []
@@ -129,10 +148,13 @@ class BlackBoxLearner(acfl.Learner):
             if "torch" in sys.modules:
                 from acfl._torch_recorder import train_with_fixed_gradients
 
-                if weights := train_with_fixed_gradients(
+                weights = train_with_fixed_gradients(
                     train_model, reference.parameters, reference.weights, random_offset
-                ):
+                )
+                if weights:
                     return weights
+                if weights is None and has_evaluation and random_offset == 0:
+                    raise _EvaluationOnlyError
             else:
                 train_model(reference.parameters)
             names = reference.weights.keys() & results[0].keys()
@@ -206,8 +228,7 @@ class BlackBoxLearner(acfl.Learner):
 def _warn_of_random_training() -> None:
     _logger.warning(
         "the result of a training is random, so it may add noise for privacy, and the signature "
-        "derives from that result alone; if it adds none, pass adds_noise=False for better groups, "
-        "and otherwise adds_noise=True"
+        "derives from that result alone; if it adds none, pass adds_noise=False, and otherwise True"
     )
 
 

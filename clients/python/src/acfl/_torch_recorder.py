@@ -63,7 +63,7 @@ def train_with_fixed_gradients(
 ) -> Parameters | None:
     """Return the weights that train reaches and returns under gradients that depend on no data.
 
-    The result is None unless train calls backward on a loss of the tensors names.
+    The result is None unless train calls backward. It omits the weights that are not identified.
     Each call of a sampling function first discards random_offset results, so that a seed that train
     sets gives other random numbers.
     """
@@ -75,7 +75,7 @@ def train_with_fixed_gradients(
         for name, weight in probe.last_weights.items()
         if name in trained
     }
-    return weights or None
+    return weights if probe.has_backward_pass else None
 
 
 class _BackwardInterceptor(TorchFunctionMode, StepObserver):
@@ -152,11 +152,13 @@ class _Probe(_BackwardInterceptor):
     def __init__(self, parameters: Parameters, names: Collection[str], random_offset: int) -> None:
         super().__init__(parameters, names)
         self.last_weights: dict[str, torch.Tensor] = {}
+        self.has_backward_pass = False
         self._random_offset = random_offset
         self._gradients: dict[torch.Size, torch.Tensor] = {}
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if _is_backward(func):
+            self.has_backward_pass = True
             self._register_weights(_list_tensors(args[0]))
             self._copy_weights()
         elif func in _SAMPLING_FUNCTIONS:

@@ -143,7 +143,7 @@ class FlowerLearner(_FlowerAdapter):
     Args:
         numpy_client: The application's client.
         adds_noise: True if the training clips or adds noise for privacy, so that the signature must
-            derive from its result. None detects noise, and takes a random training for noisy.
+            derive from its result. None detects noise if the training calls PyTorch's backward.
     """
 
     def __init__(self, numpy_client: NumPyClient | Any, *, adds_noise: bool | None = None) -> None:
