@@ -18,7 +18,7 @@ No detection can be complete: constant noise equals a stored correction, and wit
 | Noise after `torch.manual_seed`, `numpy.random.seed` or `random.seed` | 0 | 20 |
 | PowerSGD or a truncated SVD with error feedback, second signature | 19 or 20 | 0 |
 | QSGD or TernGrad of the delta | 0 | 0 |
-| Stochastic rounding in each step; sign compression with a residual in a global variable, second signature | 0 | 20 |
+| [Stochastic rounding](stochastic-rounding-counted-as-noise.md) of each step's gradient; sign compression with a residual in a global variable, second signature | 0 | 20 |
 
 **Failed attempts.** One bound of a third for the fraction of random elements missed weak noise under a changing learning rate. One of an eighth misjudged a global hand-written Adam on 10 of 20 devices.
 Fixed gradients for every weight trained a personal layer that `fit` saves.

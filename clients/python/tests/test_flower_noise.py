@@ -442,6 +442,34 @@ def test_noisy_client_without_backward_or_evaluation_repeats_no_seed(cluster, re
     assert app.seed == 2
 
 
+class WeightRoundingClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        super().take_step(optimizer, loss)
+        for weight in self.module.parameters():
+            weight.data = (weight.data * 2**14 + torch.rand_like(weight)).floor() / 2**14
+
+
+class GradientRoundingClient(RecordingClient):
+    def take_step(self, optimizer, loss):
+        loss.backward()
+        for weight in self.module.parameters():
+            weight.grad = (weight.grad * 2**10 + torch.rand_like(weight)).floor() / 2**10
+        optimizer.step()
+
+
+@pytest.mark.parametrize(
+    "client_type",
+    [
+        WeightRoundingClient,
+        pytest.param(GradientRoundingClient, marks=expect_failure("^the rounding counts")),
+    ],
+)
+def test_stochastic_rounding_in_each_step_is_not_noise(reference, client_type):
+    expected = FlowerLearner(client_type(), adds_noise=False).compute_signature(reference, {})
+    actual = FlowerLearner(client_type()).compute_signature(reference, {})
+    assert np.allclose(actual, expected, rtol=0, atol=1e-3), "the rounding counts as noise"
+
+
 def compress_to_sign(delta):
     return np.sign(delta) * np.abs(delta).mean()
 

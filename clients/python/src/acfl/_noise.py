@@ -29,6 +29,8 @@ _MIN_ELEMENT_COUNT_FOR_FRACTION = 128
 _MIN_ELEMENT_COUNT = 48
 # A weight lies by chance in the middle between two levels for fewer elements than this.
 _MAX_COINCIDENCE_FRACTION = 2.0**-10
+# Three stochastic roundings differ in half of the elements. Sparsified noise can differ in few.
+_MIN_ROUNDED_FRACTION = 1 / 3
 
 
 def detect_noise(
@@ -67,19 +69,27 @@ def _are_results_random(initial: Parameters, results: Sequence[Parameters]) -> b
     counts = _count_model_elements(initial, results, slice(None))
     if counts["finite"] < _MIN_ELEMENT_COUNT:
         return counts["different"] > 0 or counts["finite"] == 0
-    # Stochastic rounding gives an element two adjacent levels. A sign or a clamp after noise gives
-    # two that are symmetric about the initial weight, or have opposite signs.
-    if (
-        counts["distinct_or_symmetric"] <= _MAX_COINCIDENCE_FRACTION * counts["different"]
-        and counts["opposite"] <= _MIN_RANDOM_FRACTION * counts["different"]
-    ):
+    if _is_one_rounding(counts):
+        return False
+    # A weight without a gradient keeps the level of its first rounding in all later steps.
+    zero_counts = _count_model_elements(initial, results, ZERO_GRADIENT_ELEMENTS)
+    min_rounded_count = max(_MIN_ELEMENT_COUNT, _MIN_ROUNDED_FRACTION * zero_counts["finite"])
+    if zero_counts["different"] >= min_rounded_count and _is_one_rounding(zero_counts):
         return False
     if counts["finite"] < _MIN_ELEMENT_COUNT_FOR_FRACTION:
         return counts["random"] > 0
     if counts["random"] > _MIN_RANDOM_FRACTION * (counts["unequal"] + counts["distinct"]):
         return True
-    counts = _count_model_elements(initial, results, ZERO_GRADIENT_ELEMENTS)
-    return counts["random"] > _MIN_RANDOM_FRACTION_WITHOUT_GRADIENT * counts["unequal"]
+    return zero_counts["random"] > _MIN_RANDOM_FRACTION_WITHOUT_GRADIENT * zero_counts["unequal"]
+
+
+def _is_one_rounding(counts: Counter[str]) -> bool:
+    # Stochastic rounding gives an element two adjacent levels. A sign or a clamp after noise gives
+    # two that are symmetric about the initial weight, or have opposite signs.
+    return (
+        counts["distinct_or_symmetric"] <= _MAX_COINCIDENCE_FRACTION * counts["different"]
+        and counts["opposite"] <= _MIN_RANDOM_FRACTION * counts["different"]
+    )
 
 
 def _count_model_elements(
