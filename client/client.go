@@ -275,8 +275,9 @@ func (c *Client) loadState() error {
 	case state.TaskID == c.state.TaskID:
 		state.ClientID = c.state.ClientID
 		c.state = state
-	default:
-		// Versions and tickets of another task mean nothing in this one.
+	case c.state.Pending == nil:
+		// Versions and tickets of another task mean nothing in this one. LastSequence stays constant while it
+		// numbers a pending upload, which the cluster would apply again under another number.
 		c.state.LastSequence = max(c.state.LastSequence, state.LastSequence)
 	}
 	return nil

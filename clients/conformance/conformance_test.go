@@ -69,6 +69,9 @@ var suites = map[string]struct {
 		"foreign_body":  checkForeignBody,
 		"replaced_task": checkTaskReplacedDuringDownload,
 	}},
+	"own_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
+		"shared_state": checkStateSharedByTwoTasks,
+	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},
 	"three_nodes": {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},

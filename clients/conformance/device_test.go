@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -63,6 +64,17 @@ func (d *device) installAgain() *device {
 	other := newDevice(d.t, d.cluster, d.command)
 	other.clientID, other.tokenFile = d.clientID, d.tokenFile
 	return other
+}
+
+// createOwnTask selects a new task with the default task's definition, which is deleted when the test ends.
+func (d *device) createOwnTask() *client.Admin {
+	d.taskName = strings.ToLower(rand.Text())
+	options := client.Options{Endpoints: d.cluster.GetEndpoints(), Task: d.taskName, RootCAs: d.cluster.Credentials.RootCAs}
+	admin := require.Value(client.NewAdmin(options, d.cluster.Credentials.AdminToken))
+	d.t.Cleanup(admin.Close)
+	require.Value(admin.CreateTask(d.t.Context(), d.cluster.definition))
+	d.t.Cleanup(func() { require.NoError(d.t, admin.DeleteTask(context.Background(), d.taskName)) })
+	return admin
 }
 
 func (d *device) setToken(token string) {
