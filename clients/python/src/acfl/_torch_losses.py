@@ -1,6 +1,6 @@
 """Losses and gradients of a torch.nn.Module, averaged over examples and never over padding."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -9,6 +9,7 @@ import torch
 
 from acfl._encoding import Parameters
 from acfl._torch_adapters import disable_remaining_dropout, set_mode_without_merging
+from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
@@ -85,7 +86,7 @@ def _compute_scaled_gradient(
     with torch.enable_grad(), use_evaluation_mode(module):
         for losses, example_count in compute_losses(module, loss_function, batches):
             loss = loss_scale * losses.sum()
-            gradients = torch.autograd.grad(loss, list(inputs.values()), allow_unused=True)
+            gradients = _compute_gradients(module, loss, list(inputs.values()))
             for name, gradient in zip(inputs, gradients, strict=True):
                 if gradient is not None:
                     sums[name].add_(gradient)
@@ -94,6 +95,23 @@ def _compute_scaled_gradient(
         return None
     divisor = total_count * loss_scale
     return {name: total.div_(divisor).cpu().numpy() for name, total in sums.items()}
+
+
+def _compute_gradients(
+    module: torch.nn.Module, loss: torch.Tensor, inputs: Sequence[torch.Tensor]
+) -> Sequence[torch.Tensor | None]:
+    # autograd.grad runs no hook of gradient accumulation, such as DistributedDataParallel's.
+    if not any(map(is_reentrant_checkpoint, traverse_graph([loss]))):
+        return torch.autograd.grad(loss, inputs, allow_unused=True)
+    original_gradients = {tensor: tensor.grad for tensor in (*module.parameters(), *inputs)}
+    try:
+        for tensor in original_gradients:
+            tensor.grad = None
+        torch.autograd.backward(loss)
+        return [tensor.grad for tensor in inputs]
+    finally:
+        for tensor, gradient in original_gradients.items():
+            tensor.grad = gradient
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from acfl._encoding import Parameters
 from acfl._noise import ZERO_GRADIENT_ELEMENTS
 from acfl._parameters import copy_parameters
 from acfl._safetensors import Array
+from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
 from acfl._torch_losses import LOSS_SCALES
 from acfl._torch_steps import StepObserver, observe_steps
 
@@ -107,17 +108,10 @@ class _BackwardInterceptor(TorchFunctionMode, StepObserver):
 
     def _register_weights(self, outputs: Iterable[torch.Tensor]) -> None:
         """Register the tensors to which a backward pass from outputs adds a gradient."""
-        pending: list[Any] = [output.grad_fn for output in outputs]
-        visited = {None}
-        while pending:
-            if (node := pending.pop()) in visited:
-                continue
-            visited.add(node)
-            pending.extend(child for child, _ in node.next_functions)
+        for node in traverse_graph(outputs):
             if hasattr(node, "variable") and node.variable not in self._initial_values:
                 self._register_weight(node.variable)
-            # A reentrant checkpoint builds the graph of its block only during the backward pass.
-            if hasattr(node, "run_function"):
+            if is_reentrant_checkpoint(node):
                 node.run_function = partial(self._run_checkpointed_block, node.run_function)
 
     def _run_checkpointed_block(self, run_block: Callable[..., Any], *inputs: Any) -> Any:
