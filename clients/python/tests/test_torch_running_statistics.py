@@ -1,5 +1,6 @@
 """The running statistics that TorchLearner deploys with trained weights."""
 
+import copy
 import subprocess
 
 import pytest
@@ -67,6 +68,39 @@ def test_device_without_data_warns_of_frozen_statistics(cluster, caplog, local_t
 
 def export_parameters(module):
     return {name: tensor.numpy().copy() for name, tensor in module.state_dict().items()}
+
+
+@pytest.mark.filterwarnings("ignore:.*deprecated")
+@pytest.mark.parametrize("is_reloaded", [False, True])
+@pytest.mark.parametrize(
+    ("layer_type", "momentum", "call_count"),
+    [
+        (nn.BatchNorm1d, 0.1, 1),
+        (nn.BatchNorm1d, 0.01, 2),
+        (nn.BatchNorm1d, None, 2),
+        (nn.BatchNorm1d, 0.1, 0),
+        (nn.InstanceNorm1d, 0.1, 1),
+        pytest.param(nn.InstanceNorm1d, 0.1, 2, marks=expect_failure("are not close")),
+    ],
+)
+def test_scripted_layer_gets_statistics_of_eager_layer(
+    tmp_path, layer_type, momentum, call_count, is_reloaded
+):
+    def compute_repeated_losses(module, inputs):
+        return sum((compute_losses(module, inputs) for _ in range(call_count)), torch.ones(1))
+
+    torch.manual_seed(0)
+    batches = [index + torch.randn(8, 2, 4) for index in range(3)]
+    eager = nn.Sequential(layer_type(2, momentum=momentum, affine=True, track_running_stats=True))
+    scripted = torch.jit.script(copy.deepcopy(eager))
+    if is_reloaded:
+        scripted.save(tmp_path / "module.pt")
+        scripted = torch.jit.load(tmp_path / "module.pt")
+    task_files = [encode_task(module) for module in (eager, scripted)]
+    for module in (eager, scripted):
+        TorchLearner(module, compute_repeated_losses, batches).load_model(export_parameters(module))
+    torch.testing.assert_close(scripted.state_dict(), eager.state_dict())
+    assert task_files[0] == task_files[1]
 
 
 def test_local_statistics_are_frozen(cluster):

@@ -1,6 +1,7 @@
 """Buffers that training derives from a module's weights and data."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -13,27 +14,40 @@ from torch.nn.utils.spectral_norm import SpectralNorm
 from acfl._torch_losses import LossFunction, use_evaluation_mode
 
 _POWER_ITERATION_COUNT = 50
+_NORMALIZATION_ATTRIBUTES = (
+    *("running_mean", "running_var", "num_batches_tracked"),
+    *("momentum", "track_running_stats"),
+)
 
 
-def list_tracking_layers(module: torch.nn.Module) -> list[_NormBase]:
+def list_tracking_layers(module: torch.nn.Module) -> list[Any]:
     """Return the BatchNorm and InstanceNorm layers that now update their running statistics."""
     return [
         layer
         for layer in module.modules()
-        if isinstance(layer, _NormBase) and layer.training and layer.track_running_stats
+        if _is_normalization_layer(layer) and layer.training and layer.track_running_stats
     ]
+
+
+def _is_normalization_layer(layer: torch.nn.Module) -> bool:
+    if isinstance(layer, torch.jit.ScriptModule):
+        return all(hasattr(layer, name) for name in _NORMALIZATION_ATTRIBUTES)
+    return isinstance(layer, _NormBase)
 
 
 def estimate_statistics(
     module: torch.nn.Module, loss_function: LossFunction, batches: Iterable[Any]
 ) -> None:
     """Set the statistics of list_tracking_layers(module) to their mean over batches, if any."""
-    momenta = {layer: layer.momentum for layer in list_tracking_layers(module)}
-    if not momenta:
+    if not (layers := list_tracking_layers(module)):
         return
+    momenta = {
+        layer: layer.momentum for layer in layers if not isinstance(layer, torch.jit.ScriptModule)
+    }
+    averages = [_ScriptedLayerAverage(layer) for layer in layers if layer not in momenta]
     with torch.no_grad(), use_evaluation_mode(module):
         try:
-            for layer in momenta:
+            for layer in layers:
                 layer.train()
                 if layer.num_batches_tracked is not None:
                     layer.num_batches_tracked.zero_()
@@ -41,10 +55,44 @@ def estimate_statistics(
                 for layer in momenta:
                     # None makes BatchNorm average its passes, but makes InstanceNorm ignore them.
                     layer.momentum = None if isinstance(layer, _BatchNorm) else 1 / batch_count
-                loss_function(module, batch)
+                with ExitStack() as stack:
+                    for average in averages:
+                        stack.enter_context(average.record_batch())
+                    loss_function(module, batch)
         finally:
             for layer, momentum in momenta.items():
                 layer.momentum = momentum
+
+
+class _ScriptedLayerAverage:
+    """Averages the batch statistics of a TorchScript layer, whose momentum is a constant."""
+
+    def __init__(self, layer: Any) -> None:
+        self._layer = layer
+        self._total_call_count = 0
+
+    @contextmanager
+    def record_batch(self) -> Iterator[None]:
+        """Add the block's forward passes to the mean that the layer's running statistics hold."""
+        layer = self._layer
+        averages = {buffer: buffer.clone() for buffer in (layer.running_mean, layer.running_var)}
+        for buffer in averages:
+            buffer.zero_()
+        try:
+            yield
+            # InstanceNorm does not count its calls.
+            call_count = max(1, int(layer.num_batches_tracked) - self._total_call_count)
+            if any(buffer.any() for buffer in averages):
+                self._total_call_count += call_count
+                fraction = call_count / self._total_call_count
+                # The moving average has scaled the batch's statistics by weight.
+                momentum = layer.momentum
+                weight = fraction if momentum is None else 1 - (1 - momentum) ** call_count
+                for buffer, average in averages.items():
+                    average.lerp_(buffer / weight, fraction)
+        finally:
+            for buffer, average in averages.items():
+                buffer.copy_(average)
 
 
 def update_spectral_norms(module: torch.nn.Module) -> None:
