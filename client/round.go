@@ -52,24 +52,14 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	if trainer.ComputeGradient == nil || trainer.Train == nil {
 		return nil, errors.New("the trainer requires ComputeGradient and Train")
 	}
-	gradient, err := trainer.ComputeGradient(c.cluster.GetReference().Parameters)
-	if err != nil {
-		return nil, fmt.Errorf("compute gradient: %w", err)
+	settingsVersion := c.cluster.task.Load().SettingsVersion
+	signature, evaluate, err := c.prepareCheckIn(trainer)
+	// An outdated client_config can cause the failure, and only a check-in would replace it.
+	if err != nil && c.cluster.refreshTask(ctx, settingsVersion+1, c.options.Token) == nil && c.cluster.task.Load().SettingsVersion > settingsVersion {
+		signature, evaluate, err = c.prepareCheckIn(trainer)
 	}
-	signature, err := c.cluster.ComputeSignature(gradient)
 	if err != nil {
 		return nil, err
-	}
-	// The cluster delays its releases for the reports of the clients that offer to evaluate.
-	evaluate := trainer.Evaluate
-	if evaluate != nil {
-		loss, err := evaluate(c.cluster.GetReference().Parameters)
-		if err != nil {
-			return nil, fmt.Errorf("evaluate the reference model: %w", err)
-		}
-		if math.IsNaN(float64(loss)) {
-			evaluate = nil
-		}
 	}
 	assignment, err := c.CheckInAndEvaluate(ctx, signature, evaluate)
 	if err != nil {
@@ -96,6 +86,27 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 		round.Receipt, err = c.Upload(ctx, assignment, update)
 	}
 	return round, err
+}
+
+// prepareCheckIn returns the arguments of CheckInAndEvaluate.
+func (c *Client) prepareCheckIn(trainer Trainer) ([]float32, EvaluateFunc, error) {
+	gradient, err := trainer.ComputeGradient(c.cluster.GetReference().Parameters)
+	if err != nil {
+		return nil, nil, fmt.Errorf("compute gradient: %w", err)
+	}
+	signature, err := c.cluster.ComputeSignature(gradient)
+	if err != nil || trainer.Evaluate == nil {
+		return signature, nil, err
+	}
+	loss, err := trainer.Evaluate(c.cluster.GetReference().Parameters)
+	if err != nil {
+		return nil, nil, fmt.Errorf("evaluate the reference model: %w", err)
+	}
+	// The cluster delays its releases for the reports of the clients that offer to evaluate.
+	if math.IsNaN(float64(loss)) {
+		return signature, nil, nil
+	}
+	return signature, trainer.Evaluate, nil
 }
 
 // selectBestModel also puts the held-out losses into update. A non-finite loss, such as

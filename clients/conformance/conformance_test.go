@@ -70,7 +70,9 @@ var suites = map[string]struct {
 		"replaced_task": checkTaskReplacedDuringDownload,
 	}},
 	"own_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
-		"shared_state": checkStateSharedByTwoTasks,
+		"shared_state":     checkStateSharedByTwoTasks,
+		"replaced_shape":   checkTaskReplacedByAnotherShape,
+		"corrected_config": checkCorrectedConfig,
 	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},

@@ -16,6 +16,8 @@
 //	upload STEP LOSS    "receipt SEQUENCE"; it adds STEP to each value of the training model, in place
 //	round [STEP]        "round SEQUENCE SECONDS"; the library's round, whose training adds STEP or 0 to the first value
 //	                    of "w". SEQUENCE is 0 without a receipt, and SECONDS is the delay until the next upload
+//	round STEP SIZE     as round; its gradient fails with "unsupported task" unless "w" has SIZE values and the
+//	                    library's client_config lacks the key "unsupported"
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
 // A failed command answers "error MESSAGE", or "deferred SECONDS" if its refusal has such a delay.

@@ -30,10 +30,12 @@ final class Driver {
 
   private static final class ConstantLearner implements Learner {
     private final float step;
+    private final int size;
     private Map<String, float[]> parameters;
 
-    ConstantLearner(float step) {
+    ConstantLearner(float step, int size) {
       this.step = step;
+      this.size = size;
     }
 
     @Override
@@ -48,6 +50,9 @@ final class Driver {
 
     @Override
     public Map<String, float[]> computeGradient() {
+      if (size > 0 && (parameters.get("w").length != size || hasUnsupportedConfig())) {
+        throw new IllegalArgumentException("unsupported task");
+      }
       return parameters;
     }
 
@@ -73,6 +78,14 @@ final class Driver {
           System.out.println("error " + error.toString().replace('\n', ' '));
         }
       }
+    }
+  }
+
+  private static boolean hasUnsupportedConfig() {
+    try {
+      return String.valueOf(client.getTask().clientConfig()).contains("unsupported");
+    } catch (IOException error) {
+      throw new IllegalStateException(error);
     }
   }
 
@@ -127,7 +140,8 @@ final class Driver {
     }
     if (words[0].equals("round")) {
       float step = words.length > 1 ? Float.parseFloat(words[1]) : 0;
-      RoundResult result = client.runRound(new ConstantLearner(step));
+      int size = words.length > 2 ? Integer.parseInt(words[2]) : 0;
+      RoundResult result = client.runRound(new ConstantLearner(step, size));
       long sequence = result.receipt().map(Receipt::sequence).orElse(0L);
       return "round " + sequence + " " + result.assignment().getNextUploadDelay().toSeconds();
     }

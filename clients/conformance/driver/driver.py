@@ -12,10 +12,12 @@ import acfl
 
 
 class ConstantLearner(acfl.Learner):
-    def __init__(self, step: str = "0") -> None:
-        self.step = float(step)
+    def __init__(self, step: str = "0", size: str = "0") -> None:
+        self.step, self.size = float(step), int(size)
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature:
+        if self.size and (reference.parameters["w"].size != self.size or "unsupported" in config):
+            raise ValueError("unsupported task")
         return reference.compute_signature(reference.parameters)
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:

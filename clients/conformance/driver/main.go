@@ -3,7 +3,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -22,6 +21,7 @@ import (
 )
 
 type driver struct {
+	cluster    *client.Cluster
 	device     *client.Client
 	signature  []float32
 	assignment *client.Assignment
@@ -57,7 +57,7 @@ func (d *driver) createClient(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.signature = require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
+	d.cluster, d.signature = cluster, require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
 	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Locale: "de-CH", Store: client.FileStore{Path: filepath.Join(os.Args[3], "state")}})
 	return err
 }
@@ -94,10 +94,18 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 		}
 		return fmt.Sprint("model ", d.assignment.Version, sum), nil
 	case "round":
+		var step float32
+		var size int
+		_, _ = fmt.Sscan(argument, &step, &size) // Both are optional.
 		round, err := d.device.RunRound(ctx, client.Trainer{
-			ComputeGradient: func(reference client.Parameters) (client.Parameters, error) { return reference, nil },
+			ComputeGradient: func(reference client.Parameters) (client.Parameters, error) {
+				if size > 0 && (len(reference["w"]) != size || strings.Contains(string(d.cluster.GetTask().ClientConfig), "unsupported")) {
+					return nil, errors.New("unsupported task")
+				}
+				return reference, nil
+			},
 			Train: func(parameters client.Parameters, _ json.RawMessage) (int, error) {
-				parameters["w"][0] += float32(require.Value(strconv.ParseFloat(cmp.Or(argument, "0"), 32)))
+				parameters["w"][0] += step
 				return 1, nil
 			},
 			Evaluate: func(client.Parameters) (float32, error) { return float32(math.NaN()), nil },

@@ -12,7 +12,7 @@ import numpy as np
 from acfl._autocast import disable_autocast_cache
 from acfl._client import Client, Receipt
 from acfl._encoding import Parameters
-from acfl._errors import RefusedError
+from acfl._errors import AcflError, RefusedError
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
 from acfl._parameters import copy_parameters
@@ -68,16 +68,28 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
 def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str]) -> RoundResult:
     local_names = _get_local_names(client.cluster.get_task(), local_tensors)
     receipt = _resume_interrupted_upload(client)
-    signature = _get_signature(client, learner)
     local = LocalTensors(client, local_names)
 
     def evaluate_model(parameters: Parameters) -> float | None:
         model = {**parameters, **copy_parameters(local.values)}
         return learner.evaluate(model, _copy_config(client))
 
+    def prepare_check_in() -> tuple[Signature | None, bool]:
+        signature = _get_signature(client, learner)
+        loss = None if signature is None else evaluate_model(client.get_reference().parameters)
+        return signature, loss is not None and not math.isnan(loss)
+
+    settings_version = client.cluster.get_task().settings_version
+    try:
+        signature, has_held_out_data = prepare_check_in()
+    except AcflError:
+        raise
+    except Exception:
+        # An outdated client_config can cause the failure, and only a check-in would replace it.
+        if not _refresh_settings(client, settings_version):
+            raise
+        signature, has_held_out_data = prepare_check_in()
     # The cluster delays its releases for the reports of the devices that offer to evaluate.
-    loss = None if signature is None else evaluate_model(client.get_reference().parameters)
-    has_held_out_data = loss is not None and not math.isnan(loss)
     assignment = client.check_in(signature, evaluate_model if has_held_out_data else None)
     models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local.values}}
     losses: dict[ModelSource, float] = {}
@@ -146,6 +158,15 @@ def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:
 
 def _copy_config(client: Client) -> Any:
     return client.cluster.get_task().client_config
+
+
+def _refresh_settings(client: Client, settings_version: int) -> bool:
+    """Download the task, and report whether its settings are newer than settings_version."""
+    try:
+        return client.cluster.get_task(settings_version + 1).settings_version > settings_version
+    except AcflError as error:
+        _logger.warning("cannot refresh client_config after a failure of the learner: %s", error)
+        return False
 
 
 def _get_signature(client: Client, learner: Learner) -> Signature | None:

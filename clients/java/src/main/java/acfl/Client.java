@@ -152,6 +152,10 @@ public final class Client implements Closeable {
     directory.close();
   }
 
+  boolean refreshTask() throws IOException {
+    return runExclusively(taskCache::refreshTask);
+  }
+
   private Encoding selectEncoding(Task task) {
     if (configuredEncoding != null) {
       return configuredEncoding;

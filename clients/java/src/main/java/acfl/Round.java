@@ -43,6 +43,14 @@ final class Round {
         throw refusal;
       }
       assignment = checkIn();
+    } catch (RuntimeException failure) {
+      // An outdated task can cause the failure, and only a check-in would replace it.
+      if (!refreshTask(failure)) {
+        throw failure;
+      }
+      // The learner's own model cannot belong to a task that it rejects.
+      originalFrozenTensors = client.getReference().getFrozenTensors();
+      assignment = checkIn();
     }
     bestParameters = assignment.parameters;
     if (assignment.signature != null) {
@@ -67,6 +75,23 @@ final class Round {
       }
       Client.LOGGER.warning("the update of an interrupted round was refused: " + refusal);
       return Optional.empty();
+    }
+  }
+
+  /** Reports whether the task or its settings have changed. Adds its own error to failure. */
+  private boolean refreshTask(RuntimeException failure) {
+    try {
+      // originalFrozenTensors is null if the failure preceded the first call of the learner.
+      return originalFrozenTensors != null && client.refreshTask();
+    } catch (IOException | RuntimeException secondFailure) {
+      addSuppressedFailure(failure, secondFailure);
+      return false;
+    }
+  }
+
+  private static void addSuppressedFailure(Throwable failure, Throwable secondFailure) {
+    if (secondFailure != failure) {
+      failure.addSuppressed(secondFailure);
     }
   }
 
@@ -105,9 +130,7 @@ final class Round {
       try {
         learner.loadParameters(originalParameters, originalFrozenTensors);
       } catch (RuntimeException secondFailure) {
-        if (secondFailure != failure) {
-          failure.addSuppressed(secondFailure);
-        }
+        addSuppressedFailure(failure, secondFailure);
       }
     }
   }

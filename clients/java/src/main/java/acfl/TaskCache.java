@@ -62,6 +62,18 @@ final class TaskCache {
     return task;
   }
 
+  /** Downloads the task, and reports whether its ID or its settings version has changed. */
+  boolean refreshTask() throws IOException {
+    Task previous = getTask();
+    Task current = downloadTask();
+    if (!current.id().equals(previous.id())) {
+      invalidateTask();
+      return true;
+    }
+    task = current;
+    return current.settingsVersion() != previous.settingsVersion();
+  }
+
   /** Rejects a body of another task. InvalidDataException, for a stale reply, causes a retry. */
   void verifyReplyTask(Task expected, Exchange reply) throws IOException {
     Matcher matcher = ETAG_TASK.matcher(reply.getHeader("ETag"));
