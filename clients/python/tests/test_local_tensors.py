@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 import acfl
+from known_issue import expect_failure
 from mean_learner import MeanLearner
 
 LOCAL_NAMES = ["personal", "mask"]
@@ -111,3 +112,33 @@ def test_large_change_of_local_statistic_is_stored(cluster, name, initial, train
     learner.train = lambda parameters, config: ({**parameters, name: np.array([trained])}, 1)
     acfl.run_round(client, learner, [name])
     assert client.load_local_tensors()[name].tolist() == [trained]
+
+
+@pytest.mark.parametrize(
+    ("personal", "mean", "expected_personal"),
+    [(100, 0, 1), (-1, 0, 1), (1.5, 0, 1.5), (1.5, 100, 1.5), (100, -100, 100)],
+    ids=["diverged", "nan_loss", "slightly_worse", "shared_tensor_diverged", "jointly_better"],
+)
+def test_local_tensor_that_multiplies_held_out_loss_is_not_stored(
+    client, personal, mean, expected_personal
+):
+    class DivergingLearner(PersonalLearner):
+        def train(self, parameters, config):
+            parameters["personal"][:], parameters["mean"][:] = personal, mean
+            return parameters, 1
+
+        def evaluate(self, parameters, config):
+            value = parameters["personal"][0]
+            return float(value + parameters["mean"][0]) if value >= 0 else np.nan
+
+    acfl.run_round(client, DivergingLearner(), LOCAL_NAMES)
+    assert client.load_local_tensors()["personal"].tolist() == [expected_personal] * 2
+
+
+@expect_failure("^the state file holds")
+def test_diverged_local_tensor_is_not_stored_without_held_out_data(client):
+    learner = PersonalLearner(1e6)
+    learner.held_out_target = None
+    acfl.run_round(client, learner, LOCAL_NAMES)
+    stored = client.load_local_tensors()["personal"].tolist()
+    assert stored == [1, 1], f"the state file holds {stored}"

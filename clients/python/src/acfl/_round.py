@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from typing import Any, Literal
@@ -94,6 +94,7 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
     models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local.values}}
     losses: dict[ModelSource, float] = {}
     example_count = 0
+    stored_model: Parameters | None = None
     if assignment.ticket is not None:
         trained, example_count = train_copy(
             learner, {**assignment.training_parameters, **local.values}, _copy_config(client)
@@ -120,6 +121,8 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
                 loss = evaluate_copy(learner, models[source], _copy_config(client))
                 if loss is not None:
                     losses[source] = loss
+        if not _have_local_tensors_diverged(client, learner, local_names, models, losses):
+            stored_model = trained
         if receipt is None and not assignment.next_upload_seconds:
             receipt = client.upload(
                 assignment,
@@ -132,7 +135,7 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
     finite_sources = [source for source, loss in losses.items() if math.isfinite(loss)]
     best_source: ModelSource = min(finite_sources, key=losses.__getitem__, default="served")
     # load_model is the last step that can fail, because a learner need not be able to undo it.
-    with local.replace_stored(models.get("fine_tuned")):
+    with local.replace_stored(stored_model):
         learner.load_model(copy_parameters(models[best_source]))
     return RoundResult(
         assignment.group,
@@ -158,6 +161,31 @@ def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:
 
 def _copy_config(client: Client) -> Any:
     return client.cluster.get_task().client_config
+
+
+def _have_local_tensors_diverged(
+    client: Client,
+    learner: Learner,
+    names: Collection[str],
+    models: Mapping[ModelSource, Parameters],
+    losses: Mapping[ModelSource, float],
+) -> bool:
+    """Report whether training raised the loss, and its local tensors double the served model's."""
+    served_loss = losses.get("served", math.nan)
+    if not (names and math.isfinite(served_loss)):
+        return False
+    if losses.get("fine_tuned", served_loss) <= served_loss:
+        return False
+    model = {**models["served"], **{name: models["fine_tuned"][name] for name in names}}
+    loss = evaluate_copy(learner, model, _copy_config(client))
+    if loss is None or loss <= served_loss + abs(served_loss):
+        return False
+    _logger.warning(
+        "discarding the trained local tensors, which raise the held-out loss from %g to %g",
+        served_loss,
+        loss,
+    )
+    return True
 
 
 def _refresh_settings(client: Client, settings_version: int) -> bool:
