@@ -43,6 +43,7 @@ var suites = map[string]struct {
 		"preserving_refusals":   checkPreservingRefusals,
 		"tcp_balancer":          checkTCPBalancer,
 		"failover":              checkFailover,
+		"slow_handshake":        checkSlowHandshake,
 		"crash":                 checkCrash,
 		"reinstallation":        checkReinstallation,
 		"damaged_state":         checkDamagedState,

@@ -80,12 +80,17 @@ class Connection:
         has_warned = is_outcome_unknown = False
         read_timeout = self._request_timeout
         max_read_timeout = read_timeout + len(body or b"") / _MIN_BYTES_PER_SECOND
+        connect_timeout = _CONNECT_TIMEOUT_SECONDS
+        # A delay doubles once per pass over the nodes, so failover stays prompt.
+        growth_factor = 2 ** (1 / len(self._endpoints))
         untrusted_indexes: set[int] = set()
         while True:
             endpoint_index = self._endpoint_index
             endpoint = self._endpoints[endpoint_index]
             url = endpoint.url + path
-            request = self._build_request(method, url, headers or {}, body, read_timeout)
+            request = self._build_request(
+                method, url, headers or {}, body, connect_timeout, read_timeout
+            )
             retry_after = 0.0
             untrusted_indexes.discard(endpoint_index)
             try:
@@ -119,6 +124,8 @@ class Connection:
                 if isinstance(error, httpx.ReadTimeout):
                     # A proxy that buffers the body hides the progress of a slow upload.
                     read_timeout = min(2 * read_timeout, max_read_timeout)
+                if isinstance(error, httpx.ConnectTimeout):
+                    connect_timeout *= growth_factor
             self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
             delay = retry_after + random.SystemRandom().uniform(backoff / 2, backoff)
             if time.monotonic() + delay > deadline:
@@ -134,8 +141,7 @@ class Connection:
                 level, "%s %s ended with %s; retrying in %.2f s", method, url, failure, delay
             )
             time.sleep(delay)
-            # The backoff doubles once per pass over the nodes, so failover stays prompt.
-            backoff = min(backoff * 2 ** (1 / len(self._endpoints)), _MAX_BACKOFF_SECONDS)
+            backoff = min(backoff * growth_factor, _MAX_BACKOFF_SECONDS)
 
     def _build_request(
         self,
@@ -143,6 +149,7 @@ class Connection:
         url: str,
         headers: Mapping[str, str],
         body: bytes | None,
+        connect_timeout: float,
         read_timeout: float,
     ) -> httpx.Request:
         headers = {"User-Agent": "acfl-python", **headers, **self._get_authorization()}
@@ -151,7 +158,7 @@ class Connection:
             headers["Content-Length"] = str(len(body))
         timeout = httpx.Timeout(
             self._request_timeout,
-            connect=min(self._request_timeout, _CONNECT_TIMEOUT_SECONDS),
+            connect=min(self._request_timeout, connect_timeout),
             read=read_timeout,
         )
         return httpx.Request(
