@@ -11,3 +11,5 @@
 **Left.** Another framework's Adam has no hook, and is left alone.
 
 **Test.** `test_mean_flower_update_raises_rare_token`.
+
+A hand-written Adam still sends biased deltas. `test_mean_numpy_update_raises_rare_token` is the expected failure.

@@ -17,6 +17,7 @@ Only numbers, arrays of a model tensor's shape, optimizers, schedulers and repla
 
 **Cost.** One traversal of the client, and a copy of those arrays, for each extra training. A counter of `fit` calls counts only uploaded trainings.
 
-**Left.** Globals, other libraries' objects, and the own state of a client that adds noise. `context.state` was tested only with the fake `flwr`.
+**Left.** Globals, modules inside a container, other libraries' objects, and the own state of a client that adds noise. `context.state` was tested only with the fake `flwr`.
 
 **Tests.** `test_round_leaves_own_momentum_of_one_fit` and the four after it, `test_round_leaves_learning_rate_of_one_fit`, `test_round_leaves_module_state_of_one_fit`, `test_round_leaves_context_state_of_one_training`.
+`test_round_leaves_any_state_of_one_fit` has the expected failures.
