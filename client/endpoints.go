@@ -23,6 +23,8 @@ const (
 	probeTimeout = 750 * time.Millisecond
 	// minDownTime is the least time between a failure and the probe that can end it.
 	minDownTime = 500 * time.Millisecond
+	// secondProbeTimeFactor bounds the wait for a node's second probe, as a multiple of the duration of another node's probe.
+	secondProbeTimeFactor = 8
 )
 
 type endpoint struct {
@@ -33,6 +35,8 @@ type endpoint struct {
 	// The fields below are guarded by endpointPool.mutex.
 	inFlightCount int
 	isDown        bool
+	// hasFailedProbe is set if a probe, and not a request, caused isDown.
+	hasFailedProbe bool
 	// isMisconfigured is set if the latest request failed on the node's certificate or URL scheme.
 	isMisconfigured bool
 	// nextProbeTime is the time until which isDown is taken as current.
@@ -119,7 +123,7 @@ func (p *endpointPool) releaseEndpoint(e *endpoint, succeeded bool, downTime tim
 }
 
 func (e *endpoint) setHealth(downTime time.Duration) {
-	e.isDown = downTime > 0
+	e.isDown, e.hasFailedProbe = downTime > 0, false
 	e.isMisconfigured = e.isMisconfigured && e.isDown
 	e.nextProbeTime = time.Now().Add(max(downTime, probeDelay))
 }
@@ -146,11 +150,26 @@ func (p *endpointPool) confirmFailure(ctx context.Context, e *endpoint) bool {
 	for ctx.Err() == nil && p.shouldFailOver(e) {
 		other := p.acquireEndpoint(nil)
 		p.releaseEndpoint(other, false, 0)
+		startTime := time.Now()
 		if p.refreshHealth(ctx, other); p.isUp(other) {
+			// The link's queue can have drained between the two probes.
+			p.repeatFailedProbe(ctx, e, secondProbeTimeFactor*time.Since(startTime))
 			return !p.isUp(e)
 		}
 	}
 	return false
+}
+
+// repeatFailedProbe waits up to timeout for another probe of e, unless a request marked e down, which can have set a Retry-After.
+func (p *endpointPool) repeatFailedProbe(ctx context.Context, e *endpoint, timeout time.Duration) {
+	p.mutex.Lock()
+	if e.hasFailedProbe && e.probeDone == nil {
+		e.nextProbeTime = time.Time{}
+	}
+	p.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	p.refreshHealth(ctx, e)
 }
 
 func (p *endpointPool) isUp(e *endpoint) bool {
@@ -199,6 +218,7 @@ func (p *endpointPool) startProbeIfDue(e *endpoint) {
 		// The outcome of a request that ended during the probe is more recent evidence.
 		if e.nextProbeTime.Equal(dueTime) {
 			e.setHealth(downTime)
+			e.hasFailedProbe = e.isDown
 		}
 		close(e.probeDone)
 		e.probeDone = nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // throttledReader delivers 30 KB a second.
@@ -59,4 +60,38 @@ func TestSlowLinkCompletesInOneAttempt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// requireOneUploadAfterLostProbes delays an upload to a ready node, whose first lostCount probes time out.
+func requireOneUploadAfterLostProbes(t *testing.T, assertion require.TestingT, lostCount int32) {
+	var uploadCount, probeCount atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		var uploadHost atomic.Value
+		transport := roundTripFunc(func(r *http.Request) (*http.Response, error) {
+			delay := 100 * time.Millisecond
+			if r.Method == http.MethodPut {
+				uploadCount.Add(1)
+				uploadHost.Store(r.URL.Host)
+				delay = 10 * time.Second
+			} else if r.URL.Host == uploadHost.Load() && probeCount.Add(1) <= lostCount {
+				delay = time.Minute
+			}
+			if !syncutil.Sleep(r.Context(), delay) {
+				return nil, context.Cause(r.Context())
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+		})
+		s := require.Value(newSender(Options{Endpoints: []string{"https://a.test", "https://b.test"}, HTTPClient: &http.Client{Transport: transport}}))
+		defer s.close()
+		require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/", body: []byte{1}}))
+	})
+	require.True(assertion, uploadCount.Load() == 1, "the upload was sent %d times", uploadCount.Load())
+}
+
+func TestOneLostProbeDoesNotRestartUpload(t *testing.T) {
+	requireOneUploadAfterLostProbes(t, t, 1)
+}
+
+func TestTwoLostProbesDoNotRestartUpload(t *testing.T) {
+	requireOneUploadAfterLostProbes(t, xfail.Mark(t), 2)
 }
