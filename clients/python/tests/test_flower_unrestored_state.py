@@ -17,7 +17,7 @@ class OwnOptimizer:
 class LibraryOptimizer(OwnOptimizer):
     """Has the module name of an installed package, as a Keras optimizer does."""
 
-    __module__ = "safetensors"
+    __module__ = pytest.__name__
 
 
 GLOBAL_OPTIMIZER = OwnOptimizer()
