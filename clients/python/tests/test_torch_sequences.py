@@ -95,3 +95,16 @@ def test_recurrent_signature_uses_training_mode_without_dropout(reference):
     )
     np.testing.assert_allclose(actual, expected, atol=1e-6)
     assert (module.lstm.training, module.lstm.dropout) == (False, 0.5)
+
+
+@pytest.mark.parametrize(("max_norm", "get_labels"), [(1.0, dict.get), (None, dict.pop)])
+def test_detection_of_padding_permits_in_place_operations(max_norm, get_labels):
+    def compute_dictionary_losses(module, batch):
+        return compute_losses(module, (batch["tokens"], get_labels(batch, "labels")))
+
+    module = nn.Sequential(nn.Embedding(20, 8, max_norm=max_norm), nn.Linear(8, 20))
+    module[1].weight = module[0].weight
+    examples = [{"tokens": 1, "labels": label} for label in (2, 3, PADDING_LABEL)]
+    batches = torch.utils.data.DataLoader(examples, len(examples))
+    parameters = {name: tensor.numpy().copy() for name, tensor in module.state_dict().items()}
+    assert TorchLearner(module, compute_dictionary_losses, batches).train(parameters, {})[1] == 2

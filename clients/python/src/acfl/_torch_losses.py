@@ -1,5 +1,7 @@
 """Losses and gradients of a torch.nn.Module, averaged over examples and never over padding."""
 
+import copy
+from collections import UserDict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -8,6 +10,7 @@ import numpy as np
 import torch
 
 from acfl._encoding import Parameters
+from acfl._object_graph import MUTABLE_CONTAINER_TYPES
 from acfl._torch_adapters import disable_remaining_dropout, set_mode_without_merging
 from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
 
@@ -31,11 +34,14 @@ def compute_losses(
     parameters, where only padding keeps the loss 0.
     """
     for batch in batches:
+        # loss_function can remove an item, such as the labels.
+        is_mutable = type(batch) in MUTABLE_CONTAINER_TYPES or isinstance(batch, UserDict)
+        original_batch = copy.copy(batch) if is_mutable else batch
         losses = call_loss_function(module, loss_function, batch)
         example_count = int(losses.count_nonzero())
         if example_count < losses.numel():
             with torch.no_grad(), use_evaluation_mode(module), _use_constant_parameters(module):
-                constant_model_losses = loss_function(module, batch)
+                constant_model_losses = loss_function(module, original_batch)
             example_count = max(example_count, int((constant_model_losses.abs() > 0).sum()))
         if example_count > 0:
             yield losses, example_count
@@ -143,10 +149,20 @@ def _use_constant_parameters(module: torch.nn.Module) -> Iterator[None]:
     originals = [
         (tensor, tensor.data) for tensor in module.parameters() if tensor.is_floating_point()
     ]
+    # max_norm writes to a weight in each forward pass.
+    max_norms = {
+        layer: layer.max_norm
+        for layer in module.modules()
+        if isinstance(layer, (torch.nn.Embedding, torch.nn.EmbeddingBag))
+    }
     try:
+        for layer in max_norms:
+            layer.max_norm = None
         for tensor, values in originals:
             tensor.data = torch.full_like(values, _CONSTANT_PARAMETER_VALUE)
         yield
     finally:
         for tensor, values in originals:
             tensor.data = values
+        for layer, max_norm in max_norms.items():
+            layer.max_norm = max_norm
