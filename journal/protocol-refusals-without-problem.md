@@ -9,10 +9,13 @@ With a large request body, a TCP reset destroyed most of these replies.
 
 **Fix.** The connection replaces an HTTP/1 reply that precedes the handler with a problem document, and reads the rest of the input before it closes.
 
-**Rejected.** New codes for 417, 431, 501 and 505: clients of 0.3.0 drop their update on an unknown 4xx code. So the refusals after which clients stopped and kept
-the update are `forbidden`, a timeout within a header line is `body_timeout`, and the others are `invalid_request`. 416 stays plain text, as the OpenAPI file has always said.
+**Rejected.** New codes for 417, 431, 501 and 505: clients of 0.3.0 drop their update on an unknown 4xx code. So a timeout within a header line
+is `body_timeout`, and the others are `forbidden`. 416 stays plain text, as the OpenAPI file has always said.
 
-**Cost.** The statuses 417, 431, 501 and 505 became 400 or 403, and `OPTIONS *` gets 404. An update that a proxy forwards with a malformed header is dropped with an error, and no longer resent.
+**Regressions of the first version**, found by the independent tester `http` (a model), and fixed. A malformed header got `invalid_request`, so a proxy that sent `Host` twice made clients drop their updates.
+A connection also read further input after its header timeout, which delayed SIGTERM by 20 s.
+
+**Cost.** These refusals' statuses 400, 417, 431, 501 and 505 became 403, and `OPTIONS *` gets 404.
 
 **Tests.** `TestProtocolRefusalIsAProblemAndArrivesAfterTheBody`, `TestTimeoutWithinHeaderLineIsRetryable` and `TestPlainTextOnTLSPortIsAProblem`, which fail without the fix.
 

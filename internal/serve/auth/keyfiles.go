@@ -27,7 +27,7 @@ type clientKeyMap map[string]clientKey
 // keyFileMap holds the last valid content of each key file, by its path.
 type keyFileMap map[string]clientKeyMap
 
-// keyEntry is one key of a file, or in err the reason why it cannot verify tokens.
+// keyEntry is one key of a file, or in err the reason why it cannot verify tokens. key.public is nil if it is malformed.
 type keyEntry struct {
 	keyID string
 	key   clientKey
@@ -113,7 +113,11 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 		}
 	}
 	if len(skipReasons) == len(entries) {
-		return fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
+		err := fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
+		if !slices.ContainsFunc(entries, func(entry keyEntry) bool { return entry.key.public == nil }) {
+			return fmt.Errorf("%w; it %w that verifies tokens", err, errNoEntry)
+		}
+		return err
 	}
 	return nil
 }
@@ -175,6 +179,7 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 	if err != nil {
 		return keyID, key, err
 	}
+	key.public = parsed.Key
 	method, err := selectSigningMethod(parsed.Key)
 	if err != nil {
 		return keyID, key, err

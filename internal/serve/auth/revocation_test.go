@@ -67,6 +67,19 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 	}
 }
 
+func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
+	settings, _, _ := createSettings(t)
+	signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
+	encryptionKey := jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}
+	writeEditedFile(t, setPath, encodeJWKS(encryptionKey, jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
+	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
+	requireIdentity(t, verifier, token, aliceIdentity)
+
+	writeEditedFile(t, setPath, encodeJWKS(encryptionKey))
+	require.ErrorContains(t, verifier.Reload(), "keys.jwks")
+	requireIdentity(t, verifier, token, Identity{})
+}
+
 func TestConflictingFileKeepsNoRemovedKeyOfAnother(t *testing.T) {
 	settings, _, _ := createSettings(t)
 	kept, removed := require.Value(GenerateSigner()), require.Value(GenerateSigner())

@@ -18,8 +18,8 @@ var errTooManyHeaderLines = fmt.Errorf("the headers have over %d lines", maxHead
 // convertLibraryRefusal returns the problem for an HTTP/1 reply that net/http wrote without calling a handler.
 // readErr is the failure of a read of the request's headers, or nil.
 //
-// Clients of release 0.3.0 drop an update on a 4xx code that they do not know. So a refusal that a token or a proxy's
-// configuration can cause is forbidden, on which every client keeps the update.
+// Clients of release 0.3.0 drop an update on a 4xx code that they do not know. A token or a proxy's configuration
+// can cause these refusals, so they are forbidden, on which every client keeps the update.
 func convertLibraryRefusal(reply []byte, readErr error) *api.Problem {
 	var version string
 	var status int
@@ -32,12 +32,12 @@ func convertLibraryRefusal(reply []byte, readErr error) *api.Problem {
 	case status == http.StatusNotImplemented, status == http.StatusHTTPVersionNotSupported:
 		return api.NewProblem(api.CodeForbidden, "the request's HTTP version or Transfer-Encoding is not supported")
 	case status == http.StatusExpectationFailed:
-		return api.NewProblem(api.CodeInvalidRequest, "Expect must be 100-continue or absent")
+		return api.NewProblem(api.CodeForbidden, "Expect must be 100-continue or absent")
 	}
-	return api.NewProblem(api.CodeInvalidRequest, "the request line or a header is malformed, or Host is missing")
+	return api.NewProblem(api.CodeForbidden, "the request line or a header is malformed, or Host is missing")
 }
 
-// refuseRequest sends problem on stream, and closes the connection once the caller has stopped sending.
+// refuseRequest sends problem on stream, and closes the connection once the caller has stopped sending or timed out.
 // An earlier close would destroy the reply with a TCP reset.
 func (c *meteredConnection) refuseRequest(stream net.Conn, problem *api.Problem) {
 	defer c.transport.Close()
@@ -51,6 +51,8 @@ func (c *meteredConnection) refuseRequest(stream net.Conn, problem *api.Problem)
 			problem.Status, problem.Title, problemContentType, len(body), body)
 		_ = closeWrite(stream)
 	})
-	discardInput(plaintextReader{stream, &c.socket}, c.SetReadDeadline, c.limits)
+	if problem.Code != api.CodeBodyTimeout {
+		discardInput(plaintextReader{stream, &c.socket}, c.SetReadDeadline, c.limits)
+	}
 	writing.Wait()
 }

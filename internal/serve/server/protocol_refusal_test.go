@@ -22,11 +22,11 @@ func TestProtocolRefusalIsAProblemAndArrivesAfterTheBody(t *testing.T) {
 		head     string
 		expected api.Code
 	}{
-		"request line":      {"PUT\r\n", api.CodeInvalidRequest},
-		"path escape":       {"PUT /%zz HTTP/1.1\r\nHost: localhost\r\n", api.CodeInvalidRequest},
-		"missing host":      {"PUT / HTTP/1.1\r\n", api.CodeInvalidRequest},
-		"header name":       {start + "a b: c\r\n", api.CodeInvalidRequest},
-		"expectation":       {start + "Expect: other\r\n", api.CodeInvalidRequest},
+		"request line":      {"PUT\r\n", api.CodeForbidden},
+		"path escape":       {"PUT /%zz HTTP/1.1\r\nHost: localhost\r\n", api.CodeForbidden},
+		"missing host":      {"PUT / HTTP/1.1\r\n", api.CodeForbidden},
+		"header name":       {start + "a b: c\r\n", api.CodeForbidden},
+		"expectation":       {start + "Expect: other\r\n", api.CodeForbidden},
 		"header size":       {start + "Cookie: " + strings.Repeat("x", 2*maxHeaderBytes) + "\r\n", api.CodeForbidden},
 		"transfer encoding": {start + "Transfer-Encoding: gzip\r\n", api.CodeForbidden},
 		"version":           {"PUT / HTTP/3.0\r\nHost: localhost\r\n", api.CodeForbidden},
@@ -57,6 +57,9 @@ func TestTimeoutWithinHeaderLineIsRetryable(t *testing.T) {
 		require.Value(io.WriteString(connection, "PUT /v1/clients/alice/updates/1 HTTP/1.1\r\nHo"))
 		r := require.Value(readReply(http.ReadResponse(bufio.NewReader(connection), nil))) //nolint:bodyclose // readReply closes it.
 		require.True(t, r.getCode() == api.CodeBodyTimeout, "got %s, expected body_timeout", r.body)
+		// A connection that stays open for further input delays a shutdown.
+		_, err := io.WriteString(connection, "st")
+		require.ErrorIs(t, err, io.ErrClosedPipe)
 	})
 }
 
