@@ -111,6 +111,9 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 			return nil
 		}
 	}
+	if successor != nil {
+		r.replacePool(r.state.Pool.RevertLocales(successor, folded))
+	}
 	// The folded clients can have left for a third group, from which the reviewer has split them.
 	if foldedGroup != nil && foldedGroup.ID != r.group && r.previous.Groups[foldedGroup.ID].CreatedVersion >= version && r.previous.Pool.IsSameCommunity(folded, foldedGroup) {
 		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)

@@ -39,10 +39,18 @@ func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
 	}
 }
 
-func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64) {
+// findLocale returns the count of locale, or nil.
+func (s *SeedState) findLocale(locale string) *LocaleCount {
 	if index := slices.IndexFunc(s.Locales, func(count *LocaleCount) bool { return count.Locale == locale }); index >= 0 {
-		s.Locales[index].Mass += mass
-		s.Locales[index].ClientMask |= clientMask
+		return s.Locales[index]
+	}
+	return nil
+}
+
+func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64) {
+	if count := s.findLocale(locale); count != nil {
+		count.Mass += mass
+		count.ClientMask |= clientMask
 		return
 	}
 	slices.SortStableFunc(s.Locales, compareByFallingMass)
@@ -66,6 +74,32 @@ func (s *SeedState) eraseLocale(client ClientKey) {
 		}
 		return count.ClientMask == 0
 	})
+}
+
+// stripLocaleClients moves the undisclosed counts to OtherLocaleMass, and sets every bit in the masks of the others.
+func (s *SeedState) stripLocaleClients() {
+	var disclosed []*LocaleCount
+	for _, count := range s.Locales {
+		if count.isDisclosed() {
+			disclosed = append(disclosed, &LocaleCount{Locale: count.Locale, Mass: count.Mass, ClientMask: math.MaxUint64})
+		} else {
+			s.OtherLocaleMass += count.Mass
+		}
+	}
+	s.Locales = disclosed
+}
+
+// RevertLocales returns the pool in which the live group successor.ID has, of each locale count, the share that
+// it contributed when it took over folded. The arguments are those of RevertSuccessor.
+func (p *Pool) RevertLocales(successor, folded *Seed) *Pool {
+	computeShare := func(ownMass, foldedMass float64) float64 { return 1 - foldedMass/max(ownMass+foldedMass, minDivisor) }
+	next := p.GetSeed(successor.ID).clone()
+	next.state.OtherLocaleMass *= computeShare(successor.state.OtherLocaleMass, folded.state.OtherLocaleMass)
+	for _, count := range next.state.Locales {
+		count.Mass *= computeShare(successor.state.findLocale(count.Locale).GetMass(), folded.state.findLocale(count.Locale).GetMass())
+	}
+	next.state.Locales = slices.DeleteFunc(next.state.Locales, func(count *LocaleCount) bool { return count.Mass == 0 })
+	return p.replaceSeeds(0, next)
 }
 
 // ListLocales returns the group's disclosed locales, largest first.

@@ -92,8 +92,8 @@ func (s *Seed) clone() *Seed {
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
 	stripped.inferMainClient()
-	stripped.state.OtherLocaleMass = 0
-	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Locales, stripped.state.Traffic = nil, nil, nil, nil
+	stripped.state.stripLocaleClients()
+	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Traffic = nil, nil, nil
 	return stripped
 }
 

@@ -75,3 +75,20 @@ func TestLocaleSelectsTheModelOfAClientWithoutData(t *testing.T) {
 		}
 	})
 }
+
+func TestRollbackOfMergeRestoresLocalesOfBothGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.createTaskWithStatistics("w", nil)
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+		english, welsh := c.contributeWithLocale("en-US", 0, 60), c.contributeWithLocale("cy-GB", 1, 40)
+		c.flushEpoch(1)
+		c.applyOperation(api.Operation{Type: api.EventMerge, Group: welsh, Successor: english})
+		mergeVersion := require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Version
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: english, Version: mergeVersion})
+		restored := c.checkInWithLocale("new", "cy-GB", nil).Group
+		require.True(c, restored != english, "locale cy-GB selects the successor %d, expected the restored group", english)
+		c.expectLocales(restored, api.LocaleShare{Locale: "cy-GB", Share: 1})
+		c.expectLocales(english, api.LocaleShare{Locale: "en-US", Share: 1})
+	})
+}
