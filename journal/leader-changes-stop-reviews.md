@@ -17,5 +17,5 @@ On real processes, with 300 clients of 3 communities and a restart of the leader
 **Limit.** A split that needs further clients for its confirmation, and the retirement of a group whose clients are absent, depend on updates that one reviewer has observed.
 They still need a leader that publishes at least two epochs, as does a review that takes over 2 s.
 
-**Open.** With 60 clients, the 16 groups remained. The warm-up needs 10 updates for each group or 3 for each client, and a restored sample counts each client once.
-A fix would have to store the number of observed updates. Expected failure: `TestUnusedSeedsOfFewClientsRetireIfEachLeaderPublishesOneEpoch`.
+**Few clients.** With 60 clients, the 16 groups remained. The warm-up needs 10 updates for each group or 3 for each client, and a restored sample counts each client once.
+A sample with three quarters of the task's active clients now stands for all of its applied updates, which the ledger counts. A smaller one waits as before. Test: `TestUnusedSeedsOfFewClientsRetireIfEachLeaderPublishesOneEpoch`.

@@ -90,6 +90,7 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		b.reviewer.Observe(queued, state.GetTaskTime())
 		if !state.Settings.ReviewerPaused {
 			b.reviewer.CheckFold = state.CheckFold
+			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
 			result <- b.reviewer.Review(state.Pool, state.GetTaskTime())
 		}
 	})

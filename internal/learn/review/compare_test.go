@@ -229,6 +229,7 @@ func TestUntestedGroupsWaitForAWarmSample(t *testing.T) {
 	g := newGenerator()
 	first := g.drawCommunity(100, 0.5)
 	pool, r := newTestRound(t, first, g.drawCommunity(50, 0.5)).pool, New(1)
+	r.ClientCount, r.UpdateCount = 150, 1000
 	r.Observe(first[:10], 1)
 	if intents := r.Review(pool, 1); len(intents) > 0 {
 		t.Errorf("a sample of 10 clients caused a %s; expected no intent", intents[0].Type)

@@ -22,6 +22,8 @@ type Reviewer struct {
 	// CheckFold is engine.State.CheckFold for the pool of the next review, or nil. An intent that the engine drops
 	// would be repeated, and would keep its successor from being tested.
 	CheckFold func(group, successor uint64) error
+	// ClientCount and UpdateCount are the task's active clients and applied updates at the next review, or 0.
+	ClientCount, UpdateCount uint64
 
 	reservoir
 	random *rand.Rand

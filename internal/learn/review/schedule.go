@@ -53,7 +53,12 @@ func (r *round) hasWarmSample() bool {
 		requiredCount += min(group.GetState().CentroidMass/2, quickTestClients)
 	}
 	count := max(int(requiredCount), warmUpUpdatesPerGroup*len(groups))
-	return max(r.observedCount, len(r.members)) >= max(min(count, warmUpUpdatesPerClient*len(r.members)), 2*r.config.MinGroupClients)
+	observedCount := max(r.observedCount, len(r.members))
+	// A restored sample counts each client once. If it has most of the task's clients, it stands for all their updates.
+	if float64(len(r.members)) >= representativeShare*float64(max(r.ClientCount, 1)) {
+		observedCount = max(observedCount, int(r.UpdateCount))
+	}
+	return observedCount >= max(min(count, warmUpUpdatesPerClient*len(r.members)), 2*r.config.MinGroupClients)
 }
 
 // isRepresentative reports whether the sample accounts for the clients with which group was last

@@ -8,7 +8,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // countGroupsAfterLeaderships returns the groups that remain of 8 seeds for one community, after 6 epochs of 16 updates.
@@ -43,10 +42,10 @@ func TestUnusedSeedsRetireIfEachLeaderPublishesOneEpoch(t *testing.T) {
 	require.True(t, groupCount == 1, "%d groups remain, expected 1", groupCount)
 }
 
-// A restored sample counts each client once, so it cannot end the reviewer's warm-up if there are few clients for each seed.
+// A restored sample counts each client once, so its size cannot end the reviewer's warm-up if there are few clients for each seed.
 func TestUnusedSeedsOfFewClientsRetireIfEachLeaderPublishesOneEpoch(t *testing.T) {
 	groupCount := countGroupsAfterLeaderships(t, 6, 16)
 	require.True(t, groupCount == 1, "%d groups remain with one leader, expected 1", groupCount)
 	groupCount = countGroupsAfterLeaderships(t, 1, 16)
-	require.True(xfail.Mark(t), groupCount == 1, "%d groups remain, expected 1", groupCount)
+	require.True(t, groupCount == 1, "%d groups remain, expected 1", groupCount)
 }
