@@ -26,4 +26,12 @@ The script's error now stays at 0.04 in every epoch, in 3 of 3 runs with `--burs
 
 **Cost.** Both wait for an approval or a resumption. A repeated test of an anchored group now has the lowest urgency, so that a long pause does not take the reviewer's work from other groups.
 
-**What remains.** The mass of a split's child starts at 0, so a young child counts as less trained than it is. Two groups that both compete can still exchange clients during a pause.
+## A young child of a split
+
+Its mass starts at 0, so `CheckFold` let a hardly trained paused group take it. A child now records the mass of the model that it inherited, and a successor needs as much.
+Test: `TestReviewerFoldsNoSplitChildIntoPausedEarlyRelease`. The cost is that a child and a group between its two masses are not folded in either direction during a pause.
+
+## Open: competition during a pause
+
+Two groups that both compete can still exchange clients: `TestCompetitionDuringPauseKeepsTrainedModel` is an expected failure. Two designs were rejected without a trial.
+Frozen centroids would end all grouping in a task whose operator approves each release. Routing to another group's unchecked model has no evidence that it suits the client, and [such routing was undone](foreign-clients.md#routing-in-unchecked-groups-was-undone).

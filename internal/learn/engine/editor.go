@@ -150,6 +150,8 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 		return nil, nil
 	case change.Child != 0:
 		e.state.Lineage = e.state.Lineage.AddSplit(change.Child, grouping.Split{Parent: change.Group, Version: e.state.Version})
+		// The split has just created the child's seed, so nothing else refers to its state.
+		pool.GetSeed(change.Child).GetState().Optimizer.InheritedMass = e.state.getTrainedMass(change.Group)
 		parent := e.state.Groups[change.Group]
 		vectors, err := inheritVectors(ctx, parent)
 		if err != nil {

@@ -7,7 +7,14 @@ import "github.com/acfl/acfl/internal/learn/grouping"
 func (s *State) losesTrainedModel(sourceID, targetID uint64) bool {
 	source, target := s.Groups[sourceID], s.Groups[targetID]
 	hasUncheckedModel := source.ReleasedVersion > 0 && source.Vectors[servedCoverage] == nil
-	return hasUncheckedModel && target.Check.Paused && (target.ReleasedVersion == 0 || s.GetBase(targetID).Mass < s.GetBase(sourceID).Mass)
+	// Inherited training can be that of another community, so it does not make up for a lack of the target's own.
+	isLessTrained := s.GetBase(targetID).Mass < s.GetBase(sourceID).Mass || s.getTrainedMass(targetID) < s.getTrainedMass(sourceID)
+	return hasUncheckedModel && target.Check.Paused && (target.ReleasedVersion == 0 || isLessTrained)
+}
+
+// getTrainedMass returns the mass of the served model of the live group id, or that of the model from its split if that is larger.
+func (s *State) getTrainedMass(id uint64) float64 {
+	return max(s.GetBase(id).Mass, s.Pool.GetSeed(id).GetState().Optimizer.InheritedMass)
 }
 
 // mustStayAnchored reports whether the refit of an anchored group must wait for an approval or a resumption. The group would

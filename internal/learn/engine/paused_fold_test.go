@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // applyReviewerFold returns the state after the reviewer's intent to fold group 2 into group 1. It does not change c.
@@ -32,11 +33,7 @@ func TestReviewerFoldsNoUncheckedModelIntoPausedInitialModel(t *testing.T) {
 }
 
 func TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease(t *testing.T) {
-	c := newTraining(t, []float32{1, 0}, []float32{0, 1})
-	c.runEpoch(c.trainClients(8, 1))
-	for range 10 {
-		c.runEpoch(c.trainClients(8, 2))
-	}
+	c := newUnequalTraining(t)
 	c.applyOperation(api.Operation{Type: api.EventPause})
 	state := c.applyReviewerFold(api.EventMerge)
 	isModelKept := state.Groups[2] != nil || slices.Equal(state.Groups[1].Vectors[ServedModel].(Values), c.Groups[2].Vectors[ServedModel].(Values))
@@ -70,4 +67,36 @@ func TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 1})
 	applyRefit()
 	require.True(t, !c.Pool.IsAnchored(c.Pool.GetSeed(1)), "group 1 stays anchored after an approval")
+}
+
+// newUnequalTraining returns groups that have released unchecked models: group 1 once, and group 2 ten times.
+func newUnequalTraining(t *testing.T) *training {
+	c := newTraining(t, []float32{1, 0}, []float32{0, 1})
+	c.runEpoch(c.trainClients(8, 1))
+	for range 10 {
+		c.runEpoch(c.trainClients(8, 2))
+	}
+	return c
+}
+
+func TestReviewerFoldsNoSplitChildIntoPausedEarlyRelease(t *testing.T) {
+	c := newUnequalTraining(t)
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 2}, []float32{0, 1}, []float32{1, 1})[0].Child
+	c.applyOperation(api.Operation{Type: api.EventPause})
+	require.True(t, c.CheckFold(child, 1) != nil, "CheckFold allows the fold of the trained child %d into the less trained group 1", child)
+	require.NoError(t, c.CheckFold(child, 2))
+}
+
+func TestCompetitionDuringPauseKeepsTrainedModel(t *testing.T) {
+	c, signature := newUnequalTraining(t), []float32{0.4, 0.6}
+	c.applyOperation(api.Operation{Type: api.EventPause})
+	measureServedError := func() float64 {
+		return c.measureError(require.Value(c.NewRouter(t.Context())).SelectModel(c.Pool.AssignClient(signature, 0).Group, signature).Base.Group)
+	}
+	formerError, editor := measureServedError(), NewEditor(c.State)
+	refit := grouping.Intent{Type: grouping.IntentRefit, Group: 1, Estimate: &grouping.Estimate{Centroid: []float32{0.7, 0.3}, Mass: 100}}
+	require.Value(editor.ApplyIntents(t.Context(), c.Pool, []grouping.Intent{refit}))
+	c.State = editor.GetState()
+	actualError := measureServedError()
+	require.True(xfail.Mark(t), actualError < formerError+0.05, "the client's error rose from %.2f to %.2f during a pause", formerError, actualError)
 }

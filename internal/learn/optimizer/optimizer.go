@@ -37,10 +37,10 @@ func (s *State) NewChild() *State {
 	return child
 }
 
-// Restart returns the state of the group after a rollback. Only the mass remains, since tickets refer to it.
+// Restart returns the state of the group after a rollback. Only the masses remain, since tickets refer to the released one.
 func (s *State) Restart() *State {
 	restarted := NewState()
-	restarted.ReleasedMass = s.GetReleasedMass()
+	restarted.ReleasedMass, restarted.InheritedMass = s.GetReleasedMass(), s.GetInheritedMass()
 	return restarted
 }
 

@@ -27,6 +27,8 @@ type State struct {
 	// The mass that the served model holds. Staleness is counted from it.
 	ReleasedMass    float64 `protobuf:"fixed64,1,opt,name=released_mass,json=releasedMass,proto3" json:"released_mass,omitempty"`
 	LastReleaseMass float64 `protobuf:"fixed64,2,opt,name=last_release_mass,json=lastReleaseMass,proto3" json:"last_release_mass,omitempty"`
+	// The mass of the served model that the child of a split got from its parent. It is not part of released_mass.
+	InheritedMass float64 `protobuf:"fixed64,18,opt,name=inherited_mass,json=inheritedMass,proto3" json:"inherited_mass,omitempty"`
 	// The multiple of the preconditioned mean delta that this group's own releases indicate, and the sum of their gains.
 	StepSize         float64 `protobuf:"fixed64,6,opt,name=step_size,json=stepSize,proto3" json:"step_size,omitempty"`
 	StepSizeEvidence float64 `protobuf:"fixed64,7,opt,name=step_size_evidence,json=stepSizeEvidence,proto3" json:"step_size_evidence,omitempty"`
@@ -88,6 +90,13 @@ func (x *State) GetReleasedMass() float64 {
 func (x *State) GetLastReleaseMass() float64 {
 	if x != nil {
 		return x.LastReleaseMass
+	}
+	return 0
+}
+
+func (x *State) GetInheritedMass() float64 {
+	if x != nil {
+		return x.InheritedMass
 	}
 	return 0
 }
@@ -221,10 +230,11 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xaf\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xd6\x03\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
-	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12\x1b\n" +
+	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12%\n" +
+	"\x0einherited_mass\x18\x12 \x01(\x01R\rinheritedMass\x12\x1b\n" +
 	"\tstep_size\x18\x06 \x01(\x01R\bstepSize\x12,\n" +
 	"\x12step_size_evidence\x18\a \x01(\x01R\x10stepSizeEvidence\x12\x18\n" +
 	"\abackoff\x18\x0f \x01(\rR\abackoff\x12\x1c\n" +
