@@ -7,6 +7,6 @@ Found by the independent testers `access` and `known` (models): N4.6 and K43.
 - **Fix.** Each centroid and mean loss records the client that may hold most of its weight, with a lower bound of that share (`MainClient`). An erasure resets those with a share of 0.9, in live seeds and in checkpoints. The two copies that it cannot reach, a coverage and the ledger's history, are not made from such a value.
 - **Tests.** `TestErasureRemovesSignatureAndLossesAfterRandomHistories` searches the bytes of a backup after each erasure. Also `TestErasureRemovesSignatureOfOnlyClient`, `TestErasureRemovesLossesOfOnlyClient` and `TestCoverageDoesNotCopyTheSignatureOfOneClient`. The four scripts no longer show it.
 - **Cost.** About 80 bytes for each seed. A group of one client has no coverage and no loss history.
-- **Checkpoints of 0.3.0** have no such record, and kept a signature that its client had sent repeatedly. Any erasure now resets their centroid if it has one signature, or its group had neither a release nor a confirmation by the reviewer.
-  A rollback then restores that untrained group at a random centroid. `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` and `TestErasureKeepsLegacyCheckpointOfReleasedGroup` remove the record from a new checkpoint, and read no file of 0.3.0.
-- **What remains.** Such a checkpoint of a group that released although one client supplied its centroid, as with `min_release_clients` 1, stays until it is displaced, as do the history's samples of 0.3.0. The share also counts a payload that an operator discarded.
+- **Checkpoints of 0.3.0** have no such record, and kept a signature that its client had sent repeatedly. Any erasure now resets their centroid if it has one signature, or its group had neither a release nor a confirmation by the reviewer. With `min_release_clients` 1, a release does not count (`TestErasureRemovesSignatureFromLegacyCheckpointOfOneClientRelease`).
+  A rollback then restores that group at a random centroid. `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` and `TestErasureKeepsLegacyCheckpointOfReleasedGroup` remove the record from a new checkpoint, and read no file of 0.3.0.
+- **What remains.** Such a checkpoint of a group that released although one client supplied its centroid, stays until it is displaced if `min_release_clients` is now above 1, as do the history's samples of 0.3.0. The checkpoint does not record the former setting: `TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients` is an expected failure. The share also counts a payload that an operator discarded.

@@ -27,19 +27,20 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 			delete(group.Vectors, servedCoverage)
 			group.Check.SquaredCentroidNorm = 0
 		}
-		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize)
+		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize, previous.GetConfig().MinReleaseClients)
 	}
 	for _, client := range clients {
 		e.eraseStatistics(client)
 	}
 }
 
-func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize int) {
+func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize, minReleaseClients int) {
 	eraseFromSeed := func(saved SavedSeed) SavedSeed {
 		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
 		if err != nil {
 			return saved // A rollback reports the error.
 		}
+		seed.InferCheckpointClient(minReleaseClients)
 		isChanged, isCentroidErased := seed.EraseMainClients(clients)
 		if isChanged {
 			saved.State = seed.MarshalState()

@@ -51,20 +51,29 @@ func (s *Seed) inferMainClient() {
 	isInitial := state.Aggregator.GetReleasedUpdateCount() == 0 && state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
 	if len(recent) == 1 && (isInitial || hasOneSignature) {
 		client = recent[0].Client
-	} else if !hasOneSignature && !state.canBeCheckpointOfOneClient() {
+	} else if !hasOneSignature {
 		return
 	}
-	state.CentroidClient = &MainClient{Client: client, Share: 1}
-	for _, mean := range state.listLossMeans() {
+	state.setOnlyClient(client)
+}
+
+func (s *SeedState) setOnlyClient(client uint64) {
+	s.CentroidClient = &MainClient{Client: client, Share: 1}
+	for _, mean := range s.listLossMeans() {
 		if *mean != nil {
 			(*mean).MainClient = &MainClient{Client: client, Share: 1}
 		}
 	}
 }
 
-// canBeCheckpointOfOneClient reports whether s is from a checkpoint, which lists no clients, and neither a review nor a release shows that it had several.
-func (s *SeedState) canBeCheckpointOfOneClient() bool {
-	return s.Aggregator == nil && s.ConfirmedClients == 0 && s.Optimizer.GetReleasedMass() == 0
+// InferCheckpointClient sets the main client of a seed from a checkpoint of release 0.3.0, which lists no clients,
+// unless a review or a release shows that it had several. minReleaseClients is the task's setting.
+func (s *Seed) InferCheckpointClient(minReleaseClients int) {
+	state := s.state
+	hadSeveralClients := state.ConfirmedClients > 0 || state.Optimizer.GetReleasedMass() > 0 && minReleaseClients > 1
+	if state.CentroidClient == nil && state.CentroidMass > 0 && state.Aggregator == nil && !hadSeveralClients {
+		state.setOnlyClient(unknownClient)
+	}
 }
 
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.

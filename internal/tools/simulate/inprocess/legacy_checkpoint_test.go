@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -32,14 +33,23 @@ func convertFoldsToLegacy(t *testing.T, state *engine.State) {
 	}
 }
 
-// The only client of a group sends its signature twice, and the group is then retired.
-func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
+func (f *fleet) setMinReleaseClients(count int) {
+	config := f.backend.state.Pool.GetConfig()
+	config.MinReleaseClients = count
+	f.backend.state.Pool = grouping.NewPool(config, f.backend.state.Pool.ListSeeds())
+}
+
+// requireLegacyErasure lets the only client of a group send its signature twice, retires the group, and erases the client.
+// The counts are min_release_clients during the training and at the erasure. resultT receives the result for the format of 0.3.0.
+func requireLegacyErasure(t *testing.T, resultT require.TestingT, formerMinCount, currentMinCount int) {
 	f := newFleet(t)
+	f.setMinReleaseClients(formerMinCount)
 	f.backend.options.AssignGroup = func(simulate.CheckIn) int { return 0 }
 	community := f.addCommunity(f.drawPoint(nil, 1), 1, 0)
 	device := community.devices[0]
 	f.runRounds(2, 1, community)
 	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(community)}))
+	f.setMinReleaseClients(currentMinCount)
 	isKeptAfterErasure := func() bool {
 		editor := engine.NewEditor(f.backend.state)
 		editor.EraseClient(grouping.ClientKey{byte(device.Client)})
@@ -50,7 +60,19 @@ func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
 	require.True(t, !isKeptAfterErasure(), "a checkpoint in the current format contains the erased client's signature")
 
 	convertFoldsToLegacy(t, f.backend.state)
-	require.True(t, !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+	require.True(resultT, !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+}
+
+func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
+	requireLegacyErasure(t, t, 5, 5)
+}
+
+func TestErasureRemovesSignatureFromLegacyCheckpointOfOneClientRelease(t *testing.T) {
+	requireLegacyErasure(t, t, 1, 1)
+}
+
+func TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients(t *testing.T) {
+	requireLegacyErasure(t, xfail.Mark(t), 1, 5)
 }
 
 func TestErasureKeepsLegacyCheckpointOfReleasedGroup(t *testing.T) {
