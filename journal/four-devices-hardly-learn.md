@@ -24,4 +24,5 @@ In one failing run `small-0` kept 0.604 of the initial error and the others unde
 - **Fix.** A buffer counts the time for which it has had updates and lacked clients, with an outage as one day. Several clients then also follow after `retire_after_s`, or after a day if they are most of the recent ones. Removing the comparison instead would have removed the guard against the regression above.
 - **Tests.** `TestEarlyReleaseDoesNotDelayPredictionForSmallGroup` has both cases, and `TestOutageDoesNotMakeALargeGroupFollowThePrediction` the guard. The script's largest error is 0.08 in 24 runs.
 - **Cost.** A group whose community is absent for `retire_after_s` follows the prediction as far as its 2 to 4 remaining clients support.
-- **What remains.** A single remaining client never moves a model that has released, which is that guard.
+- **What remains.** A single remaining client never moves a model that has released, which is that guard. `TestGroupWithOneRemainingClientFollowsThePrediction` is an expected failure: the error is 0.90 after 60 days.
+- **A failed attempt.** With the timeout for one client too, that test passes. But one misassigned device then moves the model of 30 absent ones, by 6 times its distance from the initial model: `TestOneMisassignedClientDoesNotMoveModelOfAbsentCommunity`.

@@ -6,12 +6,13 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// measureErrorAfterEarlyRelease returns the error of a group of 4 clients after dayCount daily rounds beside a large group with the same optimum.
+// measureErrorAfterEarlyRelease returns the error of a group of clientCount clients after dayCount daily rounds beside a large group with the same optimum.
 // Before those rounds, formerClientCount clients cause one release of releasedCount updates, all trained from the initial model.
-func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, formerClientCount, dayCount int) float64 {
-	const large, small, clientCount, secondsPerDay = 1, 2, 4, 86400
+func measureErrorAfterEarlyRelease(t *testing.T, releasedCount, formerClientCount, clientCount, dayCount int) float64 {
+	const large, small, secondsPerDay = 1, 2, 86400
 	c := newTraining(t, []float32{10, 0}, []float32{10, 1})
 	c.clientRate = 0.2
 	runDay := func(updateCount, contributorCount int) {
@@ -38,7 +39,7 @@ func TestEarlyReleaseDoesNotDelayPredictionForSmallGroup(t *testing.T) {
 		releasedCount, formerClientCount, dayCount int
 		isFollowed                                 bool
 	}{{5, 5, 17, true}, {35, 5, 17, true}, {35, 5, 9, true}, {35, 30, 9, false}, {35, 30, 17, true}} {
-		actualError := measureErrorAfterEarlyRelease(t, test.releasedCount, test.formerClientCount, test.dayCount)
+		actualError := measureErrorAfterEarlyRelease(t, test.releasedCount, test.formerClientCount, 4, test.dayCount)
 		require.True(t, (actualError < 0.5) == test.isFollowed, "%+v: the error is %.2f, expected less than 0.5 only if isFollowed", test, actualError)
 	}
 }
@@ -57,6 +58,26 @@ func TestOutageDoesNotMakeALargeGroupFollowThePrediction(t *testing.T) {
 		updates := c.newUpdates(1, group, c.GetBase(group), Values{1, 0})
 		updates[0].Client = released[index%4].Client
 		c.runEpoch(updates)
+	}
+	c.expectVector(group, ServedModel, expected...)
+}
+
+func TestGroupWithOneRemainingClientFollowsThePrediction(t *testing.T) {
+	actualError := measureErrorAfterEarlyRelease(t, 5, 5, 1, 60)
+	require.True(xfail.Mark(t), actualError < 0.5, "the error is %.2f after 60 days, expected less than 0.5", actualError)
+}
+
+// A group's 30 clients are absent for a month, and it wins one client of the other group each day.
+func TestOneMisassignedClientDoesNotMoveModelOfAbsentCommunity(t *testing.T) {
+	const group, other = 1, 2
+	c := newTestTask(t, make(Values, 2), []float32{10, 0}, []float32{10, 1})
+	c.runEpoch(slices.Concat(c.newUpdates(30, group, c.GetBase(group), Values{0, 1}), c.newUpdates(5, other, c.GetBase(other), Values{1, 0})))
+	expected := c.readVector(group, ServedModel)
+	for range 30 {
+		c.TaskTime += secondsPerDay
+		updates := c.newUpdates(1, group, c.GetBase(group), Values{1, 0})
+		updates[0].Client = grouping.ClientKey{0xff}
+		c.runEpoch(slices.Concat(updates, c.newUpdates(5, other, c.GetBase(other), Values{1, 0})))
 	}
 	c.expectVector(group, ServedModel, expected...)
 }
