@@ -14,16 +14,24 @@ If most of a new group's updates were trained from another model, its first rele
 
 **Cost.** A following group stores up to two more models, its sampled clients evaluate one more, and it follows a few reports late. [Foreign clients](foreign-clients.md) has the workloads.
 
-**What remains.** A group pins one substitute. A minority that gets another, and a group without reports, still get the latest release: nothing could accept a later version for them.
-
 The independent tester `check-learning` (a model) showed with `pin_ends_with_source_group.py` that a pin ended when its group was merged, and the retained bad model arrived: 0.22 to 2.02.
 A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days of updates without a report, since it could otherwise never advance, and at a [merge into the pinning group](merge-serves-pinned-model.md).
 
 **An idle group lost its pin**, since those 3 days also passed without any update. Only the time in which the group has updates now counts, with a gap as at most one day.
 Tests: `TestBadSubstituteDoesNotReachIdleGroup`, `TestPinEndsOnceAnActiveGroupStopsReporting`. An idle group keeps its two models until it retires.
 
-In the two remaining cases the error rises from under 0.4 to over 4. Each has an expected failure, and these designs were rejected without a trial:
+## A minority, and a group without reports
 
-- `TestBadSubstituteDoesNotReachGroupWithoutReports`. A pin that updates start would pass this test, and only delay the bad model until the pin expires. Without an expiry the group would keep the first, hardly trained version forever.
-  A delta does not say which of two models is better, since the client's learning rate is unknown.
-- `TestBadSubstituteDoesNotReachMinorityOfGroup`. A pin for each substitute keeps up to two more models on every node for each pair of neighboring groups. A minority of under 3 reporters would never advance its pin.
+A group pinned one substitute, and only by reports. For other clients the error still rose from under 0.4 to over 4.
+
+**Fix.** A group has up to two pins, and one vote can decide a minority's. A paused group also starts a pin from an update, and keeps it beyond the 3 days. Any other group without reports soon serves its own model.
+Nobody may ever vote on such a pin, and it must not keep a hardly trained model. So it ends once the substitute's mass has doubled, unless its last vote was a rejection.
+
+**Tests.** `TestBadSubstituteDoesNotReachGroupWithoutReports`, `TestBadSubstituteDoesNotReachMinorityOfGroup`, `TestMinorityKeepsPinWhileItRejectsLaterVersions`, `TestGroupWithoutReportsDoesNotKeepEarlySubstitute`.
+
+**Cost.** Up to four pinned models for a group instead of two. Clients without reports can get a substitute with half of its training. With seed 1, the summaries of `dialects-hard` and `languages-topical` are unchanged.
+
+**What remains.** Without reports, the protection lasts only for as many updates as the substitute had before, in which an operator must roll it back. A delta does not say which of two models is better, since the client's learning rate is unknown.
+`TestBadSubstituteWithDoubledMassDoesNotReachGroupWithoutReports` is an expected failure. A third substitute and a foreign client have no pin.
+
+**Rejected without a trial.** The substitute's own group could hold back its former model from others after a sudden large gain. Its recovery from a fault looks the same, and would hold the bad model.

@@ -122,9 +122,11 @@ func clampLoss(loss float32) float32 {
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.removeMember(client)
-	s.Pin.eraseClient(client)
 	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
+	for _, pin := range s.Pins {
+		pin.Votes = slices.DeleteFunc(pin.Votes, isErased)
+	}
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
 	}

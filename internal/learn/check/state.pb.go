@@ -133,8 +133,8 @@ type State struct {
 	// The latest clients that were not foreign, oldest first, and the last time at which most of them had drifted.
 	Members   []*Member `protobuf:"bytes,42,rep,name=members,proto3" json:"members,omitempty"`
 	DriftedAt *float64  `protobuf:"fixed64,44,opt,name=drifted_at,json=driftedAt,proto3,oneof" json:"drifted_at,omitempty"`
-	// Absent unless most reporters get the same substitute.
-	Pin *Pin `protobuf:"bytes,45,opt,name=pin,proto3" json:"pin,omitempty"`
+	// At most one has support.
+	Pins []*Pin `protobuf:"bytes,47,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Before the group's first release: its updates that were trained from another model than its own, less the others.
 	RoutedUpdateExcess int64 `protobuf:"zigzag64,46,opt,name=routed_update_excess,json=routedUpdateExcess,proto3" json:"routed_update_excess,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -409,9 +409,9 @@ func (x *State) GetDriftedAt() float64 {
 	return 0
 }
 
-func (x *State) GetPin() *Pin {
+func (x *State) GetPins() []*Pin {
 	if x != nil {
-		return x.Pin
+		return x.Pins
 	}
 	return nil
 }
@@ -434,12 +434,17 @@ type Pin struct {
 	PendingSince   float64 `protobuf:"fixed64,4,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// Each has one difference: the loss under the pending model, minus that under the pinned one.
 	Votes []*Vote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
-	// The recent reporters that got this substitute, less those that got another model.
+	// The recent reporters that got this substitute, less those that got another model. It is 0 for the substitute of a minority.
 	Support uint32 `protobuf:"varint,6,opt,name=support,proto3" json:"support,omitempty"`
 	// The time for which the group has had updates since the last of the former reported.
 	UnreportedSeconds float64 `protobuf:"fixed64,8,opt,name=unreported_seconds,json=unreportedSeconds,proto3" json:"unreported_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That group's released mass at version and at pending_version.
+	Mass        float64 `protobuf:"fixed64,9,opt,name=mass,proto3" json:"mass,omitempty"`
+	PendingMass float64 `protobuf:"fixed64,10,opt,name=pending_mass,json=pendingMass,proto3" json:"pending_mass,omitempty"`
+	// Set if the last evaluation with votes found the pending model worse.
+	PendingRejected bool `protobuf:"varint,11,opt,name=pending_rejected,json=pendingRejected,proto3" json:"pending_rejected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pin) Reset() {
@@ -519,6 +524,27 @@ func (x *Pin) GetUnreportedSeconds() float64 {
 		return x.UnreportedSeconds
 	}
 	return 0
+}
+
+func (x *Pin) GetMass() float64 {
+	if x != nil {
+		return x.Mass
+	}
+	return 0
+}
+
+func (x *Pin) GetPendingMass() float64 {
+	if x != nil {
+		return x.PendingMass
+	}
+	return 0
+}
+
+func (x *Pin) GetPendingRejected() bool {
+	if x != nil {
+		return x.PendingRejected
+	}
+	return false
 }
 
 type Member struct {
@@ -1292,7 +1318,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x96\r\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x9e\r\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1335,13 +1361,13 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01\x12,\n" +
 	"\amembers\x18* \x03(\v2\x12.acfl.check.MemberR\amembers\x12\"\n" +
 	"\n" +
-	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12!\n" +
-	"\x03pin\x18- \x01(\v2\x0f.acfl.check.PinR\x03pin\x120\n" +
+	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12#\n" +
+	"\x04pins\x18/ \x03(\v2\x0f.acfl.check.PinR\x04pins\x120\n" +
 	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcessB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
 	"\x0f_represented_atB\r\n" +
-	"\v_drifted_at\"\xfa\x01\n" +
+	"\v_drifted_atJ\x04\b-\x10.\"\xdc\x02\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1349,7 +1375,11 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\rpending_since\x18\x04 \x01(\x01R\fpendingSince\x12&\n" +
 	"\x05votes\x18\x05 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
 	"\asupport\x18\x06 \x01(\rR\asupport\x12-\n" +
-	"\x12unreported_seconds\x18\b \x01(\x01R\x11unreportedSecondsJ\x04\b\a\x10\b\":\n" +
+	"\x12unreported_seconds\x18\b \x01(\x01R\x11unreportedSeconds\x12\x12\n" +
+	"\x04mass\x18\t \x01(\x01R\x04mass\x12!\n" +
+	"\fpending_mass\x18\n" +
+	" \x01(\x01R\vpendingMass\x12)\n" +
+	"\x10pending_rejected\x18\v \x01(\bR\x0fpendingRejectedJ\x04\b\a\x10\b\":\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x18\n" +
 	"\adrifted\x18\x02 \x01(\bR\adrifted\"\xc5\x01\n" +
@@ -1468,7 +1498,7 @@ var file_internal_learn_check_state_proto_depIdxs = []int32{
 	4,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
 	5,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
 	3,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
-	2,  // 10: acfl.check.State.pin:type_name -> acfl.check.Pin
+	2,  // 10: acfl.check.State.pins:type_name -> acfl.check.Pin
 	10, // 11: acfl.check.Pin.votes:type_name -> acfl.check.Vote
 	10, // 12: acfl.check.Trial.votes:type_name -> acfl.check.Vote
 	10, // 13: acfl.check.Comparison.votes:type_name -> acfl.check.Vote

@@ -36,8 +36,8 @@ type Router struct {
 	models  []*routedModel
 	// servedModels has the elements of models that live groups serve.
 	servedModels map[uint64]*routedModel
-	// hasPin is set for the groups whose check.Pin is valid.
-	hasPin map[uint64]bool
+	// isPinValid has the result of State.isPinValid for the pins of all groups.
+	isPinValid map[*check.Pin]bool
 	// centroids has a row for each of models. It excludes most of them as substitutes at a quarter of the cost of their scores.
 	centroids *tensor.QuantizedMatrix
 }
@@ -54,11 +54,13 @@ type routedModel struct {
 
 // NewRouter reads the coverage of the served and the retained models.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
-	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, hasPin: map[uint64]bool{}}
+	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, isPinValid: map[*check.Pin]bool{}}
 	reader := &vectorReader{ctx: ctx}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
-		router.hasPin[seed.ID] = s.isPinValid(seed.ID, group.Check.Pin)
+		for _, pin := range group.Check.Pins {
+			router.isPinValid[pin] = s.isPinValid(seed.ID, pin)
+		}
 		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
 			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
 			model := &routedModel{
@@ -135,8 +137,8 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	switch route.Deployed {
 	case check.SubstituteSource:
 		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version}
-		if r.hasPin[id] && group.Check.IsPinned(*route) {
-			r.applyPin(group, &deployment)
+		if pin := group.Check.FindPin(route.Substitute); r.isPinValid[pin] && !route.IsForeign {
+			r.applyPin(group, pin, &deployment)
 		}
 	case check.InitialSource:
 		deployment.Base = Base{Version: r.state.Version, Mass: initialModelMass}
@@ -145,16 +147,16 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 }
 
 // applyPin replaces the deployed substitute with the version that the group's clients have accepted.
-func (r *Router) applyPin(group *Group, deployment *Deployment) {
-	pin := group.Check.Pin
+func (r *Router) applyPin(group *Group, pin *check.Pin, deployment *Deployment) {
 	// The model that a folded group has left can be a release that was never accepted.
 	if r.state.Groups[pin.Group] != nil && !r.state.hasReleasedSince(pin.Group, pin.Version) {
 		return
 	}
-	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedModel]
+	pinnedName, pendingName := formatPinNames(pin.Group)
+	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedName]
 	if pin.PendingVersion != 0 {
 		deployment.route.Deployed = check.PinnedSource
-		deployment.models[check.PinnedSource], deployment.models[check.SubstituteSource] = group.Vectors[pinnedModel], group.Vectors[pendingModel]
+		deployment.models[check.PinnedSource], deployment.models[check.SubstituteSource] = group.Vectors[pinnedName], group.Vectors[pendingName]
 	}
 }
 

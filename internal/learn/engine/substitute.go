@@ -2,6 +2,9 @@ package engine
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strconv"
 
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -10,17 +13,31 @@ import (
 // A substitute's releases are checked by its own group only. So a group whose reporters get one keeps it in the version
 // that they have accepted, and they evaluate each later version before any of its clients gets it.
 
+func formatPinNames(substitute uint64) (pinnedName, pendingName string) {
+	suffix := strconv.FormatUint(substitute, 10)
+	return pinnedModelPrefix + suffix, pendingModelPrefix + suffix
+}
+
 // isPinValid reports whether pin, of the group id, is of a live group or one whose model another group retains, and no rollback has withdrawn it.
 func (s *State) isPinValid(id uint64, pin *check.Pin) bool {
-	if pin == nil || pin.Version == 0 || pin.IsExpired() || s.Pool.IsModelDiscarded(pin.Group, pin.Version) {
+	if pin.Version == 0 || pin.IsExpired() && !s.Groups[id].Check.Paused || s.Pool.IsModelDiscarded(pin.Group, pin.Version) {
 		return false
 	}
 	if s.Groups[pin.Group] != nil {
-		return true
+		return !s.hasReleasedSince(pin.Group, pin.Version) || !pin.IsOutdated(s.GetBase(pin.Group).Mass)
 	}
 	// The holder has the clients of pin.Group, which can have received a later version than the pinned one.
 	holder := s.findHolder(pin.Group)
 	return holder != 0 && holder != id
+}
+
+// getPinMass returns check.Pin.Mass for the served model of the live group id. It includes the mass of the
+// candidates that trials have held, since a converged model is not outdated by those.
+func (s *State) getPinMass(id uint64) float64 {
+	if s.Groups[id].Check.Paused {
+		return s.GetBase(id).Mass
+	}
+	return s.Pool.GetSeed(id).GetReleasedMass()
 }
 
 // hasReleasedSince reports whether the live group id has released a model after version.
@@ -28,31 +45,51 @@ func (s *State) hasReleasedSince(id, version uint64) bool {
 	return s.Groups[id] != nil && s.Groups[id].ReleasedVersion > version
 }
 
-// stepPin follows the epoch's reports. It stores the model of a new pin, and begins or ends the evaluation of a later one.
-func (e *Epoch) stepPin(id uint64, group *Group) {
-	s, pin := e.previous, group.Check.Pin
-	if pin != nil && pin.Version == 0 && s.Groups[pin.Group] != nil {
-		pin.Version, group.Vectors[pinnedModel] = s.Version, s.Groups[pin.Group].Vectors[ServedModel]
+// stepPins follows the epoch's reports. It replaces the group's pins and their vectors.
+func (e *Epoch) stepPins(id uint64, group *Group) {
+	s, state := e.previous, group.Check
+	// Any other group without reports soon serves its own model to all its clients.
+	if state.Paused {
+		for _, index := range e.batchIndexes[id] {
+			if base := e.updates[index].BaseGroup; base != id && s.Groups[base] != nil && s.Groups[base].Vectors[servedCoverage] != nil {
+				state.AddPin(base)
+			}
+		}
+	}
+	maps.DeleteFunc(group.Vectors, func(name string, _ Vector) bool { return isPinVector(name) })
+	state.Pins = slices.DeleteFunc(state.Pins, func(pin *check.Pin) bool { return !e.stepPin(id, group, pin) })
+}
+
+// stepPin reports whether pin remains. If so, it stores its models, and begins or ends the evaluation of a later one.
+func (e *Epoch) stepPin(id uint64, group *Group, pin *check.Pin) bool {
+	s := e.previous
+	pinnedName, pendingName := formatPinNames(pin.Group)
+	pinned, pending := s.Groups[id].Vectors[pinnedName], s.Groups[id].Vectors[pendingName]
+	if pin.Version == 0 && s.Groups[pin.Group] != nil {
+		pin.Version, pin.Mass, pinned = s.Version, s.getPinMass(pin.Group), s.Groups[pin.Group].Vectors[ServedModel]
 	}
 	if !s.isPinValid(id, pin) {
-		group.Check.Pin = nil
-		delete(group.Vectors, pinnedModel)
-		delete(group.Vectors, pendingModel)
-		return
+		return false
 	}
 	if pin.PendingVersion != 0 {
-		isDecided, isAccepted := group.Check.DecidePin(e.taskTime)
-		if !isDecided || len(pin.Votes) == 0 && !s.hasReleasedSince(pin.Group, pin.PendingVersion) {
-			return
-		}
+		isDecided, isAccepted := group.Check.DecidePin(pin, e.taskTime)
 		if isAccepted {
-			pin.Version, group.Vectors[pinnedModel] = pin.PendingVersion, group.Vectors[pendingModel]
+			pin.Version, pin.Mass, pinned = pin.PendingVersion, pin.PendingMass, pending
+		}
+		if isDecided && len(pin.Votes) > 0 {
+			pin.PendingVersion, pin.Votes, pin.PendingRejected = 0, nil, !isAccepted
+		} else if isDecided && s.hasReleasedSince(pin.Group, pin.PendingVersion) {
+			pin.PendingVersion = 0
 		}
 	}
-	pin.PendingVersion, pin.Votes = 0, nil
-	if delete(group.Vectors, pendingModel); s.hasReleasedSince(pin.Group, pin.Version) {
-		pin.PendingVersion, pin.PendingSince, group.Vectors[pendingModel] = s.Version, e.taskTime, s.Groups[pin.Group].Vectors[ServedModel]
+	if pin.PendingVersion == 0 && s.hasReleasedSince(pin.Group, pin.Version) {
+		pin.PendingVersion, pin.PendingSince, pin.PendingMass = s.Version, e.taskTime, s.getPinMass(pin.Group)
+		pending = s.Groups[pin.Group].Vectors[ServedModel]
 	}
+	if group.Vectors[pinnedName] = pinned; pin.PendingVersion != 0 {
+		group.Vectors[pendingName] = pending
+	}
+	return true
 }
 
 // adoptSubstitute precedes a group's first release. If most of its updates were trained from another model than its own, it makes

@@ -67,14 +67,14 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
-	if state.Pin != nil {
-		state.Pin.UnreportedSeconds += e.measureActiveSeconds(seed.ID)
+	for _, pin := range state.Pins {
+		pin.UnreportedSeconds += e.measureActiveSeconds(seed.ID)
 	}
 	for _, report := range e.reports[seed.ID] {
 		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
 	}
 	e.confirmOffers(seed.ID, state)
-	e.stepPin(seed.ID, group)
+	e.stepPins(seed.ID, group)
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 		state.Lag.UnservedUpdateCount += seed.GetState().Aggregator.ReleasedUpdateCount - e.previous.Pool.GetSeed(seed.ID).GetState().Aggregator.ReleasedUpdateCount

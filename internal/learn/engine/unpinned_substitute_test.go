@@ -47,34 +47,66 @@ func (c *routedTraining) requireTrainedModel(t require.TestingT, m *community) {
 	require.True(t, actualError < 0.4, "a client of group %d gets the model of group %d with the error %.2f, expected less than 0.4", m.group, deployment.Base.Group, actualError)
 }
 
-func TestBadSubstituteDoesNotReachGroupWithoutReports(t *testing.T) {
-	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
-	leader := c.addCommunity(1, 12, nil, 10, 0)
-	follower := c.addCommunity(2, 0, leader.optimum, 10, 1)
+// newUnreportedFollower returns a paused group 2, whose clients upload without reports after epochCount epochs of group 1.
+func newUnreportedFollower(t *testing.T, epochCount int) (c *routedTraining, leader, follower *community) {
+	c = newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
+	leader = c.addCommunity(1, 12, nil, 10, 0)
+	follower = c.addCommunity(2, 0, leader.optimum, 10, 1)
 	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
-	c.runRoutedEpochs(40)
+	c.runRoutedEpochs(epochCount)
 	c.uploadWithoutReports(follower, 6)
-	c.requireTrainedModel(t, follower)
+	return c, leader, follower
+}
 
+func TestGroupWithoutReportsDoesNotKeepEarlySubstitute(t *testing.T) {
+	c, _, follower := newUnreportedFollower(t, 2)
+	require.True(t, c.Groups[2].Check.FindPin(1) != nil && follower.measureError(c.checkIn(follower).GetModel()) > 0.4, "group 2 pins no early model of group 1")
+	c.runRoutedEpochs(40)
+	c.requireTrainedModel(t, follower)
+}
+
+func TestBadSubstituteWithDoubledMassDoesNotReachGroupWithoutReports(t *testing.T) {
+	c, leader, follower := newUnreportedFollower(t, 20)
+	c.requireTrainedModel(t, follower)
 	c.releaseBadModel(leader, follower)
 	c.requireTrainedModel(xfail.Mark(t), follower)
 }
 
-// Most clients of the paused group 2 get the model of group 1, and the minority gets that of group 3.
-func TestBadSubstituteDoesNotReachMinorityOfGroup(t *testing.T) {
-	c := newRoutedTraining(t, []float32{10, -2}, []float32{10, 0}, []float32{10, 2})
+func TestBadSubstituteDoesNotReachGroupWithoutReports(t *testing.T) {
+	c, leader, follower := newUnreportedFollower(t, 40)
+	c.requireTrainedModel(t, follower)
+
+	c.releaseBadModel(leader, follower)
+	c.requireTrainedModel(t, follower)
+}
+
+// newMinorityTraining returns a paused group 2. Its majority gets the model of group 1, and its minority that of group 3, which second trains.
+func newMinorityTraining(t *testing.T) (c *routedTraining, second, minority, majority *community) {
+	c = newRoutedTraining(t, []float32{10, -2}, []float32{10, 0}, []float32{10, 2})
 	first, second := c.addCommunity(1, 12, nil, 10, -2), c.addCommunity(3, 12, nil, 10, 2)
-	minority, majority := c.addCommunity(2, 1, second.optimum, 10, 0.9), c.addCommunity(2, 6, first.optimum, 10, -0.9)
+	minority, majority = c.addCommunity(2, 1, second.optimum, 10, 0.9), c.addCommunity(2, 6, first.optimum, 10, -0.9)
 	c.applyOperation(api.Operation{Type: api.EventPause, Group: 2})
 	c.runRoutedEpochs(40)
 	c.expectModelOf(majority, 1)
 	c.expectModelOf(minority, 3)
+	return c, second, minority, majority
+}
 
+func TestMinorityKeepsPinWhileItRejectsLaterVersions(t *testing.T) {
+	c, second, minority, _ := newMinorityTraining(t)
+	for range 3 {
+		c.releaseBadModel(second)
+	}
+	c.expectModelOf(minority, 3)
+}
+
+func TestBadSubstituteDoesNotReachMinorityOfGroup(t *testing.T) {
+	c, second, minority, majority := newMinorityTraining(t)
 	// The minority's reports would reject the substitute, but only after their clients have deployed it.
 	minority.clientCount = 0
 	c.releaseBadModel(second, minority)
 	c.requireTrainedModel(t, majority)
-	c.requireTrainedModel(xfail.Mark(t), minority)
+	c.requireTrainedModel(t, minority)
 }
 
 func TestBadSubstituteDoesNotReachIdleGroup(t *testing.T) {
@@ -94,10 +126,14 @@ func TestBadSubstituteDoesNotReachIdleGroup(t *testing.T) {
 }
 
 func TestPinEndsOnceAnActiveGroupStopsReporting(t *testing.T) {
-	c, _, follower := newFollowerTraining(t)
-	for day := 1; day <= 4; day++ {
-		c.TaskTime += secondsPerDay
-		c.uploadWithoutReports(follower, 1)
-		require.True(t, (c.Groups[2].Check.Pin == nil) == (day == 4), "the pin is %v on day %d, expected its end on day 4", c.Groups[2].Check.Pin, day)
+	for _, isPaused := range []bool{false, true} {
+		c, _, follower := newFollowerTraining(t)
+		c.Groups[2].Check.Paused = isPaused
+		for day := 1; day <= 4; day++ {
+			c.TaskTime += secondsPerDay
+			c.uploadWithoutReports(follower, 1)
+			pin := c.Groups[2].Check.FindPin(1)
+			require.True(t, (pin == nil) == (day == 4 && !isPaused), "the pin is %v on day %d, expected its end on day 4 unless isPaused (%t)", pin, day, isPaused)
+		}
 	}
 }

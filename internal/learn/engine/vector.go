@@ -33,8 +33,8 @@ const (
 	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
 	// passedModel awaits an operator's approval.
 	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
-	// pinnedModel and pendingModel are the versions of a substitute that check.Pin describes.
-	pinnedModel, pendingModel = "pinned", "pending"
+	// The ID of a substitute follows these, in the names of the versions that its check.Pin describes.
+	pinnedModelPrefix, pendingModelPrefix = "pinned_", "pending_"
 	// servedCoverage is the coverage of ServedModel. Only a checked group has it.
 	servedCoverage = "coverage"
 	// The ID of a folded group follows these, in the names of its last ServedModel and servedCoverage.
@@ -45,8 +45,12 @@ const (
 
 // IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
-	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel ||
-		name == pinnedModel || name == pendingModel || name == servedCoverage || strings.HasPrefix(name, retainedModelPrefix)
+	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel || name == servedCoverage ||
+		isPinVector(name) || strings.HasPrefix(name, retainedModelPrefix)
+}
+
+func isPinVector(name string) bool {
+	return strings.HasPrefix(name, pinnedModelPrefix) || strings.HasPrefix(name, pendingModelPrefix)
 }
 
 func isCoverage(name string) bool {
@@ -74,8 +78,8 @@ var vectorPolicies = map[string]vectorPolicy{
 	retainedCoveragePrefix: {foldVectors: keepSuccessorVector},
 	frozenModel:            {foldVectors: keepSuccessorVector},
 	passedModel:            {foldVectors: keepSuccessorVector},
-	pinnedModel:            {foldVectors: keepSuccessorVector},
-	pendingModel:           {foldVectors: keepSuccessorVector},
+	pinnedModelPrefix:      {foldVectors: keepSuccessorVector},
+	pendingModelPrefix:     {foldVectors: keepSuccessorVector},
 	neighborModel:          {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},
 	snapshotPrefix:         {isInherited: true, foldVectors: keepSuccessorVector},
