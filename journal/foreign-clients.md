@@ -5,8 +5,35 @@
 Seven devices of an unrelated language, too few for a group, reported in other hours than a community of 30. Its error rose from 0.06 to 0.3 or 0.5.
 Their updates had full weight, and their offers made the group checked by their own votes.
 
-**The bug is open**, and `TestForeignClientsDoNotDegradeModel` is an expected failure. Testers broke three versions of a fix, and all are undone.
-The script's worst error is 0.46 without reports. With them it is 0.26 to 0.31 in 5 runs, and 0.27 to 0.33 in 4 on 0.3.0; its limit is 0.30.
+Testers broke three versions of a fix, and all are undone.
+The script's worst error was then 0.46 without reports. With them it was 0.26 to 0.31 in 5 runs, and 0.27 to 0.33 in 4 on 0.3.0; its limit is 0.30.
+
+## The fix: whoever can release can have a group
+
+**Cause.** 5 clients suffice for a release and for a trial's quorum, but a split needed 8. So 5 to 7 foreign devices had no group, and moved their host's model alone.
+
+**Fix.** The default of `min_group_clients` is 5. A split needs the same loss gain as before. The rules that give up on a group or a spare still wait for 8 clients (`Config.GetMinTestClients`).
+
+**Tests.** `TestForeignClientsDoNotDegradeModel` has 4, 5 and 7 foreign devices; with 7 the error falls from 0.42 and 0.58 to 0.09. In `TestMinorityWithDisjointVocabularyLearns` it falls from 0.68 to 0.12; 0.3.0 has 0.69 there.
+Both pass with 12 of 12 seeds. The script's worst error is 0.11 with reports, and 0.09 without.
+
+**Cost.** A few more groups for topics, and a transient excess over the initial model that is up to 0.035 larger. With seed 1 that community is in another host for two hours, and gets its own group 5 hours earlier. In process, before and after, with [the earlier search](harm-without-a-group.md#a-dialect-of-7-in-a-group-of-30-k26) and [the second pin](bad-substitutes.md):
+
+| Workload, seed | Groups | Recovered in both | Mean gap | Worst excess |
+|---|---|---|---|---|
+| `dialects-hard`, 1 | 30, 30 | 30 | 0.048, 0.047 | 0.055, 0.086 |
+| `dialects-hard`, 2 | 30, 30 | 30 | 0.046, 0.048 | 0.048, 0.083 |
+| `dialects-hard`, 3 | 30, 30 | 30 | 0.048, 0.046 | 0.068, 0.066 |
+| `dialects`, 1 | 30, 30 | 30 | 0.035, 0.035 | 0.013, 0.021 |
+| `dialects`, no reports, 1 | 30, 30 | 30 | 0.043, 0.043 | 0.073, 0.091 |
+| `languages`, 1 | 17, 18 | 17 | 0.056, 0.055 | 0.000, 0.000 |
+| `languages`, nightly, 1 | 17, 18 | 17 | 0.161, 0.156 | 0.000, 0.001 |
+| `languages-topical`, 1 | 29, 33 | 16 | 0.101, 0.094 | 0.008, 0.008 |
+
+`single` keeps one group. A minimum of 8 for a spare's clients did not lower the excess.
+
+**What remains.** An existing task stores its setting, so its operator must lower it. Under 5 devices with a disjoint vocabulary still hardly learn: `TestDisjointMinorityBelowMinGroupClientsLearns` is an expected failure.
+A trial that also passes if all foreign voters gain, and the others lose nothing on average, gave 7 such devices 0.14 to 0.26. It was not kept, since it waives the promised quorum.
 
 ## The weight cut was undone
 
@@ -48,8 +75,8 @@ Treating unrelated updates as maximally stale lengthened the optimizer's round, 
 The same tester showed two more bugs of the first version, which are gone:
 
 - By its signature alone, a minority of 7 with another vocabulary was unrelated and never learned (`disjoint_minority_never_learns.py`). Hence the condition on the delta.
-  That script still shows in some runs, as it does on 0.3.0: in 1 of 3 runs now, and 1 of 2 there.
-  `TestMinorityWithDisjointVocabularyLearns`, an expected failure, shows that symptom in process, with a workload of its own. It needs loss reports and a minority that joins a converged group:
+  With `min_group_clients` 8 that script still showed in some runs, as on 0.3.0: in 1 of 3 runs, and 1 of 2 there.
+  `TestMinorityWithDisjointVocabularyLearns` showed that symptom in process, with a workload of its own. It needs loss reports and a minority that joins a converged group:
   after 60 rounds, 16 of 20 such runs were worse than local-only training, and none of 60 others. In the test the minority's error is 0.68 with the served model and 0.17 with the candidate,
   and the last 75 epochs released nothing. So the release check holds back a candidate that has learned; the majority's error is 0.05 with both.
 - The child of an unchecked group restarted from the initial model if the inherited one did not cover its centroid. That lowered the worst excess of `languages` from 0.86 to 0.51,

@@ -55,7 +55,7 @@ func DefaultConfig() Config {
 		RetireAfterSeconds:     7 * 24 * 3600,
 		TransitionShare:        0.75,
 		GroupCost:              0.05,
-		MinGroupClients:        8,
+		MinGroupClients:        5,
 		StepSize:               1.5,
 		StepDamping:            1.5,
 		ClipMultiple:           3,
@@ -97,3 +97,7 @@ func (c Config) Validate() error {
 	}
 	return nil
 }
+
+// GetMinTestClients returns the number of clients on one side from which a failed test counts as evidence against a group.
+// As few as MinGroupClients pass only if they differ greatly from the others.
+func (c Config) GetMinTestClients() int { return max(c.MinGroupClients, 8) }

@@ -64,7 +64,7 @@ func (p *Pool) IsInTransition(seed *Seed) bool {
 // IsExempt reports whether the reviewer must not test seed. A pinned group needs one test to stop being anchored.
 func (p *Pool) IsExempt(seed *Seed) bool {
 	if transition := seed.state.Transition; p.IsAnchored(seed) {
-		isTestable := transition.hasMigratedMajority() || transition.MigratedClientCount >= uint64(2*p.config.MinGroupClients)
+		isTestable := transition.hasMigratedMajority() || transition.MigratedClientCount >= uint64(2*p.config.GetMinTestClients())
 		return transition.MigratedClientCount < p.config.countAnchorClients(transition) && (!transition.Stalled || !isTestable)
 	}
 	return seed.Pinned

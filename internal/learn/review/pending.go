@@ -62,7 +62,7 @@ func computeTestSize(last evidence, config grouping.Config) int {
 			break
 		}
 	}
-	return max(int(growth*float64(last.ClientCount)), 2*config.MinGroupClients)
+	return max(int(growth*float64(last.ClientCount)), 2*config.GetMinTestClients())
 }
 
 // findClient returns the index of client in members, or -1.

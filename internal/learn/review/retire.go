@@ -41,7 +41,7 @@ func (r *round) lacksCohortMembers(group *grouping.Seed) bool {
 		return false
 	}
 	activeCount, _ := r.countActiveClients(group)
-	return activeCount < r.config.MinGroupClients
+	return activeCount < r.config.GetMinTestClients()
 }
 
 // retireAbsentGroups expires old members, and retires the groups that have had no update for their

@@ -10,7 +10,7 @@ import (
 const (
 	// minSpareSupport is the support below which a spare has faded.
 	minSpareSupport = 0.25
-	// A spare that has earned no group with spareClientMultiple times min_group_clients is taken to follow an existing group.
+	// A spare that has earned no group with spareClientMultiple times Config.GetMinTestClients is taken to follow an existing group.
 	spareClientMultiple = 3
 )
 
@@ -39,7 +39,7 @@ func (r *round) reviewSpares() {
 			testSizes[spare.ID], isPromoted = len(members), r.promoteSpare(members)
 		}
 		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && r.now-state.CreatedAt > r.config.SupportHalfLifeSeconds
-		isRedundant := testSizes[spare.ID] >= spareClientMultiple*r.config.MinGroupClients || state.CentroidMass >= r.config.CentroidMemory
+		isRedundant := testSizes[spare.ID] >= spareClientMultiple*r.config.GetMinTestClients() || state.CentroidMass >= r.config.CentroidMemory
 		isErased := len(members) == 0 && slices.Contains(r.erasedSpares, spare.ID)
 		if isPromoted || hasFaded || isRedundant || isErased {
 			r.intents = append(r.intents, grouping.Intent{Type: grouping.IntentRenewSpares, Group: spare.ID})

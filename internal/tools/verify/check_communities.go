@@ -13,7 +13,7 @@ const (
 	communityWindowSize = 50 * communityCount
 	// minCommunityUpdates is the fewest updates in a window from which a community is judged.
 	minCommunityUpdates = 8
-	// minSplitClients is the default min_group_clients. A community with fewer clients cannot take a group from another.
+	// minSplitClients is the default of grouping.Config.GetMinTestClients. A community with fewer clients may never be split from another.
 	minSplitClients = 8
 	// minCommunityClients can keep a group that has passed a review. The reviewer retires a group with fewer.
 	minCommunityClients = 4

@@ -57,16 +57,26 @@ func (f *fleet) runVocabularyRounds(roundCount int, devices []vocabularyDevice) 
 	}
 }
 
-// The minority has one device fewer than min_group_clients, and joins once the majority's model has converged.
-func TestMinorityWithDisjointVocabularyLearns(t *testing.T) {
+// measureMinorityError returns the final error of minorityCount devices that join once the majority's model has converged.
+func measureMinorityError(t *testing.T, minorityCount int) float64 {
 	f := newFleet(t)
 	f.backend.options.SketchDelta = slices.Clone
-	majority, minority := f.addVocabularyDevices(30, 0), f.addVocabularyDevices(7, vocabularyLength)
+	majority, minority := f.addVocabularyDevices(30, 0), f.addVocabularyDevices(minorityCount, vocabularyLength)
 	measureServedError := func(device vocabularyDevice) float64 {
 		return device.measureError(f.getAssignment(device.fleetDevice).Parameters)
 	}
 	f.runVocabularyRounds(30, majority)
 	f.runVocabularyRounds(60, slices.Concat(majority, minority))
 	requireBetterThanLocalOnly(t, measureServedError(majority[0]))
-	requireBetterThanLocalOnly(xfail.Mark(t), measureServedError(minority[0]))
+	return measureServedError(minority[0])
+}
+
+func TestMinorityWithDisjointVocabularyLearns(t *testing.T) {
+	for _, minorityCount := range []int{5, 7} {
+		requireBetterThanLocalOnly(t, measureMinorityError(t, minorityCount))
+	}
+}
+
+func TestDisjointMinorityBelowMinGroupClientsLearns(t *testing.T) {
+	requireBetterThanLocalOnly(xfail.Mark(t), measureMinorityError(t, 4))
 }

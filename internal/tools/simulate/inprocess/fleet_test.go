@@ -47,6 +47,19 @@ func newFleet(t *testing.T) *fleet {
 	return &fleet{t: t, random: random, backend: New(Options{Config: grouping.DefaultConfig(), InitialParameters: initialModel, Layout: layout, Seed: 1})}
 }
 
+// newFleetWithoutSmallGroups returns a fleet with the min_group_clients of a task of release 0.3.0, in which 7 devices get no group.
+func newFleetWithoutSmallGroups(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.editConfig(func(config *grouping.Config) { config.MinGroupClients = 8 })
+	return f
+}
+
+func (f *fleet) editConfig(edit func(*grouping.Config)) {
+	config := f.backend.state.Pool.GetConfig()
+	edit(&config)
+	f.backend.state.Pool = grouping.NewPool(config, f.backend.state.Pool.ListSeeds())
+}
+
 // drawPoint returns a point at the root mean square distance from center, or from the initial model if center is nil.
 func (f *fleet) drawPoint(center []float32, distance float64) []float32 {
 	point := tensor.DrawNormal(f.random, fleetParameterCount, distance)

@@ -1,19 +1,18 @@
 package inprocess
 
 import (
+	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// 7 devices of an unrelated community, too few for a group, report in other hours than the community of 30.
+// Devices of an unrelated community report in other hours than the community of 30. Either they get a group, or they are too few for a release.
 func TestForeignClientsDoNotDegradeModel(t *testing.T) {
-	for name, evaluatorCounts := range map[string][2]int{"few loss reports": {4, 7}, "no loss reports": {0, 0}} {
-		t.Run(name, func(t *testing.T) {
+	for _, test := range []struct{ foreignCount, evaluatorCount, foreignEvaluatorCount int }{{7, 4, 7}, {7, 0, 0}, {5, 4, 5}, {5, 0, 0}, {4, 4, 4}, {4, 0, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newFleet(t)
 			f.backend.options.SketchDelta = slices.Clone
-			community, foreign := f.addCommunity(f.drawPoint(nil, 1), 30, evaluatorCounts[0]), f.addCommunity(f.drawPoint(nil, 1), 7, evaluatorCounts[1])
+			community, foreign := f.addCommunity(f.drawPoint(nil, 1), 30, test.evaluatorCount), f.addCommunity(f.drawPoint(nil, 1), test.foreignCount, test.foreignEvaluatorCount)
 			f.trainUntilGrouped(community)
 			f.runRounds(10, 1, community)
 			requireBetterThanLocalOnly(t, f.measureError(community))
@@ -25,7 +24,7 @@ func TestForeignClientsDoNotDegradeModel(t *testing.T) {
 					maxError = max(maxError, f.measureError(community))
 				}
 			}
-			requireBetterThanLocalOnly(xfail.Mark(t), maxError)
+			requireBetterThanLocalOnly(t, maxError)
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // newConvergedFleet returns a fleet whose only community has trained for 80 daily rounds. Its ingress measures alignments.
 func newConvergedFleet(t *testing.T, deviceCount, evaluatorCount int) (*fleet, *fleetCommunity) {
-	f := newFleet(t)
+	f := newFleetWithoutSmallGroups(t)
 	f.backend.options.SketchDelta = slices.Clone
 	community := f.addCommunity(f.drawPoint(nil, 1), deviceCount, evaluatorCount)
 	f.runRounds(80, 24, community)

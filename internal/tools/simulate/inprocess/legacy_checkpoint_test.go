@@ -33,23 +33,17 @@ func convertFoldsToLegacy(t *testing.T, state *engine.State) {
 	}
 }
 
-func (f *fleet) setMinReleaseClients(count int) {
-	config := f.backend.state.Pool.GetConfig()
-	config.MinReleaseClients = count
-	f.backend.state.Pool = grouping.NewPool(config, f.backend.state.Pool.ListSeeds())
-}
-
 // requireLegacyErasure lets the only client of a group send its signature twice, retires the group, and erases the client.
 // The counts are min_release_clients during the training and at the erasure. resultT receives the result for the format of 0.3.0.
 func requireLegacyErasure(t *testing.T, resultT require.TestingT, formerMinCount, currentMinCount int) {
 	f := newFleet(t)
-	f.setMinReleaseClients(formerMinCount)
+	f.editConfig(func(config *grouping.Config) { config.MinReleaseClients = formerMinCount })
 	f.backend.options.AssignGroup = func(simulate.CheckIn) int { return 0 }
 	community := f.addCommunity(f.drawPoint(nil, 1), 1, 0)
 	device := community.devices[0]
 	f.runRounds(2, 1, community)
 	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(community)}))
-	f.setMinReleaseClients(currentMinCount)
+	f.editConfig(func(config *grouping.Config) { config.MinReleaseClients = currentMinCount })
 	isKeptAfterErasure := func() bool {
 		editor := engine.NewEditor(f.backend.state)
 		editor.EraseClient(grouping.ClientKey{byte(device.Client)})
