@@ -14,6 +14,8 @@ const (
 	// searchGrowth is the share of a sample that must change before it is searched again. A pair test waits
 	// three times as long. The total work is then a constant multiple of the last test's.
 	searchGrowth = 0.1
+	// A sample of up to maxSmallSampleClients is searched whenever it has grown, since one further client can complete a community.
+	maxSmallSampleClients = 40
 	// maxReviewInterval is the number of calls after which a test is due however slowly its sample changes.
 	maxReviewInterval = 300
 	// warmUpUpdatesPerGroup and warmUpUpdatesPerClient end the warm-up, whichever comes first.
@@ -26,7 +28,7 @@ const (
 
 // testRecord is the state in which a test last ran. The zero value makes the test due.
 type testRecord struct {
-	changeCount, reviewCount int
+	changeCount, reviewCount, memberCount int
 	// neighbor is the ID and the revision of the nearest group of a pair test.
 	neighbor [2]uint64
 	// measuredAt is the start of the measurement that a pair test saw.
@@ -37,7 +39,7 @@ type testRecord struct {
 
 func (r *round) newTestRecord(group *grouping.Seed, neighbors []*grouping.Seed) testRecord {
 	sample := r.getSample(group.ID)
-	record := testRecord{changeCount: sample.arrivalCount + sample.departureCount, reviewCount: r.reviewCount}
+	record := testRecord{changeCount: sample.arrivalCount + sample.departureCount, reviewCount: r.reviewCount, memberCount: len(sample.members)}
 	if len(neighbors) > 0 {
 		record.neighbor = [2]uint64{neighbors[0].ID, neighbors[0].GetState().Revision}
 		record.measuredAt = r.getMeasurement(group).GetStartedAt()
@@ -92,18 +94,22 @@ func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.S
 	*excessWork, r.work = max(r.work-workPerReview, 0), 0
 }
 
-// measureSearchUrgency is exactly 1 if only a search of the latest members is due.
+// measureSearchUrgency is exactly 1 if only a search of the latest members, or of a small sample that has grown, is due.
 func (r *round) measureSearchUrgency(group *grouping.Seed) float64 {
 	if r.pool.IsAnchored(group) {
 		return 0
 	}
 	sample := r.getSample(group.ID)
-	return max(r.measureFullSearchUrgency(group), min(float64(sample.arrivalCount-sample.screenedCount)/float64(2*r.config.MinGroupClients), 1))
+	return max(r.measureFullSearchUrgency(group), min(float64(sample.arrivalCount-sample.screenedCount)/float64(2*r.config.GetMinTestClients()), 1))
 }
 
 func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
-	return r.measureUrgency(sample, sample.search, r.newTestRecord(group, nil), searchGrowth)
+	urgency := r.measureUrgency(sample, sample.search, r.newTestRecord(group, nil), searchGrowth)
+	if count := len(sample.members); count > sample.search.memberCount && count <= maxSmallSampleClients {
+		return max(urgency, 1)
+	}
+	return urgency
 }
 
 func (r *round) measurePairUrgency(group *grouping.Seed) float64 {

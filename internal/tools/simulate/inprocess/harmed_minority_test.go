@@ -5,10 +5,9 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The dialect has one device fewer than min_group_clients, and its optimum lies between the initial model and the language's.
+// The dialect arrives in two epochs, and its optimum lies between the initial model and the language's.
 func TestReleasesDoNotHarmMinority(t *testing.T) {
 	f := newFleet(t)
 	language := f.addCommunity(f.drawPoint(nil, 1), 23, 23)
@@ -18,5 +17,5 @@ func TestReleasesDoNotHarmMinority(t *testing.T) {
 	f.trainUntilGrouped(language)
 	f.runRounds(20, 2, language, dialect)
 	requireBetterThanLocalOnly(t, f.measureError(language))
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(dialect))
+	requireBetterThanLocalOnly(t, f.measureError(dialect))
 }
