@@ -12,7 +12,7 @@ The promise decides, and the log and the reload failure metric report the file. 
 A file from which all entries were deleted revokes them, since the last credential must be removable too: an empty `operator-tokens` or `KID.pem`
 (the independent tester `tester-operator`, a model), and `{"keys": []}`. An empty JSON file is malformed, and keeps its keys.
 The independent tester `http` (a model) showed that this kept a deleted signing key if an encryption key remained. A set whose keys are all well-formed and unusable now revokes too
-(`TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey`). That tester judged the replaced test weaker, since it asserts the opposite for a mistyped line.
+(`TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey`). Its script still reports the empty JSON file. That tester judged the replaced test weaker, since it asserts the opposite for a mistyped line.
 
 **Cost.** An entry that is deleted from an invalid file stays valid until that file is repaired.
 

@@ -75,7 +75,7 @@ func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
 	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
 	requireIdentity(t, verifier, token, aliceIdentity)
 
-	writeEditedFile(t, setPath, encodeJWKS(encryptionKey))
+	writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, require.Value(encryptionKey.MarshalJSON())))
 	require.ErrorContains(t, verifier.Reload(), "keys.jwks")
 	requireIdentity(t, verifier, token, Identity{})
 }
