@@ -6,8 +6,13 @@
 
 **Cause.** Even a deferred step reads the buffer, and a discard covered only lost payloads and non-finite sums.
 
-**Fix.** A discard drops the stalled epoch's updates of such a group, once every reachable voter, and at least a majority, has answered without the blob. The buffer's record does not change,
-so a copy that returns is valid. Each further epoch with an update of the group stalls, until a rollback replaces the buffer. The cost is one more peer method, which a node of 0.3.0 does not answer.
+**Fix.** A discard drops the stalled epoch's updates of such a group, once every reachable voter, and at least a majority, has answered without the blob. It only marks the buffer as lost,
+so a copy that returns is valid. The cost is one more peer method, which a node of 0.3.0 does not answer.
+
+The independent tester `recovery` (a model) showed on processes that this is not enough without a checkpoint to roll back to: each further update stalled the task again, and a private task's next window could not end.
+So the first later epoch in which every voter answers without a marked blob removes the buffer, with a `discard` event that counts its updates. That epoch commits its own updates to an empty buffer
+and releases nothing, because its plan counted the lost clients. A private group loses only the window whose sum is lost. The cost is the field `Buffer.is_lost`, and a ledger rule of format 4: a `discard` event of a group may remove updates.
+While a voter is down, each update of the group still needs a discard.
 
 **Rejected alternatives.**
 
@@ -15,14 +20,7 @@ so a copy that returns is valid. Each further epoch with an update of the group 
   that the blob is lost, so a discard during a network fault could destroy an intact buffer.
 - Skipping the buffer while a rollback of the group is pending. The leader can still reject that rollback, after the owner's step.
 
-**Tests.** `TestDiscardEndsStallOfLostBuffer`, `TestRollbackWithDiscardReplacesLostBuffer`, `TestLossIsNotConfirmedForBlobOfUnreachableNodes`.
+**Tests.** `TestDiscardEndsStallOfLostBuffer`, `TestRollbackWithDiscardReplacesLostBuffer`, `TestLossIsNotConfirmedForBlobOfUnreachableNodes`,
+`TestLostBufferWithoutCheckpointStallsOnlyOneEpoch`, `TestLostBufferIsKeptUntilEveryVoterAnswers`, `TestPrivateWindowsEndAfterDiscardOfLostSum`.
 
-**Open.** These still need a restore, and each takes damage to a majority of the disks. The independent tester `recovery` (a model) showed the first two on processes.
-
-| Loss | Symptom | Expected failure |
-|---|---|---|
-| The buffer of a group without a checkpoint | A rollback and a retirement are rejected, and each further update stalls the task again | `TestLostBufferWithoutCheckpointStallsOnlyOneEpoch` |
-| The sum of a private window, also without a checkpoint | After the discard the sum is never released, so the next window cannot end. No node raises an alarm, and the restarted ones stay `repairing` | `TestPrivateWindowsEndAfterDiscardOfLostSum` |
-| A centroid | No restarted node decodes the catalog, so a discard and a retirement both fail | `TestRetirementEndsStallOfLostCentroid` |
-
-The first two remain because `discardUpdates` keeps the reference to the lost blob. The tester proposed a rollback to the initial model, which has not been tried.
+**Open.** Without a centroid no restarted node decodes the catalog, so a discard and a retirement both fail (`TestRetirementEndsStallOfLostCentroid`).

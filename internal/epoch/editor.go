@@ -46,6 +46,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if err := e.addResetEvents(); err != nil {
 		return err
 	}
+	e.addRemovalEvents()
 	sealed := e.sealed
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.

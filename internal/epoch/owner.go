@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
@@ -162,7 +163,8 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
 		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
-		confirmBlobLoss: r.confirmBlobLoss,
+		voters: request.Voters, reachableVoters: r.listReachableVoters(), confirmBlobLoss: r.confirmBlobLoss,
+		canMarkBuffer: sealed.view.IsFormatActive(ledger.Format4), isBufferLost: map[uint64]bool{},
 		gatherSum: func(seed uint64) (*seedSum, error) {
 			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
 			return sums.getSum(seed), err

@@ -59,9 +59,8 @@ func (r *Runner) confirmLoss(ctx context.Context, sealed *sealedEpoch, updateInd
 	return r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(updateIndexes), reachableVoters)
 }
 
-// confirmBlobLoss is confirmLoss for the blob that readError names, and the voters that this node reaches.
-func (r *Runner) confirmBlobLoss(ctx context.Context, readError error) error {
-	reachableVoters := r.listReachableVoters()
+// confirmBlobLoss is confirmLoss for the blob that readError names.
+func (r *Runner) confirmBlobLoss(ctx context.Context, readError error, reachableVoters []uint64) error {
 	if err := r.checkDiscardQuorum(reachableVoters); err != nil {
 		return err
 	}

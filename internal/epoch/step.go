@@ -24,11 +24,28 @@ type stepper struct {
 	// gatherSum returns a seed's sum again, since a step modifies it.
 	gatherSum       func(seed uint64) (*seedSum, error)
 	reportDeferral  func(seed uint64, cause error)
-	confirmBlobLoss func(ctx context.Context, readError error) error
+	confirmBlobLoss func(ctx context.Context, readError error, voters []uint64) error
+
+	voters, reachableVoters []uint64
+	// canMarkBuffer is false before format 4, whose ledger is the first to accept the removal of a marked buffer.
+	canMarkBuffer bool
+	// isBufferLost holds the groups whose next record marks the buffer as lost.
+	isBufferLost map[uint64]bool
 }
 
 // advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
 func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+	if isBufferMarkedLost(s.state.Pool.GetSeed(id)) {
+		lostNames, isReadable := s.findLostSums(ctx, id)
+		if len(lostNames) > 0 && len(subtractNodes(s.voters, s.reachableVoters)) == 0 {
+			record, err := s.replaceBuffer(ctx, id, sum.vectors, lostNames)
+			if err != nil {
+				return s.deferFailedStep(ctx, id, err)
+			}
+			return record, sum.tally, nil
+		}
+		s.isBufferLost[id] = !isReadable
+	}
 	if s.deferralCause != nil {
 		return s.deferStep(ctx, id, sum, s.deferralCause)
 	}
@@ -36,6 +53,11 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*le
 	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
 		return record, sum.tally, stepErr
 	}
+	return s.deferFailedStep(ctx, id, stepErr)
+}
+
+// deferFailedStep is deferStep after a step that has modified the seed's sum.
+func (s *stepper) deferFailedStep(ctx context.Context, id uint64, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
 	sum, err := s.gatherSum(id)
 	if err != nil {
 		return nil, nil, err
@@ -44,6 +66,11 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*le
 }
 
 func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+	if s.isDiscardAllowed && s.canMarkBuffer && s.state.Groups[id] != nil {
+		if lostNames, _ := s.findLostSums(ctx, id); len(lostNames) > 0 {
+			s.isBufferLost[id] = true
+		}
+	}
 	record, err := s.bufferSeed(ctx, id, sum.vectors)
 	if err != nil && s.isDiscardAllowed {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
@@ -64,7 +91,7 @@ func (s *stepper) discardUpdates(ctx context.Context, id uint64, bufferError err
 	if !errors.Is(bufferError, blob.ErrNotFound) {
 		return nil, bufferError
 	}
-	if err := s.confirmBlobLoss(ctx, bufferError); err != nil {
+	if err := s.confirmBlobLoss(ctx, bufferError, s.reachableVoters); err != nil {
 		return nil, err
 	}
 	seed, group, err := s.plan.SkipSeed(ctx, id)
@@ -102,7 +129,18 @@ func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (
 	return s.encodeSeed(seed, group)
 }
 
+func (s *stepper) replaceBuffer(ctx context.Context, id uint64, sums engine.Sums, lostNames []string) (*ledgerpb.Seed, error) {
+	seed, group, err := s.plan.ReplaceBuffer(ctx, id, sums, lostNames)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeSeed(seed, group)
+}
+
 func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
+	if buffer := seed.GetState().GetAggregator().GetBuffer(); buffer != nil {
+		buffer.IsLost = s.isBufferLost[seed.ID]
+	}
 	if group != nil && s.view.Control.GetSealed().GetBackup() {
 		seed.GetState().Aggregator.CountBackup()
 	}

@@ -8,21 +8,22 @@ import (
 // groupAccount is what the ledger itself knows of the updates of a group and its predecessors, after a Publish.
 //
 // checkTallies ensures that every accepted update is applied, or discarded by an event. The account ensures that every
-// applied update is then buffered, released, or removed by a rollback event, and that the last two outcomes are final.
+// applied update is then buffered, released, or removed by a rollback or discard event, and that the last two outcomes are final.
 // The engine counts those where it changes a buffer, so it cannot drop, copy or release one twice and still publish.
 type groupAccount struct {
 	appliedCount uint64
 	// minReleasedCount and minRemovedCount are those of the previous catalog.
 	minReleasedCount, minRemovedCount uint64
-	isRolledBack                      bool
+	isRolledBack, isBufferDiscarded   bool
 }
 
 func (a groupAccount) addAccount(folded groupAccount) groupAccount {
 	return groupAccount{
-		appliedCount:     a.appliedCount + folded.appliedCount,
-		minReleasedCount: a.minReleasedCount + folded.minReleasedCount,
-		minRemovedCount:  a.minRemovedCount + folded.minRemovedCount,
-		isRolledBack:     a.isRolledBack || folded.isRolledBack,
+		appliedCount:      a.appliedCount + folded.appliedCount,
+		minReleasedCount:  a.minReleasedCount + folded.minReleasedCount,
+		minRemovedCount:   a.minRemovedCount + folded.minRemovedCount,
+		isRolledBack:      a.isRolledBack || folded.isRolledBack,
+		isBufferDiscarded: a.isBufferDiscarded || folded.isBufferDiscarded,
 	}
 }
 
@@ -33,7 +34,7 @@ func (a groupAccount) checkOutcomes(seed *ledgerpb.Seed) error {
 		return newRejection("group %d has %d buffered, %d released and %d removed updates, but %d were applied", seed.Id, buffered, released, removed, a.appliedCount)
 	case released < a.minReleasedCount || removed < a.minRemovedCount:
 		return newRejection("group %d has %d released and %d removed updates, but had %d and %d", seed.Id, released, removed, a.minReleasedCount, a.minRemovedCount)
-	case removed > a.minRemovedCount && !a.isRolledBack:
+	case removed > a.minRemovedCount && !a.isRolledBack && !a.isBufferDiscarded:
 		return newRejection("group %d removes %d updates without a rollback", seed.Id, removed-a.minRemovedCount)
 	default:
 		return nil
@@ -82,6 +83,9 @@ func (l *Ledger) replayEvents(publish *ledgerpb.Publish) (map[uint64]groupAccoun
 		account, isGroupLive := accounts[event.Group]
 		if isGroupLive && event.Type == string(api.EventRollback) {
 			accounts[event.Group] = account.addAccount(groupAccount{isRolledBack: true})
+		}
+		if isGroupLive && event.Type == string(api.EventDiscard) && l.view.IsFormatActive(Format4) {
+			accounts[event.Group] = account.addAccount(groupAccount{isBufferDiscarded: true})
 		}
 		if event.Child != 0 {
 			if event.Child < firstUnusedID {

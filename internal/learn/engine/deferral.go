@@ -12,15 +12,32 @@ import (
 // BufferSeed replaces a StepSeed that has failed. It only adds sums to the group's buffer, so the updates stay due for a later release.
 // The group's models and its trial do not change, and the epoch's reports on them are not counted.
 func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums) (*grouping.Seed, *Group, error) {
-	return e.bufferBatch(ctx, id, sums, e.batchIndexes)
+	return e.bufferBatch(ctx, id, sums, e.batchIndexes, nil)
+}
+
+// ReplaceBuffer is BufferSeed after the removal of the updates in the buffer's vectors lostNames.
+// The plan has counted their clients, so this epoch must not release the group.
+func (e *Epoch) ReplaceBuffer(ctx context.Context, id uint64, sums Sums, lostNames []string) (*grouping.Seed, *Group, error) {
+	return e.bufferBatch(ctx, id, sums, e.batchIndexes, lostNames)
+}
+
+// ListBufferVectors returns the vectors that hold the unreleased updates of the live group id, by name.
+func (s *State) ListBufferVectors(id uint64) map[string]Vector {
+	vectors := map[string]Vector{}
+	for _, name := range s.newAggregator().ListVectorNames() {
+		if vector := s.Groups[id].Vectors[name]; vector != nil {
+			vectors[name] = vector
+		}
+	}
+	return vectors
 }
 
 // SkipSeed is BufferSeed for a group whose updates of this epoch are all discarded. It does not read the buffer.
 func (e *Epoch) SkipSeed(ctx context.Context, id uint64) (*grouping.Seed, *Group, error) {
-	return e.bufferBatch(ctx, id, Sums{}, nil)
+	return e.bufferBatch(ctx, id, Sums{}, nil, nil)
 }
 
-func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchIndexes map[uint64][]int) (*grouping.Seed, *Group, error) {
+func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchIndexes map[uint64][]int, lostNames []string) (*grouping.Seed, *Group, error) {
 	seed := e.plan.AdvanceSeed(id, sums[centroidSum])
 	if seed.Spare {
 		return seed, nil, nil
@@ -30,6 +47,12 @@ func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchInde
 		return nil, nil, err
 	}
 	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: batchIndexes, batches: e.batches}
+	if len(lostNames) > 0 {
+		for _, name := range e.previous.newAggregator().RemoveSums(seed.GetState().Aggregator, lostNames) {
+			delete(group.Vectors, name)
+		}
+		withoutReleases.batches = map[uint64]aggregator.Batch{id: e.batches[id].ExcludeSums(lostNames)}
+	}
 	if e.previous.Privacy == nil {
 		err := withoutReleases.stepModel(ctx, seed, group, sums)
 		group.saturateRowSums()

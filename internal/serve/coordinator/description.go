@@ -107,6 +107,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		}
 	case api.EventDiscard:
 		action = "discarded " + formatCount(evidence.DiscardedUpdateCount, "unrecoverable update") + " to publish a stalled epoch"
+		if evidence.RemovedUpdateCount > 0 {
+			action = fmt.Sprintf("discarded the lost buffer of group %s, with %s", group, formatCount(int(evidence.RemovedUpdateCount), "unreleased update"))
+		}
 	case api.EventInherit:
 		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)
 	case api.EventRestore:

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,11 +89,37 @@ func TestLostBufferWithoutCheckpointStallsOnlyOneEpoch(t *testing.T) {
 		require.True(c, checkpointCount == 0, "group %d has %d checkpoints, expected 0", group, checkpointCount)
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		c.contributeUpdate(1, 0, 2)
-		err := c.tryFlush(api.FlushRequest{})
-		if err != nil {
-			require.ErrorIs(c, err, context.DeadlineExceeded)
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+		c.expectMarkers(1, group, 2)
+		c.expectDiscardEvidence(`{"discarded_update_count":1}`, `{"removed_update_count":1}`)
+		for marker := range 8 {
+			c.contributeUpdate(1, 0, 3+marker)
 		}
-		require.NoError(xfail.Mark(c), err)
+		c.flushEpoch(1)
+		releasedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).ReleasedUpdateCount
+		require.True(c, releasedCount == 9, "group %d has released %d updates, expected 9", group, releasedCount)
+	})
+}
+
+func (c *testCluster) expectDiscardEvidence(expected ...string) {
+	c.Helper()
+	var actual []string
+	for _, event := range require.Value(c.getCoordinator(1).ListEvents(c.ctx, api.EventQuery{Limit: 100})).Events {
+		if event.Type == api.EventDiscard {
+			actual = append(actual, string(event.Evidence))
+		}
+	}
+	require.True(c, slices.Equal(actual, expected), "the discard events have the evidence %v, expected %v", actual, expected)
+}
+
+func TestLostBufferIsKeptUntilEveryVoterAnswers(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		_, epoch, _ := c.stallByLostBuffer()
+		c.stopNode(3)
+		time.Sleep(30 * time.Second)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		c.flushEpoch(1)
+		c.expectDiscardEvidence(`{"discarded_update_count":1}`)
 	})
 }
 
@@ -134,10 +161,7 @@ func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
 		_, epoch, _ := c.stallByLostBuffer()
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		c.closeWindows(1)
-		err := c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds})
-		if err != nil {
-			c.expectCode(err, api.CodeUnavailable)
-		}
-		require.NoError(xfail.Mark(c), err)
+		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
+		c.expectDiscardEvidence(`{"discarded_update_count":1}`, `{"removed_update_count":1}`)
 	})
 }

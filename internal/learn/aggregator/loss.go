@@ -1,0 +1,44 @@
+package aggregator
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// RemoveSums implements Aggregator. All vectors describe the same updates, so it empties the buffer.
+func (r Robust) RemoveSums(state *State, _ []string) []string {
+	state.Buffer, state.RemovedUpdateCount = &Buffer{}, state.RemovedUpdateCount+state.Buffer.UpdateCount
+	return r.ListVectorNames()
+}
+
+func (b *robustBatch) ExcludeSums(lostNames []string) Batch {
+	next := *b
+	next.state, next.isReleasable, next.needsPrediction = proto.CloneOf(b.state), false, false
+	Robust{}.RemoveSums(next.state, lostNames)
+	// AddDelta has divided each delta by this scale.
+	next.state.Buffer.Scale = b.state.Buffer.Scale
+	return &next
+}
+
+// RemoveSums implements Aggregator. An emptied closed window is still released. It has new noise, since no backup holds its sum.
+func (Private) RemoveSums(state *State, lostNames []string) []string {
+	closedCount := state.ClosedWindow.GetUpdateCount()
+	openCount := state.Buffer.UpdateCount - closedCount
+	if slices.Contains(lostNames, OpenSum) {
+		openCount, state.OpenBackups = 0, nil
+	}
+	if slices.Contains(lostNames, ClosedSum) {
+		closedCount, state.ClosedWindow = 0, &ClosedWindow{Parent: state.ClosedWindow.GetParent()}
+	}
+	state.RemovedUpdateCount += state.Buffer.UpdateCount - openCount - closedCount
+	state.Buffer = &Buffer{UpdateCount: openCount + closedCount}
+	return lostNames
+}
+
+func (b *privateBatch) ExcludeSums(lostNames []string) Batch {
+	next := *b
+	next.state = proto.CloneOf(b.state)
+	b.rule.RemoveSums(next.state, lostNames)
+	return &next
+}
