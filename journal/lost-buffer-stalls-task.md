@@ -12,7 +12,7 @@ so a copy that returns is valid. The cost is one more peer method, which a node 
 The independent tester `recovery` (a model) showed on processes that this is not enough without a checkpoint to roll back to: each further update stalled the task again, and a private task's next window could not end.
 So the first later epoch in which every voter answers without a marked blob removes the buffer, with a `discard` event that counts its updates. That epoch commits its own updates to an empty buffer
 and releases nothing, because its plan counted the lost clients. A private group loses only the window whose sum is lost. The cost is the field `Buffer.is_lost`, and a ledger rule of format 4: a `discard` event of a group may remove updates.
-While a voter is down, each update of the group still needs a discard.
+While a voter is down, each update of the group still needs a discard. A lost sum of a closed window stalls no epoch, so a deferred release of a window raises its own alarm (`TestLostSumOfClosedWindowRaisesAlarmUntilDiscard`).
 
 **Rejected alternatives.**
 

@@ -22,3 +22,13 @@ func (s *State) CountUnreleasedSums() (count int) {
 	}
 	return count
 }
+
+// ListDeferredWindows returns the groups whose closed window the last epoch planned to release, and did not.
+func (s *State) ListDeferredWindows() (ids []uint64) {
+	for _, seed := range s.Pool.ListGroups() {
+		if s.getClosedWindow(seed.ID) != nil && s.Groups[seed.ID].Check.BudgetedVersion == s.Version && seed.GetState().Aggregator.ReleaseVersion != s.Version {
+			ids = append(ids, seed.ID)
+		}
+	}
+	return ids
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// stallByLostBuffer deletes a group's buffer, or in a private task its open window's sum, and returns the epoch that the group's next update stalls.
-func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func()) {
+// deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
+func (c *testCluster) deleteBuffer() (group uint64, restoreBlob func()) {
 	group = c.contributeUpdate(1, 0, 0).Group
 	// Only the blobs of earlier versions can be collected.
 	for range 4 {
@@ -29,6 +30,12 @@ func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func
 			restoreBlob = c.deleteLiveBlob(vector.Digest)
 		}
 	}
+	return group, restoreBlob
+}
+
+// stallByLostBuffer calls deleteBuffer, and returns the epoch that the group's next update stalls.
+func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func()) {
+	group, restoreBlob = c.deleteBuffer()
 	c.contributeUpdate(1, 0, 1)
 	require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
 	return group, c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch, restoreBlob
@@ -164,4 +171,25 @@ func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
 		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
 		c.expectDiscardEvidence(`{"discarded_update_count":1}`, `{"removed_update_count":1}`)
 	})
+}
+
+// No update follows the loss, so no epoch stalls.
+func TestLostSumOfClosedWindowRaisesAlarmUntilDiscard(t *testing.T) {
+	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
+		c.deleteBuffer()
+		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+		require.True(c, c.hasAlarmWithText("is unreleased"), "no alarm names the unreleased window")
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.flushEpoch(1)
+		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
+		require.True(c, !c.hasAlarmWithText("is unreleased"), "the alarm remains after the discard")
+		c.expectDiscardEvidence(`{"discarded_update_count":0}`, `{"removed_update_count":1}`)
+	})
+}
+
+func (c *testCluster) hasAlarmWithText(text string) bool {
+	// The node decodes a published catalog in the background.
+	time.Sleep(time.Second)
+	return slices.ContainsFunc(c.getCoordinator(1).GetStatus().Alarms, func(alarm string) bool { return strings.Contains(alarm, text) })
 }
