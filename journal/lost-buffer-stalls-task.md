@@ -1,4 +1,4 @@
-# A lost buffer or centroid stalls its task (partly fixed)
+# A lost buffer or centroid stalls its task
 
 **Found by** a list of the errors between seal and publication (epoch-errors-repeat-forever.md).
 
@@ -23,4 +23,8 @@ While a voter is down, each update of the group still needs a discard. A lost su
 **Tests.** `TestDiscardEndsStallOfLostBuffer`, `TestRollbackWithDiscardReplacesLostBuffer`, `TestLossIsNotConfirmedForBlobOfUnreachableNodes`,
 `TestLostBufferWithoutCheckpointStallsOnlyOneEpoch`, `TestLostBufferIsKeptUntilEveryVoterAnswers`, `TestPrivateWindowsEndAfterDiscardOfLostSum`.
 
-**Open.** Without a centroid no restarted node decodes the catalog, so a discard and a retirement both fail (`TestRetirementEndsStallOfLostCentroid`).
+**A lost centroid.** An operation needed the decoded catalog, and so did its epoch. Now an operation is queued from the ledger alone. While a discard or that group's retirement is pending, and every voter answers without the blob,
+a node decodes the seed with the random centroid of a new seed, and the epoch stores that. A rejected retirement leaves the centroid reset too. No update is dropped.
+The tests are `TestRetirementEndsStallOfLostCentroid` and `TestDiscardResetsLostCentroidOnceEveryVoterAnswers`.
+
+**Not covered.** A node also needs the task's definition and each coverage vector to decode the catalog, and a private group's row energies to plan its updates. No operation replaces those.

@@ -54,11 +54,11 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if len(intents)+len(operations)+len(sealed.erasedClients) == 0 {
 		return nil
 	}
-	seeds, groups, err := d.Catalog.DecodeSeeds(ctx, e.publish.Seeds)
+	decoded, err := d.Catalog.DecodeSeeds(ctx, e.publish.Seeds, sealed.state.Task.SignatureSize)
 	if err != nil {
 		return err
 	}
-	stepped := sealed.plan.BuildState(seeds, groups)
+	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
 	eraser := engine.NewEditor(stepped)
 	eraser.EraseClient(sealed.erasedClients...)
 	e.state = eraser.GetState()
@@ -72,7 +72,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 			d.Logger.Warn("dropped intents that cannot be carried out", "epoch", sealed.number, "error", err)
 		}
 	}
-	batch, err := e.encodeSeeds(stepped)
+	batch, err := e.encodeSeeds(stepped, decoded.ResetSeedIDs)
 	if err != nil {
 		return err
 	}
@@ -141,10 +141,10 @@ func (e *editor) addEvents(events ...engine.Event) {
 }
 
 // encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
-func (e *editor) encodeSeeds(stepped *engine.State) (*catalog.Batch, error) {
+func (e *editor) encodeSeeds(stepped *engine.State, resetSeedIDs []uint64) (*catalog.Batch, error) {
 	edited, unchangedCentroids := e.state, map[uint64][]byte{}
 	for _, record := range e.publish.Seeds {
-		if seed := edited.Pool.GetSeed(record.Id); seed != nil && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
+		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(resetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid
 		}
 	}

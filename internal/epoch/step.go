@@ -145,7 +145,7 @@ func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerp
 		seed.GetState().Aggregator.CountBackup()
 	}
 	var centroidDigest []byte
-	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) {
+	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) && !slices.Contains(s.state.ResetSeedIDs, seed.ID) {
 		centroidDigest = s.view.FindSeed(seed.ID).GetCentroid()
 	}
 	return s.batch.AddSeed(seed, group, centroidDigest)

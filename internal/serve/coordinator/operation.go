@@ -26,11 +26,16 @@ const (
 func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.Event, error) {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
-	state, err := c.readState(ctx)
+	view, err := c.readTaskView(ctx)
 	if err != nil {
 		return api.Event{}, err
 	}
-	if err := validateOperation(request, state.Settings); err != nil {
+	// The catalog is not decoded: after the loss of a centroid, that needs a pending operation.
+	settings, err := catalog.ReadSettings(view)
+	if err != nil {
+		return api.Event{}, err
+	}
+	if err := validateOperation(request, settings); err != nil {
 		return api.Event{}, err
 	}
 	if request.Type.IsReleaseControl() {
@@ -39,7 +44,7 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 		}
 	}
 	// An update from a model that a rollback discards would use a window of its client's privacy budget, and have no weight.
-	operation := &ledgerpb.Operation{Id: generateID(), Exclusive: request.Type == api.EventRollback && state.Privacy != nil}
+	operation := &ledgerpb.Operation{Id: generateID(), Exclusive: request.Type == api.EventRollback && view.IsPrivate()}
 	if operation.Exclusive {
 		if err := c.requireFormat(ledger.Format4, "a rollback in a private task"); err != nil {
 			return api.Event{}, err
@@ -54,7 +59,7 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 	if _, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SubmitOperation{SubmitOperation: operation}}); err != nil {
 		return api.Event{}, err
 	}
-	view, err := c.Ledger.WaitForView(ctx, func(view *ledger.View) bool {
+	view, err = c.Ledger.WaitForView(ctx, func(view *ledger.View) bool {
 		return !slices.ContainsFunc(view.ListQueuedOperations(), func(pending *ledgerpb.Operation) bool {
 			return bytes.Equal(pending.Id, operation.Id)
 		})

@@ -13,9 +13,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
-	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
@@ -143,23 +141,49 @@ func (c *testCluster) corruptBlobCopies(data []byte) {
 	}
 }
 
+// restartWithoutCentroid corrupts every copy of the centroid of the returned group, which has one update.
+func (c *testCluster) restartWithoutCentroid() (group uint64) {
+	group = c.contributeUpdate(1, 0, 0).Group
+	c.contributeUpdate(1, 1, 1)
+	c.flushEpoch(1)
+	centroid := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid))
+	// A running node has the decoded centroid in memory.
+	c.stopNodes()
+	c.corruptBlobCopies(centroid)
+	c.startNodes()
+	return group
+}
+
+func (c *testCluster) tryOperation(operation api.Operation) error {
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	_, err := c.getCoordinator(1).Operate(ctx, operation)
+	return err
+}
+
 func TestRetirementEndsStallOfLostCentroid(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		group := c.contributeUpdate(1, 0, 0).Group
-		c.contributeUpdate(1, 1, 1)
-		c.flushEpoch(1)
-		centroid := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid))
-		// A running node has the decoded centroid in memory.
+		group := c.restartWithoutCentroid()
+		require.NoError(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group}))
+		c.contributeUpdate(1, 0, 2)
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+	})
+}
+
+func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.restartWithoutCentroid()
+		c.stopNode(3)
+		time.Sleep(time.Minute)
+		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
+		require.True(c, c.hasAlarmWithText("is unpublished"), "no alarm names the stalled epoch")
+		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch}), context.DeadlineExceeded)
+		c.startNode(3)
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+		c.expectDiscardEvidence(`{"discarded_update_count":0}`)
 		c.stopNodes()
-		c.corruptBlobCopies(centroid)
 		c.startNodes()
-		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-		defer cancel()
-		_, err := c.getCoordinator(1).Operate(ctx, api.Operation{Type: api.EventRetire, Group: group})
-		if err != nil {
-			require.ErrorIs(c, err, blob.ErrNotFound)
-		}
-		require.NoError(xfail.Mark(c), err)
+		c.expectMarkers(1, group, 0)
 	})
 }
 

@@ -36,29 +36,46 @@ func (v blobVector) getIdentity() []byte {
 	return v.digest
 }
 
+// DecodedSeeds is the result of DecodeSeeds.
+type DecodedSeeds struct {
+	Seeds  []*grouping.Seed
+	Groups map[uint64]*engine.Group
+	// ResetSeedIDs are the seeds whose lost centroid was replaced. Their next record must store the replacement.
+	ResetSeedIDs []uint64
+}
+
 // DecodeSeeds returns the seeds and the groups of records. It reads no blob but their centroids.
-func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed) ([]*grouping.Seed, map[uint64]*engine.Group, error) {
+func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signatureSize int) (*DecodedSeeds, error) {
 	seeds, groups := make([]*grouping.Seed, len(records)), map[uint64]*engine.Group{}
 	for _, record := range records {
 		if !record.Spare {
 			checkState, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
 			if err != nil {
-				return nil, nil, fmt.Errorf("decode group %d: %w", record.Id, err)
+				return nil, fmt.Errorf("decode group %d: %w", record.Id, err)
 			}
 			groups[record.Id] = s.decodeGroup(record, checkState)
 		}
 	}
+	resetSeedIDs := make([]uint64, len(records))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReadCount)
 	for index, record := range records {
 		reads.Go(func() (err error) {
-			if seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx); err != nil {
+			if seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx); err != nil && s.canResetCentroid(ctx, record, err) {
+				s.logger.Error("resetting a lost centroid", "seed", record.Id, "error", err)
+				resetSeedIDs[index] = record.Id
+				seeds[index], err = grouping.UnmarshalSeedWithoutCentroid(record.Id, record.State, signatureSize)
+			}
+			if err != nil {
 				return fmt.Errorf("decode seed %d: %w", record.Id, err)
 			}
 			return nil
 		})
 	}
-	return seeds, groups, reads.Wait()
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return &DecodedSeeds{Seeds: seeds, Groups: groups, ResetSeedIDs: slices.DeleteFunc(resetSeedIDs, func(id uint64) bool { return id == 0 })}, nil
 }
 
 func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {

@@ -62,6 +62,8 @@ type State struct {
 	Task     *task.Task
 	Settings Settings
 	Router   *engine.Router
+	// ResetSeedIDs is that of DecodedSeeds.
+	ResetSeedIDs []uint64
 
 	releasedModels map[string]releasedModel
 	// firstDecodedVersion begins the run of versions up to this one that the node has all decoded.
@@ -115,8 +117,13 @@ func (s *Store) Load(ctx context.Context, view *ledger.View) (*State, error) {
 	return state, nil
 }
 
+// ReadSettings returns the settings of view, which must have a task. It reads no blob.
+func ReadSettings(view *ledger.View) (Settings, error) {
+	return decodeSettings(view.Catalog.Settings)
+}
+
 func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *State) (*State, error) {
-	settings, err := decodeSettings(view.Catalog.Settings)
+	settings, err := ReadSettings(view)
 	if err != nil {
 		return nil, err
 	}
@@ -126,13 +133,14 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	} else if state.Task, err = s.readTask(ctx, view); err != nil {
 		return nil, err
 	}
-	seeds, groups, err := s.DecodeSeeds(ctx, view.Catalog.Seeds)
+	decoded, err := s.DecodeSeeds(ctx, view.Catalog.Seeds, state.Task.SignatureSize)
 	if err != nil {
 		return nil, err
 	}
+	state.ResetSeedIDs = decoded.ResetSeedIDs
 	state.State = &engine.State{
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
-		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, seeds), Groups: groups, InitialModel: engine.Values(state.Task.InitialParameters),
+		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds), Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
 		Lineage: view.GetSplits(),
 	}
 	if view.IsPrivate() {

@@ -1,0 +1,12 @@
+package grouping
+
+// UnmarshalSeedWithoutCentroid is UnmarshalSeed for a seed whose centroid is lost. The result competes like a seed that has won no signature.
+func UnmarshalSeedWithoutCentroid(id uint64, data []byte, signatureSize int) (*Seed, error) {
+	seed, err := UnmarshalSeed(id, data, NewRandomCentroid(id, signatureSize))
+	if err != nil {
+		return nil, err
+	}
+	state := seed.state
+	state.CentroidMass, state.CentroidNoise, state.CentroidClient, state.SquaredRadius, state.Boundaries = 0, 0, nil, nil, nil
+	return seed, nil
+}
