@@ -17,8 +17,14 @@ The sender drops a queued fragment once the upload is durable, and does not ask 
 `acfl cluster status` waits for the fragments that a reachable voter has yet to receive. On processes, with a follower paused during 64 uploads, then a lost disk and a flipped bit:
 before, the follower lacked 64 payloads and none was applied; now it lacks none and all are applied.
 
-**Limit.** A payload has two copies while the third node is down or refuses fragments. The record is in memory, so a restart of the ingress ends the repair;
-`acfl cluster status` then fails until the epoch is published. The independent tester `repair` (a model) showed this. Expected failure: `TestPayloadRegainsThirdCopyAfterRestartOfIngress`.
+**Third symptom.** The record was only in memory, so a restart of the ingress ended the repair. The independent tester `repair` (a model) showed this on processes: 80 of 80 payloads kept two copies.
+
+**Third fix.** After a start, a node lists its own unpublished updates in the ledger, fetches each voter's fragments of them, and so rebuilds the record. On 3 and on 5 processes, none of the 80 payloads then lacks its margin.
+The local segment files would not do as the list: an ingress need not hold a fragment, and a restart recovers the records of published payloads too.
+This costs one read of those fragments per restart, four payloads at a time, and changes no message or format.
+Tests: `TestPayloadRegainsThirdCopyAfterRestartOfIngress`, which now runs whole nodes since the fix needs the ledger, `TestResumedRepairsRestoreMargin` and `TestResumeRepairsRetriesWhileAllHoldersAreDown`.
+
+**Limit.** A payload has two copies while the third node is down or refuses fragments, and only a running ingress repairs it.
 
 **Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
 A slow or returning node also receives the fragments that it missed, about 2 MiB of payloads at a time from each ingress. `acfl cluster status` fails while that takes over 1 s.

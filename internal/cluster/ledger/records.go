@@ -115,6 +115,16 @@ func ReadOutcome(reader Getter, operationID []byte) (*ledgerpb.Outcome, error) {
 	return outcome, readRecord(reader, buildOutcomeKey(operationID), outcome)
 }
 
+// ScanUnpublishedUpdates visits the updates of the sealed epoch and of the open one.
+func ScanUnpublishedUpdates(reader kv.Reader, visit func(epoch uint64, update *ledgerpb.Update)) error {
+	return scanRecords(reader, []byte{updateBatchPrefix}, nil, func(_ []byte, batch *ledgerpb.UpdateBatch) bool {
+		for _, update := range batch.Updates {
+			visit(batch.Epoch, update)
+		}
+		return true
+	})
+}
+
 // ReadClient returns the record of a client; an unknown client has an empty one.
 func (v *View) ReadClient(reader Getter, client []byte) (*ledgerpb.Client, error) {
 	record := &ledgerpb.Client{}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,30 @@ func TestNodeWithoutItsPayloadsDoesNotReportServing(t *testing.T) {
 		time.Sleep(startupDuration)
 		status = c.getCoordinator(2).GetStatus()
 		require.True(c, status.State == "serving", "the state is %q after the publication, expected serving", status.State)
+	})
+}
+
+func TestPayloadRegainsThirdCopyAfterRestartOfIngress(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.stopNode(3)
+		time.Sleep(startupDuration)
+		c.contributeUpdate(1, 0, 0)
+		c.stopNode(1)
+		c.startNode(1)
+		c.startNode(3)
+		time.Sleep(2 * startupDuration)
+
+		c.stopNodes()
+		for _, id := range []uint64{1, 2} {
+			require.NoError(c, c.options[id].FS.RemoveAll("/data/"+payloadDirectory))
+		}
+		c.startNodes()
+		ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+		defer cancel()
+		c.ctx = ctx
+		c.flushEpoch(1)
+		count := c.getCoordinator(1).GetStatus().AppliedUpdateCount
+		require.True(c, count == 1, "%d updates are applied, expected 1", count)
 	})
 }
 

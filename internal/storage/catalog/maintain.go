@@ -35,7 +35,7 @@ const (
 // fetches missing blobs and collects garbage.
 func (s *Store) Maintain(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.collectAbortedBlobs, s.collectAfterPublications, s.prepareVersions, s.repairBlobs, s.scrubPeriodically} {
+	for _, loop := range []func(context.Context){s.collectAbortedBlobs, s.collectAfterPublications, s.prepareVersions, s.repairBlobs, s.resumePayloadRepairs, s.scrubPeriodically} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -29,7 +29,9 @@ type distribution struct {
 	readRetryTime time.Time
 }
 
-func (d *distribution) hasMargin() bool { return len(d.syncedNodes) >= d.TargetNodeCount }
+func (d *distribution) countMissingFragments() int { return d.TargetNodeCount - len(d.syncedNodes) }
+
+func (d *distribution) hasMargin() bool { return d.countMissingFragments() <= 0 }
 
 // A marginTracker lists the durable payloads of this ingress that fewer than Layout.TargetNodeCount voters have synced.
 type marginTracker struct {

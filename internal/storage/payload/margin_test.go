@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
@@ -96,13 +95,33 @@ func TestRepairWaitsAfterDeliveryToUndetectedStoppedNode(t *testing.T) {
 	})
 }
 
-func TestPayloadRegainsThirdCopyAfterRestartOfIngress(t *testing.T) {
+func TestResumedRepairsRestoreMargin(t *testing.T) {
+	for _, nodeCount := range []uint64{3, 5, 7} {
+		runWithCluster(t, nodeCount, func(t *testing.T, c *testCluster) {
+			c.CrashNodes(nodeCount)
+			c.replicatePayloads(1, 8)
+			c.CrashNodes(1)
+			c.StartNodes(1)
+			time.Sleep(time.Second)
+			c.Nodes[1].Store.ResumeRepairs(t.Context(), c.keys, c.Voters)
+			c.StartNodes(nodeCount)
+			time.Sleep(time.Minute)
+			c.expectSurvivalOfLosses(len(c.Voters)/2 + 1)
+		})
+	}
+}
+
+func TestResumeRepairsRetriesWhileAllHoldersAreDown(t *testing.T) {
 	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
-		c.CrashNodes(3)
-		require.NoError(t, c.tryReplicate(1, 1))
-		c.CrashNodes(1)
-		c.StartNodes(1, 3)
+		c.Nodes[1].Disk.FailOperations(errorfs.OpFileSyncData)
+		c.replicatePayloads(1, 8)
+		c.CrashNodes(c.Voters...)
+		c.Nodes[1].Disk.SetFault(nil)
+		c.StartNodes(1)
+		go c.Nodes[1].Store.ResumeRepairs(t.Context(), c.keys, c.Voters)
 		time.Sleep(time.Minute)
-		require.True(xfail.Mark(t), len(c.fetchLocal(c.keys[0])[2]) > 0, "node 3 lacks the payload")
+		c.StartNodes(2, 3)
+		time.Sleep(time.Minute)
+		c.expectSurvivalOfLosses(2)
 	})
 }

@@ -157,6 +157,9 @@ func (s *Store) getCollectedBelow() uint64 {
 	return s.collectedBelow
 }
 
+// GetNodeID returns Options.NodeID.
+func (s *Store) GetNodeID() uint64 { return s.nodeID }
+
 // CheckWritable returns an error while the disk is nearly full or writes fail.
 func (s *Store) CheckWritable() error { return s.records.CheckWritable() }
 

@@ -39,6 +39,20 @@ func (r rule) countStorageNodes(dataShardCount int) int {
 // number of voters has no spare one to wait for, and would otherwise have no margin even while all are healthy.
 func countMarginNodes(voterCount int) int { return voterCount % 2 }
 
+// HasDeferredMargin reports whether a write to voterCount voters can succeed before Layout.TargetNodeCount of them have synced.
+func HasDeferredMargin(voterCount int) bool {
+	return voterCount > 1 && countMarginNodes(voterCount) > 0
+}
+
+// NewLayout returns the layout of an encoding with dataShardCount data shards while all of sortedVoters are reachable.
+func NewLayout(sortedVoters []uint64, dataShardCount int) Layout {
+	return newRule(len(sortedVoters), len(sortedVoters)).newLayout(sortedVoters, dataShardCount)
+}
+
+func (r rule) newLayout(sortedVoters []uint64, dataShardCount int) Layout {
+	return Layout{Voters: sortedVoters, TargetNodeCount: min(r.countStorageNodes(dataShardCount)+countMarginNodes(len(sortedVoters)), len(sortedVoters))}
+}
+
 // countDataShards returns the most data shards that storageNodeCount nodes make durable, and at least 1.
 func (r rule) countDataShards(storageNodeCount int) int {
 	return max(r.majority, storageNodeCount) - r.toleratedLossCount

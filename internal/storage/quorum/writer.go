@@ -154,7 +154,7 @@ func (w *write) startRound(maxDataShardCount int) (err error) {
 	case w.request.Fanout == FanoutRedundant && len(w.rounds) == 0:
 		dataShardCount -= dataShardCount * 2 / 5
 	}
-	layout := Layout{Voters: w.voters, TargetNodeCount: min(rule.countStorageNodes(dataShardCount)+countMarginNodes(len(w.voters)), len(w.voters))}
+	layout := rule.newLayout(w.voters, dataShardCount)
 	askedCount = max(askedCount, min(layout.TargetNodeCount, ranking.HealthyCount))
 	r := &Round{
 		Code: erasure.Code{DataShardCount: dataShardCount, ShardCount: len(w.voters)}, Layout: layout, write: w, candidates: ranking.Nodes,
