@@ -15,6 +15,11 @@ Always preferring the default task's flag was rejected, because it would also cl
 
 **Tests.** `TestRestoreKeepsUnblockThatFollowedBackup`, `TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime`.
 
-**Open.** The independent tester `recovery` (a model) showed that a restore still revives the block in a cluster without a default task that was upgraded from 0.3.0, although the block, the backup and the unblock all follow the upgrade.
-The default ledger publishes no catalog there, so it stays below format 4 until a task is added, and records no time for the unblock. A second unblock lifts the block.
-Raising that ledger's format after an upgrade has not been tried. Expected failure: `TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask`.
+**Second symptom.** The independent tester `recovery` (a model) showed that a restore still revived the block in a cluster without a default task that was upgraded from 0.3.0, although the block, the backup and the unblock all follow the upgrade.
+The default ledger publishes no catalog there, so it stayed below format 4 until a task was added, and recorded no time for the unblock.
+
+**Second fix.** Once any task has format 4, a block or an unblock in a ledger without a task carries its time. Such a command has format 4, and raises that ledger's format.
+Tests: `TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask`, `TestBlockKeepsFormatWhileUpgradeIsPending`.
+
+**Open.** A block that 0.3.0 set has no time, and a backup names neither its cluster nor its own time. Clearing such a block after any recorded unblock was rejected,
+because it would admit a client that another cluster blocked later. A second unblock lifts it. Expected failure: `TestRestoreKeepsUnblockOfBlockWithoutTime`.

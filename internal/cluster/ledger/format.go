@@ -8,8 +8,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// The format versions. A command that carries a catalog, adds a task or aborts an import has the latest one, an abbreviated AcceptBatch has Format3,
-// and every other command has the first.
+// The format versions. A command that carries a catalog, adds a task, aborts an import or has the time of a block change has the latest one,
+// an abbreviated AcceptBatch has Format3, and every other command has the first.
 // The stored state has the highest version that was applied to it, and a replica stops at one that it does not know.
 //
 // A replica may apply a command long after its peers did, with a later release. So the writes of a command are
@@ -46,7 +46,8 @@ func checkFormatVersion(subject string, version uint32) error {
 // EncodeCommand returns the Raft entry of command, without the abbreviation of View.EncodeCommand.
 func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 	command.FormatVersion = Format1
-	if command.GetCreateTask() != nil || command.GetPublish() != nil || command.GetAddTask() != nil || command.GetPart() != nil || command.GetAbortImport() != nil {
+	if command.GetCreateTask() != nil || command.GetPublish() != nil || command.GetAddTask() != nil || command.GetPart() != nil || command.GetAbortImport() != nil ||
+		command.GetChangeClient().GetUnixMilliseconds() != 0 {
 		command.FormatVersion = latestFormat
 	}
 	return proto.Marshal(command)

@@ -127,7 +127,7 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	case *ledgerpb.Command_SubmitOperation:
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
-		err = l.changeClient(store, kind.ChangeClient)
+		err = l.changeClient(store, kind.ChangeClient, command.FormatVersion)
 	default:
 		err = errors.New("ledger command has an unknown kind; upgrade this node")
 	}

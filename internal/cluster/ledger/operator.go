@@ -48,7 +48,7 @@ func (l *Ledger) submitOperation(store kv.Store, operation *ledgerpb.Operation) 
 	return nil
 }
 
-func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) error {
+func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient, formatVersion uint32) error {
 	if isKnown, err := isOperationKnown(store, change.OperationId); isKnown || err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) err
 		}
 	} else {
 		isBlocked := change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
-		if l.view.IsFormatActive(Format4) {
+		if l.view.IsFormatActive(Format4) || formatVersion >= Format4 {
 			client.BlockChangeUnixMilliseconds = change.UnixMilliseconds
 			if client.Blocked && !isBlocked {
 				client.UnblockCount++

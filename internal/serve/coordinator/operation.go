@@ -170,7 +170,9 @@ func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action
 		return err
 	}
 	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
-	if action != ledgerpb.ChangeClient_ACTION_ERASE && view.IsFormatActive(ledger.Format4) {
+	// A ledger without a task publishes no catalog, so this command raises its format once another task has completed the upgrade.
+	canRecordTime := view.IsFormatActive(ledger.Format4) || !view.HasTask() && !c.Epochs.IsUpgradePending()
+	if action != ledgerpb.ChangeClient_ACTION_ERASE && canRecordTime {
 		change.UnixMilliseconds = c.Now().UnixMilli()
 	}
 	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})

@@ -61,6 +61,10 @@ func TestUnblockHoldsForAClientTableThatIsBeingCopied(t *testing.T) {
 // restoreAfterUnblock blocks clientID, takes a backup, unblocks clientID, and replaces the named task with that backup.
 func (c *testCluster) restoreAfterUnblock(clientID string) {
 	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, true))
+	c.restoreAfterUnblockOfExistingBlock(clientID)
+}
+
+func (c *testCluster) restoreAfterUnblockOfExistingBlock(clientID string) {
 	backup := c.writeBackupBytes()
 	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, false))
 	require.NoError(c, c.nodes[1].DeleteTask(c.ctx, c.taskName))
@@ -77,15 +81,49 @@ func TestRestoreKeepsUnblockThatFollowedBackup(t *testing.T) {
 	})
 }
 
+// addTaskInFormat3 proposes the command of release 0.3.0, which leaves the default ledger at format 3.
+func (c *testCluster) addTaskInFormat3(name string) {
+	command := &ledgerpb.Command{FormatVersion: ledger.Format3, Kind: &ledgerpb.Command_AddTask{AddTask: &ledgerpb.NamedTask{Number: 1, Name: name}}}
+	require.Value(c.nodes[1].ledger.Replica.Propose(c.ctx, require.Value(proto.Marshal(command))))
+}
+
 func TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		// Release 0.3.0 adds a task with this command, which leaves the default ledger at format 3.
-		command := &ledgerpb.Command{FormatVersion: ledger.Format3, Kind: &ledgerpb.Command_AddTask{AddTask: &ledgerpb.NamedTask{Number: 1, Name: "emoji"}}}
-		require.Value(c.nodes[1].ledger.Replica.Propose(c.ctx, require.Value(proto.Marshal(command))))
+		c.addTaskInFormat3("emoji")
 		named := c.addNamedTask("emoji")
 		request := named.prepareUpload(1, 0, 0)
 		named.restoreAfterUnblock(request.ClientID)
+		require.NoError(c, named.serveUpload(1, request))
+	})
+}
+
+// A command of format 4 would stop the nodes of release 0.3.0.
+func TestBlockKeepsFormatWhileUpgradeIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.addTaskInFormat3("emoji")
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", true))
+		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "the block raised a ledger to format 4")
+	})
+}
+
+func TestRestoreKeepsUnblockOfBlockWithoutTime(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		named := c.addNamedTask("emoji")
+		request := named.prepareUpload(1, 0, 0)
+		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, true))
+		// Release 0.3.0 blocks a client with this command, which has no time.
+		change := &ledgerpb.ChangeClient{OperationId: []byte("block"), Action: ledgerpb.ChangeClient_ACTION_BLOCK}
+		namedLedger := named.getCoordinator(1).Ledger
+		snapshot := require.Value(namedLedger.ReadSnapshot(c.ctx))
+		require.NoError(c, namedLedger.GetView().ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
+			change.Client = entry.Key
+			return false
+		}))
+		require.NoError(c, snapshot.Close())
+		require.Value(namedLedger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}}))
+		named.restoreAfterUnblockOfExistingBlock(request.ClientID)
 		err := named.serveUpload(1, request)
 		if err != nil {
 			c.expectCode(err, api.CodeClientBlocked)

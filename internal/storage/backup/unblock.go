@@ -1,23 +1,23 @@
 package backup
 
 import (
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 )
 
-// clearLiftedBlocks clears each block in entries for which defaultLedger records an unblock in the same millisecond or later.
-// A block without a time stays, since another cluster may have set it after that unblock.
+// clearLiftedBlocks clears each block in entries for which defaultLedger records an unblock that satisfies ledger.IsBlockLifted.
 func clearLiftedBlocks(defaultLedger *replicated.Ledger, entries []*ledgerpb.ClientEntry) error {
 	for _, entry := range entries {
 		restored := entry.Client
-		if !restored.GetBlocked() || restored.BlockChangeUnixMilliseconds == 0 {
+		if !restored.GetBlocked() {
 			continue
 		}
 		current, err := defaultLedger.GetView().ReadClient(defaultLedger.Replica, entry.Key)
 		if err != nil {
 			return err
 		}
-		if !current.Blocked && current.BlockChangeUnixMilliseconds >= restored.BlockChangeUnixMilliseconds {
+		if ledger.IsBlockLifted(restored, current) {
 			restored.Blocked, restored.BlockChangeUnixMilliseconds = false, current.BlockChangeUnixMilliseconds
 		}
 	}
