@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -8,9 +9,12 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -83,4 +87,38 @@ func TestNginxSkipsNodeAfterItsFailure(t *testing.T) {
 	}
 	// Without the skipping there are about 10. nginx tries the node again every 10 s.
 	require.True(t, connectionCount.Load() <= 4, "%d of 30 requests tried the failed node", connectionCount.Load())
+}
+
+// A paused node keeps its established connections open, so proxy_connect_timeout does not apply to them.
+func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
+	var requestedPaths sync.Map
+	p := startProxyForHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+		if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true); !isRepeated {
+			select {
+			case <-request.Context().Done():
+			case <-t.Context().Done():
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), client.DefaultAttemptTimeout-10*time.Second)
+	defer cancel()
+	var requests sync.WaitGroup
+	for methodAndPath, expectedStatus := range map[string]int{
+		"GET /v1/task": 200, "GET /v1/models/name": 200, "GET /v1/groups/1/model": 504, "GET /v1/clients/device/updates/latest": 504,
+		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504, "POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
+	} {
+		requests.Go(func() {
+			method, path, _ := strings.Cut(methodAndPath, " ")
+			reply, err := p.transport.RoundTrip(require.Value(http.NewRequestWithContext(ctx, method, "https://127.0.0.1"+path, nil)))
+			if err != nil {
+				t.Errorf("%s: %v", methodAndPath, err)
+				return
+			}
+			defer reply.Body.Close()
+			if reply.StatusCode != expectedStatus {
+				t.Errorf("%s: status %d, expected %d", methodAndPath, reply.StatusCode, expectedStatus)
+			}
+		})
+	}
+	requests.Wait()
 }
