@@ -7,11 +7,12 @@ without the file that points to its manifest, Pebble starts a new database.
 
 **Fix.** An empty file names the newest WAL, from before its first record. A store without that WAL, or with a WAL and no manifest, is damaged, so the node discards it and rejoins.
 
-**Failed attempt.** At first the marker stayed in place during a start. Pebble deletes the replayed WALs before it creates the next, so a crash between the two made an intact store look damaged.
-The start now removes the marker once it has checked it. The manifest's lowest unflushed number has the same gap, and was not used.
+**Failed attempts.** At first only a later WAL excused the missing one. Pebble deletes the replayed WALs before it creates the next, so a crash between the two made an intact store look damaged.
+Then the start removed the marker after its check. The independent tester `cluster` (a model) showed that a start on a full disk left the WAL unprotected, and that a start of 0.3.0, which keeps the marker, still had the gap.
+The marker now stays, and a current manifest with a later number, which shows that a start has flushed the WAL, excuses it too.
 
-**Cost.** Three more fsyncs at a start, and one for each new WAL.
+**Cost.** One more fsync for each new WAL.
 
-**What remains.** A WAL of 0.3.0, one that is lost together with the marker, and one that is lost after a crash within a start look like [an old image](bad-checksum-at-end-of-log.md).
+**What remains.** A WAL of 0.3.0, one that is lost together with the marker, and one during which Pebble has replaced its manifest, which it does after 128 MB, look like [an old image](bad-checksum-at-end-of-log.md).
 
-**Tests.** `TestMissingFileIsDamageOrLosesNoRecord`, and `TestCrashAtAnyWriteOfOpenIsNoDamage` for the failed attempt.
+**Tests.** `TestMissingFileIsDamageOrLosesNoRecord`, and `TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone` for the failed attempts.

@@ -119,7 +119,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
 	if err == nil {
 		// Without its pointer to the manifest, Pebble would take the store for a new one.
-		s.options.ErrorIfNotExists, err = consumeWALMarker(s.fs, directory)
+		s.options.ErrorIfNotExists, err = verifyWALMarker(s.fs, directory)
 	}
 	if err == nil {
 		s.db, err = pebble.Open(directory, s.options)

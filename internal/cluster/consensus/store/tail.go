@@ -8,8 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +21,7 @@ const (
 	sectorBytes = 512
 	// A chunk of the manifest has only the checksum, length and type of a WAL chunk's header.
 	manifestHeaderBytes = 7
+	manifestPrefix      = "MANIFEST-"
 )
 
 // verifyLogFiles checks the newest WAL and manifest, whose ends Pebble drops silently if they are invalid. Certain damage
@@ -99,8 +98,7 @@ func findNewestLogFiles(names []string) []logFile {
 		if number, _, isWAL := wal.ParseLogFilename(name); isWAL && uint64(number) > newestWAL.number {
 			newestWAL = logFile{name: name, number: uint64(number), isWAL: true}
 		}
-		suffix, isManifest := strings.CutPrefix(name, "MANIFEST-")
-		if number, err := strconv.ParseUint(suffix, 10, 64); isManifest && err == nil && number > newestManifest.number {
+		if number := parseFileNumber(name, manifestPrefix); number > newestManifest.number {
 			newestManifest = logFile{name: name, number: number}
 		}
 	}

@@ -34,30 +34,38 @@ func (s *Store) moveWALMarker(info pebble.WALCreateInfo) error {
 	return errors.Join(err, syncAndClose(s.fs.OpenDir(s.directory)))
 }
 
-// consumeWALMarker returns an error if the newest WAL precedes the marker. It can follow it, since release 0.3.0 does not move the marker.
-// It then removes the marker, because pebble.Open deletes the WALs that it has flushed before it creates the next.
-func consumeWALMarker(fileSystem vfs.FS, directory string) (hasWAL bool, _ error) {
+// verifyWALMarker returns an error if the marker's WAL is missing, and no later WAL or manifest has replaced it.
+// Release 0.3.0 creates WALs without moving the marker. pebble.Open flushes the WALs into a new manifest,
+// and deletes them before it creates the next.
+func verifyWALMarker(fileSystem vfs.FS, directory string) (isExistingStore bool, _ error) {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	var newestNumber uint64
+	var markedNumber, newestNumber uint64
+	for _, name := range names {
+		markedNumber = max(markedNumber, parseFileNumber(name, walMarkerPrefix))
+	}
 	for _, file := range findNewestLogFiles(names) {
 		if file.isWAL {
 			newestNumber = file.number
 		}
 	}
-	for _, name := range names {
-		suffix, isMarker := strings.CutPrefix(name, walMarkerPrefix)
-		if !isMarker {
-			continue
-		}
-		if number, err := strconv.ParseUint(suffix, 10, 64); err == nil && number > newestNumber {
-			return false, fmt.Errorf("the write-ahead log %s.log is missing", suffix)
-		}
-		if err := errors.Join(fileSystem.Remove(fileSystem.PathJoin(directory, name)), syncAndClose(fileSystem.OpenDir(directory))); err != nil {
-			return false, err
-		}
+	if markedNumber <= newestNumber {
+		return newestNumber > 0, nil
 	}
-	return newestNumber > 0, nil
+	description, err := pebble.Peek(directory, fileSystem)
+	if err == nil && markedNumber > parseFileNumber(fileSystem.PathBase(description.ManifestFilename), manifestPrefix) {
+		err = fmt.Errorf("the write-ahead log %06d.log is missing", markedNumber)
+	}
+	return true, err
+}
+
+// parseFileNumber returns the number that follows prefix in name, or 0.
+func parseFileNumber(name, prefix string) uint64 {
+	suffix, hasPrefix := strings.CutPrefix(name, prefix)
+	if number, err := strconv.ParseUint(suffix, 10, 64); hasPrefix && err == nil {
+		return number
+	}
+	return 0
 }

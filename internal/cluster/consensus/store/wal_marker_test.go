@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,7 +35,14 @@ func saveFencesInSeparateWALs(t *testing.T, disk vfs.FS) {
 func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
 	disk := vfs.NewMem()
 	saveFencesInSeparateWALs(t, disk)
+	checkRemovalOfEachFile(t, disk, "")
+}
+
+func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string) {
 	for _, name := range require.Value(disk.List(testDirectory)) {
+		if !strings.HasSuffix(name, suffix) {
+			continue
+		}
 		damaged := vfs.NewMem()
 		require.Value(vfs.Clone(disk, damaged, testDirectory, testDirectory))
 		require.NoError(t, damaged.Remove(damaged.PathJoin(testDirectory, name)))
@@ -51,7 +59,7 @@ func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
 }
 
 // An I/O error leaves the directory as a crash would.
-func TestCrashAtAnyWriteOfOpenIsNoDamage(t *testing.T) {
+func TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone(t *testing.T) {
 	for crashIndex, hasCrashed := int64(1), true; hasCrashed; crashIndex++ {
 		disk := vfs.NewMem()
 		saveFencesInSeparateWALs(t, disk)
@@ -68,6 +76,7 @@ func TestCrashAtAnyWriteOfOpenIsNoDamage(t *testing.T) {
 		if hasCrashed = err != nil; !hasCrashed {
 			s.Close()
 		}
+		checkRemovalOfEachFile(t, disk, ".log")
 		s, contents := openStore(t, disk)
 		s.Close()
 		require.True(t, len(contents.Fences) == savedFenceCount, "a crash at write %d left %d fences", crashIndex, len(contents.Fences))
