@@ -50,3 +50,14 @@ With one slow node of three, both others went back to 0.3.0 after 70 s. Every re
 
 **Cost.** While the remaining nodes of 0.3.0 cannot publish, models do not change and operations wait until the operator acts. An upload can wait 1 s for an offer, and a task refuses uploads
 once its open epoch holds 262,144. If a voter stays down, the first epoch of this release waits for 15 s of one leadership. A longer pause cannot be told from a lost machine, and counts as a stop.
+
+## Two ways around the gate
+
+**Found by** the independent tester `cluster` (a model).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The last node of 0.3.0 returned from a pause of 22 s, and a second node went back. The next epoch stopped both | A leader passed the gate once | It waits again before a publication if an earlier voter answers | `TestGateClosesAgainIfEarlierVoterReturnsBeforeFirstEpoch` |
+| `task create` during a pause of 5 s ended the upgrade | Its check ignored silent voters | It and a restore give them the gate's 15 s | `TestTaskCreationWaitsForAbsentVoterDuringUpgrade` |
+
+A last node of 0.3.0 that restarts with an empty disk counts as stopped, since it cannot lead. Three of that tester's seven mutations of the gate passed its tests, so it has two more.

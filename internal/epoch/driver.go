@@ -108,6 +108,11 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	monitoring.Go(func() { d.links.runChecks(ctx) })
 	for ctx.Err() == nil {
 		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
+			// A voter of an earlier release can have returned since the gate opened.
+			if d.IsUpgradePending() && len(d.ListOutdatedVoters(ctx)) > 0 {
+				d.waitForUpgrade(ctx)
+				continue
+			}
 			d.publishEpoch(ctx, seal.Epoch)
 		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("cannot seal the open epoch", "error", err)

@@ -66,12 +66,14 @@ func (g upgradeGate) waitUntilOpen(ctx context.Context) {
 
 // IsUpgradePending reports whether no task has this release's ledger format, so that nodes of an earlier release can still run.
 func (r *Runner) IsUpgradePending() bool {
-	hasFormat := func(taskNumber uint64) bool {
-		return r.Ledger.SelectTask(taskNumber).GetView().IsFormatActive(ledger.Format4)
-	}
+	return !r.matchAnyTask(func(view *ledger.View) bool { return view.IsFormatActive(ledger.Format4) })
+}
+
+func (r *Runner) matchAnyTask(predicate func(*ledger.View) bool) bool {
+	isMatch := func(taskNumber uint64) bool { return predicate(r.Ledger.SelectTask(taskNumber).GetView()) }
 	list, _ := r.Ledger.GetTaskList()
-	return !hasFormat(ledger.DefaultTaskNumber) &&
-		!slices.ContainsFunc(list.GetTasks(), func(task *ledgerpb.NamedTask) bool { return hasFormat(task.Number) })
+	return isMatch(ledger.DefaultTaskNumber) ||
+		slices.ContainsFunc(list.GetTasks(), func(task *ledgerpb.NamedTask) bool { return isMatch(task.Number) })
 }
 
 // waitForUpgrade returns once this leader may publish, or ctx has ended.
@@ -96,6 +98,20 @@ func (r *Runner) ListOutdatedVoters(ctx context.Context) []uint64 {
 		_, isRefused := errors.AsType[*transport.RemoteError](r.probeRelease(ctx, node))
 		return !isRefused
 	})
+}
+
+// WaitForOutdatedVoters is ListOutdatedVoters for a request that would end the upgrade.
+// If a task of an earlier release exists, a silent voter gets absenceTimeout to answer, as at the upgradeGate.
+func (r *Runner) WaitForOutdatedVoters(ctx context.Context) ([]uint64, error) {
+	for deadline := time.Now().Add(absenceTimeout); ctx.Err() == nil; syncutil.Sleep(ctx, upgradePollInterval) {
+		outdated, view := r.ListOutdatedVoters(ctx), r.Ledger.GetView()
+		hasEarlierTask := r.matchAnyTask((*ledger.View).HasTask) && r.IsUpgradePending()
+		if len(outdated) > 0 || !hasEarlierTask || time.Now().After(deadline) ||
+			!slices.ContainsFunc(view.Control.Voters, func(node uint64) bool { return r.probeRelease(ctx, node) != nil }) {
+			return outdated, ctx.Err()
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // probeRelease succeeds if node runs this release.

@@ -63,6 +63,24 @@ func TestUpgradeGateOpensOnlyForAnUpgradedMajority(t *testing.T) {
 	}
 }
 
+func TestGateOpensAfterAbsenceTimeoutOnlyWithOverHalfOfTheVoters(t *testing.T) {
+	for voterCount, expected := range map[int]bool{5: true, 6: false} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := newGateOfFiveVoters()
+			gate.listVoters = func() ([]uint64, int) { return []uint64{1, 2, 3}, voterCount }
+			require.True(t, opensWithin(t, gate, 16*time.Second) == expected, "with 3 of %d voters, expected isOpen %t", voterCount, expected)
+		})
+	}
+}
+
+func TestStoppingVoterGetsNoOffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, startTime := newGateOfFiveVoters(1, 2, 3, 4), time.Now()
+		waitForOffer(t, gate)
+		require.True(t, time.Since(startTime) >= upgradePollInterval, "the first offer came after %v", time.Since(startTime))
+	})
+}
+
 func TestGateOpensImmediatelyIfAllVotersAreUpgraded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newGateOfFiveVoters(1, 2, 3, 4, 5)

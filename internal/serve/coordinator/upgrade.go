@@ -18,10 +18,11 @@ func (c *Coordinator) requireFormat(version uint32, subject string) error {
 
 // requireUpgradedVoters refuses a request that installs a first catalog, which would stop the nodes of an earlier release.
 func (c *Coordinator) requireUpgradedVoters(ctx context.Context) error {
-	if outdated := c.Epochs.ListOutdatedVoters(ctx); len(outdated) > 0 {
+	outdated, err := c.Epochs.WaitForOutdatedVoters(ctx)
+	if len(outdated) > 0 {
 		return api.NewProblem(api.CodeOperationRejected, "nodes %v run an earlier release; upgrade them first", outdated)
 	}
-	return nil
+	return err
 }
 
 // checkRemovalDuringUpgrade refuses to remove the last node of an earlier release, which must lead for as long as it runs.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -97,6 +98,36 @@ func TestImpairedEarlierVoterPreventsNeitherUploadsNorDowngrade(t *testing.T) {
 		counters := c.nodes[1].ledger.GetView().Counters
 		require.True(c, counters.Applied == counters.Accepted, "%d updates are applied, expected %d", counters.Applied, counters.Accepted)
 	})
+}
+
+func TestGateClosesAgainIfEarlierVoterReturnsBeforeFirstEpoch(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		require.NoError(c, outdated.Close())
+		time.Sleep(20 * time.Second)
+		defer c.startOutdatedPeer(fixtureNodeCount).Close()
+		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
+		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 while an earlier voter runs")
+	})
+}
+
+func TestTaskCreationWaitsForAbsentVoterDuringUpgrade(t *testing.T) {
+	for _, isReturning := range []bool{true, false} {
+		runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+			require.NoError(c, outdated.Close())
+			result := make(chan error)
+			go func() {
+				_, _, err := c.nodes[1].CreateTask(c.ctx, "created", require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))
+				result <- err
+			}()
+			if !isReturning {
+				require.NoError(c, <-result)
+				return
+			}
+			time.Sleep(8 * time.Second)
+			defer c.startOutdatedPeer(fixtureNodeCount).Close()
+			require.ErrorContains(c, <-result, "run an earlier release")
+		})
+	}
 }
 
 func TestPublicationOfOneTaskOpensGatesOfAllTasks(t *testing.T) {
