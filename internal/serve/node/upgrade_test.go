@@ -23,6 +23,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A node of 0.1.x may still compute the epochs of such a ledger, and cannot parse every update that this release accepts.
@@ -128,6 +129,16 @@ func TestTaskCreationWaitsForAbsentVoterDuringUpgrade(t *testing.T) {
 			require.ErrorContains(c, <-result, "run an earlier release")
 		})
 	}
+}
+
+func TestProbeReportsEarlierVoterWithFullDisk(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		transport.HandleProto(outdated, transport.Method{Name: "capacity.v1.GetReport"}, func(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
+			return &capacitypb.Report{IsCurrent: true, UpdateCapacity: 0}, nil
+		})
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(xfail.Mark(c.T), c.nodes[1].probeMember(c.ctx, fixtureNodeCount), "stores no payloads")
+	})
 }
 
 func TestPublicationOfOneTaskOpensGatesOfAllTasks(t *testing.T) {
