@@ -13,6 +13,7 @@ A file from which all entries were deleted revokes them, since the last credenti
 (the independent tester `tester-operator`, a model), and `{"keys": []}`. An empty JSON file is malformed, and keeps its keys.
 The independent tester `http` (a model) showed that this kept a deleted signing key if an encryption key remained. A set whose keys are all well-formed and unusable now revokes too
 (`TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey`). Its script still reports the empty JSON file. That tester judged the replaced test weaker, since it asserts the opposite for a mistyped line.
+The independent tester `recovery` (a model) found two errors in that rule, both fixed: a key on an unsupported curve counted as malformed, and a malformed PKCS #1 file as well-formed (`TestMalformedPKCS1FileKeepsItsKey`).
 
 **Cost.** An entry that is deleted from an invalid file stays valid until that file is repaired.
 

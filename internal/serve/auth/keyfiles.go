@@ -21,13 +21,15 @@ import (
 // errSecretKey fails a whole file, where any other invalid entry is skipped: no node may hold a key that issues tokens.
 var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
 
+var errUnsupportedCurve = errors.New("expected the curve Ed25519 or P-256")
+
 // clientKeyMap holds the keys that verify client tokens, by kid.
 type clientKeyMap map[string]clientKey
 
 // keyFileMap holds the last valid content of each key file, by its path.
 type keyFileMap map[string]clientKeyMap
 
-// keyEntry is one key of a file, or in err the reason why it cannot verify tokens. key.public is nil if it is malformed.
+// keyEntry is one key of a file, or in err the reason why it cannot verify tokens. key.public is nil if it cannot be parsed.
 type keyEntry struct {
 	keyID string
 	key   clientKey
@@ -114,7 +116,9 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 	}
 	if len(skipReasons) == len(entries) {
 		err := fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
-		if !slices.ContainsFunc(entries, func(entry keyEntry) bool { return entry.key.public == nil }) {
+		if !slices.ContainsFunc(entries, func(entry keyEntry) bool {
+			return entry.key.public == nil && !errors.Is(entry.err, errUnsupportedCurve)
+		}) {
 			return fmt.Errorf("%w; it %w that verifies tokens", err, errNoEntry)
 		}
 		return err
@@ -177,6 +181,9 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 		err = json.Unmarshal(encoded, &parsed)
 	}
 	if err != nil {
+		if curve, _ := members["crv"].(string); !slices.Contains([]string{"", "Ed25519", "P-256"}, curve) {
+			err = fmt.Errorf("%w; %w", err, errUnsupportedCurve)
+		}
 		return keyID, key, err
 	}
 	key.public = parsed.Key

@@ -47,7 +47,11 @@ func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
 	case block.Type == pemPublicKey:
 		return x509.ParsePKIXPublicKey(block.Bytes)
 	case block.Type == "RSA "+pemPublicKey:
-		return x509.ParsePKCS1PublicKey(block.Bytes)
+		key, err := x509.ParsePKCS1PublicKey(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		return key, nil
 	case block.Type == pemCertificate:
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {

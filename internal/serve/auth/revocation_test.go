@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,16 +69,26 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 }
 
 func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
-	settings, _, _ := createSettings(t)
-	signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
-	encryptionKey := jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}
-	writeEditedFile(t, setPath, encodeJWKS(encryptionKey, jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
-	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
-	requireIdentity(t, verifier, token, aliceIdentity)
+	parsableKey := require.Value(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}.MarshalJSON())
+	for _, encryptionKey := range []string{string(parsableKey), strings.Replace(string(parsableKey), "Ed25519", "X25519", 1)} {
+		settings, _, _ := createSettings(t)
+		signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
+		writeEditedFile(t, setPath, encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
+		verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
+		requireIdentity(t, verifier, token, aliceIdentity)
 
-	writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, require.Value(encryptionKey.MarshalJSON())))
-	require.ErrorContains(t, verifier.Reload(), "keys.jwks")
-	requireIdentity(t, verifier, token, Identity{})
+		writeEditedFile(t, setPath, fmt.Sprintf(`{"keys": [%s]}`, encryptionKey))
+		require.ErrorContains(t, verifier.Reload(), "keys.jwks")
+		requireIdentity(t, verifier, token, Identity{})
+	}
+}
+
+func TestMalformedPKCS1FileKeepsItsKey(t *testing.T) {
+	settings, signer, _ := createSettings(t)
+	verifier := require.Value(NewVerifier(settings, discardLogger))
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "-----BEGIN RSA PUBLIC KEY-----\nAAAA\n-----END RSA PUBLIC KEY-----\n")
+	require.ErrorContains(t, verifier.Reload(), "no usable key")
+	requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 }
 
 func TestConflictingFileKeepsNoRemovedKeyOfAnother(t *testing.T) {
