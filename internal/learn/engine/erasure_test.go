@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -65,4 +66,14 @@ func TestErasureRemovesTheSketchOfABufferedUpdate(t *testing.T) {
 	require.True(t, c.readVector(1, aggregator.SlotSketches) == nil, "the buffer has sketches after the erasure")
 	c.runEpoch(c.trainClients(8, 1))
 	require.True(t, c.Groups[1].ReleasedVersion > 0, "the buffer was not released without its sketches")
+}
+
+// A retired group's slots lose their clients, so an erasure could not find their sketches.
+func TestRetirementPassesNoSketchToTheSuccessor(t *testing.T) {
+	c := newTraining(t, []float32{1}, []float32{-1})
+	c.runEpoch(c.trainClients(3, 1))
+	require.True(t, c.readVector(1, aggregator.SlotSketches) != nil, "the buffer has no sketches before the retirement")
+	c.applyOperation(api.Operation{Type: api.EventRetire, Group: 1, Successor: 2})
+	sketches := c.readVector(2, aggregator.SlotSketches)
+	require.True(t, tensor.Dot(sketches, sketches) == 0, "the successor has the sketches of the retired group")
 }
