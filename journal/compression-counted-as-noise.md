@@ -29,5 +29,3 @@ Of 12 devices for each of 8 quantizers with error feedback, 89 counted as noisy 
 **Left.** Low-rank compression with error feedback counts as noise, and so does dithering, whose error is independent uniform noise.
 
 **Test.** `test_residual_of_error_feedback_is_not_noise`, with an expected failure for low rank.
-
-The [detection by repetition](flower-noise-detection-by-repetition.md) has since replaced this one, and the expected failures above pass.

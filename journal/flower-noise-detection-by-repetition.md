@@ -7,27 +7,22 @@ Low-rank compression with error feedback counted as noise from a device's second
 
 **Cause.** The [detection](compression-counted-as-noise.md) compared consecutive trainings under zero gradients. They differed in the client's state as well as in their random numbers, so it had to guess from the shape of the differences.
 
-**Fix.** The trainings now differ only in their random numbers. The [client's state](flower-own-state.md) is reset between them, except for integers, which can be seeds. The gradients are fixed and nonzero, and seeded streams are shifted.
-Two equal results end the detection. Otherwise a difference is noise, unless a step size or one stochastic rounding explains it.
+**Failed attempt.** The trainings differed only in their random numbers. The [client's state](flower-own-state.md) was reset between them, the gradients were fixed and nonzero, and wrapped seeding functions shifted seeded streams.
+It detected more noise, but the reset [corrupted the client's data](flower-restoration-corrupts-data.md), so it was reverted.
 
-No detection can be complete: constant noise equals a stored correction, and without `backward` shuffling equals noise. So both learners have the argument `adds_noise`. By default a client that evaluates and calls no `backward` [skips the detection](minibatches-counted-as-noise.md).
-
-| Clients, 20 of each kind, on a real node | Count as noisy, before | After |
+| Clients, 20 of each kind, on a real node | Count as noisy, before | With the attempt |
 |---|---|---|
 | Noise before a clamp, a ternary quantizer or a mask; randomized response; no noise for a zero delta | 0 or 1 | 20 |
 | Noise after `torch.manual_seed`, `numpy.random.seed` or `random.seed` | 0 | 20 |
 | PowerSGD or a truncated SVD with error feedback, second signature | 19 or 20 | 0 |
 | QSGD or TernGrad of the delta | 0 | 0 |
-| [Stochastic rounding](stochastic-rounding-counted-as-noise.md) of each step's gradient; sign compression with a residual in a global variable, second signature | 0 | 20 |
+| Stochastic rounding of each step's gradient; sign compression with a residual in a global variable, second signature | 0 | 20 |
 
-**Failed attempts.** One bound of a third for the fraction of random elements missed weak noise under a changing learning rate. One of an eighth misjudged a global hand-written Adam on 10 of 20 devices.
+**Its earlier versions.** One bound of a third for the fraction of random elements missed weak noise under a changing learning rate. One of an eighth misjudged a global hand-written Adam on 10 of 20 devices.
 Fixed gradients for every weight trained a personal layer that `fit` saves.
 At first every random difference counted, stochastic rounding too. Two communities of QSGD clients with 192 or 1,536 examples then ended in four groups.
 Counting every random training without `backward` as noisy separated ordinary NumPy clients from those of 0.3.0.
 
-**Cost.** Two to four more trainings for each signature, and stored signatures are computed again. The clients of the table's last row now get the direction of training unless they pass `adds_noise=False`.
-That differs from their signature in 0.3.0, and depends on the amount of data.
-One community of 40 noisy devices, half of them with the library of 0.3.0, stayed in one group in three of four runs. In the fourth, 11 of the 20 current devices ended outside it.
+**Kept.** No detection can be complete: constant noise equals a stored correction, and without `backward` shuffling equals noise. So both learners have the argument `adds_noise`, which replaces the detection.
 
-**Tests.** `test_undetected_noise_is_not_bypassed` and `test_residual_of_error_feedback_is_not_noise`.
-The expected failures without `adds_noise` are `test_noise_without_backward_is_not_bypassed`, `test_constant_noise_of_private_generator_is_not_bypassed` and `test_residual_outside_client_is_not_noise`.
+**Tests.** `test_undetected_noise_is_not_bypassed` and the low-rank case of `test_residual_of_error_feedback_is_not_noise` pass with that argument, and are expected failures without it.

@@ -14,7 +14,7 @@ schedulers and modules afterwards. Restoring the state only at the end would mis
 
 **Left.** Another framework's optimizer, and other state of the client, cannot be reached. Copying the whole client would also repeat its random noise and reset its privacy accounting.
 
-**Test.** `test_flower_isolation.py`. The client's own state has [since been covered](flower-own-state.md).
+**Test.** `test_flower_isolation.py`, with an expected failure for what is left.
 
 Revised for [optimizer state](flower-fit-reads-optimizer-state.md) and [`fine_tune`](fine-tuning-reverted-personal-layers.md).
 

@@ -6,8 +6,8 @@
 
 **Cause.** The [isolation](flower-optimizer-state.md) knew only a list of PyTorch types among the client's direct attributes.
 
-**Fix.** One traversal visits the client's containers and the application's own objects. After an extra training, either every change is undone in place, or none is and a warning names the attribute.
-Only numbers, arrays of a model tensor's shape, optimizers, schedulers and replaced modules can be undone. `context.state` is restored as a whole.
+**Failed attempt.** One traversal visited the client's containers and the application's own objects. After an extra training it restored numbers, arrays of a model tensor's size, optimizers, schedulers, replaced modules and `context.state`.
+Neither type nor size separates such state from data, so it [corrupted the client's data](flower-restoration-corrupts-data.md), and was reverted.
 
 | Option, rejected without being built | Reason |
 |---|---|
@@ -15,9 +15,6 @@ Only numbers, arrays of a model tensor's shape, optimizers, schedulers and repla
 | Restore every attribute | A setup behind a flag runs twice, and data that arrives during the training is lost |
 | Restore whatever can be restored | An example count goes back while the examples stay |
 
-**Cost.** One traversal of the client, and a copy of those arrays, for each extra training. A counter of `fit` calls counts only uploaded trainings.
+**Open.** A safe restoration needs the application to name its training state.
 
-**Left.** Globals, modules inside a container, other libraries' objects, and the own state of a client that adds noise. `context.state` was tested only with the fake `flwr`.
-
-**Tests.** `test_round_leaves_own_momentum_of_one_fit` and the four after it, `test_round_leaves_learning_rate_of_one_fit`, `test_round_leaves_module_state_of_one_fit`, `test_round_leaves_context_state_of_one_training`.
-`test_round_leaves_any_state_of_one_fit` has the expected failures.
+**Expected failures.** `test_round_leaves_own_momentum_of_one_fit`, `test_round_leaves_any_state_of_one_fit`, `test_round_leaves_learning_rate_of_one_fit`, `test_round_leaves_module_state_of_one_fit` and `test_round_leaves_context_state_of_one_training`.

@@ -29,5 +29,3 @@ a sign cannot be told from stochastic rounding by this rule, and the wider rule 
 The independent tester `clients` (a model) added a clamp or ternary quantization after the noise, randomized response, and noise that is omitted for a zero delta. They stay open too, as expected failures.
 A failed attempt lowered the required fraction of random elements from a third to 5%. It detected the first three on 12, 5 and 9 of 12 devices, but misjudged stochastic rounding in each step on 10,
 and sign compression with error feedback on 9. A reliable fix needs the application to declare its noise.
-
-The [detection by repetition](flower-noise-detection-by-repetition.md) has since replaced this one, and the expected failures above pass, except for noise without `backward`: `test_noise_without_backward_is_not_bypassed`.

@@ -12,4 +12,4 @@
 
 **Left.** So do a tensor learning rate, a scheduler that is not an `LRScheduler`, such as Accelerate's, and one that a training creates. Each would need a special case; none was tried.
 
-**Tests.** `test_flower_schedulers.py`. What was left has [since been fixed](flower-own-state.md).
+**Tests.** `test_flower_schedulers.py`, with expected failures for what is left.

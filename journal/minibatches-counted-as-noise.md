@@ -11,11 +11,4 @@
 **Cost.** A client without PyTorch's `backward` that adds noise and evaluates sends finite differences of its held-out loss, as in 0.3.0. That is the lesser bug: it exposes no training example
 unless the evaluation uses it, and an evaluation of 0 examples avoids it.
 
-**Tests.** `test_random_minibatches_are_not_noise`. `test_noise_without_backward_is_not_bypassed` is the expected failure, unless the client passes `adds_noise=True`.
-
-**Second occurrence.** The first version of the [detection by repetition](flower-noise-detection-by-repetition.md) took every random training without `backward` for noisy, as a review by a model found.
-The test missed that, because its client was deterministic. It now samples minibatches, with and without PyTorch imported.
-With `adds_noise=None`, a client that evaluates and calls no `backward` now skips the detection. It runs no training for its signature, or one if PyTorch is imported.
-On a real node, 20 shuffling NumPy devices with the library of 0.3.0 and 20 with the current one ended in two groups before the fix, and in one after it.
-
-Without an evaluation the detection still runs. It cannot change that signature, but it decides whether the client's accountant and seed advance: `test_noisy_client_without_backward_or_evaluation_repeats_no_seed`.
+**Tests.** `test_random_minibatches_are_not_noise`. `test_undetected_noise_is_not_bypassed[OtherFrameworkClient]` is the expected failure.

@@ -12,4 +12,5 @@
 
 **Test.** `test_module_that_cannot_be_restored_does_not_fail_round`.
 
-`get_extra_state` and a submodule that `fit` replaces were [added later](flower-own-state.md).
+**Open.** The independent tester `final` (a model) showed that the snapshot no longer covers `get_extra_state`, or a submodule that `fit` replaces. 0.3.0 restored neither.
+Expected failure: `test_round_leaves_module_state_of_one_fit`.

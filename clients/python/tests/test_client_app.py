@@ -9,6 +9,7 @@ import pytest
 
 import acfl
 from acfl.flower import ClientAppLearner, FlowerLearner, encode_task
+from known_issue import expect_failure
 
 # Not in alphabetical order, which is the task's.
 ARRAY_NAMES = ["weight", "bias"]
@@ -159,6 +160,7 @@ def test_round_runs_client_fn_app_and_its_client(cluster, fake_flower):
         assert result.losses["local"] == sum(index**2 for index in range(11)) / 4
 
 
+@expect_failure("^context.state is")
 def test_round_leaves_context_state_of_one_training(run_app_round):
     states = []
 
@@ -170,4 +172,4 @@ def test_round_leaves_context_state_of_one_training(run_app_round):
 
     for _ in range(2):
         run_app_round(run_counting_app)
-    assert states[-1] == {"counters": {"trainings": 2}}
+    assert states[-1] == {"counters": {"trainings": 2}}, f"context.state is {states[-1]}"

@@ -1,7 +1,5 @@
 """acfl.flower against a real node, with a client written as Flower's tutorials write one."""
 
-from unittest.mock import patch
-
 import numpy as np
 import pytest
 import torch
@@ -25,6 +23,7 @@ class TutorialClient:
         self.module = nn.Sequential(nn.Linear(12, 16), nn.Tanh(), nn.Linear(16, 4))
         self.training_examples = training_examples
         self.held_out_examples = held_out_examples
+        self.fit_count = 0
 
     def get_parameters(self, config):
         return [tensor.numpy() for tensor in self.module.state_dict().values()]
@@ -38,6 +37,7 @@ class TutorialClient:
             yield nn.functional.cross_entropy(self.module(inputs), labels)
 
     def fit(self, parameters, config):
+        self.fit_count += 1
         self.set_parameters(parameters)
         optimizer = torch.optim.AdamW(self.module.parameters(), lr=config["lr"], weight_decay=0.1)
         for loss in self.compute_batch_losses(self.training_examples):
@@ -132,15 +132,14 @@ def test_signature_is_recomputed_only_for_new_data(cluster):
     client = acfl.Client(cluster, "device", None)
     fit_counts = []
     for examples in [generate_examples(0, 50)] * 2 + [generate_examples(1, 50)]:
-        numpy_client.held_out_examples = examples
-        with patch.object(numpy_client, "fit", wraps=numpy_client.fit) as fit:
-            acfl.run_round(client, FlowerLearner(numpy_client))
-        fit_counts.append(fit.call_count)
-    assert fit_counts == [5, 2, 5]
+        numpy_client.held_out_examples, numpy_client.fit_count = examples, 0
+        acfl.run_round(client, FlowerLearner(numpy_client))
+        fit_counts.append(numpy_client.fit_count)
+    assert fit_counts == [3, 2, 3]
 
 
 def test_client_without_evaluate_or_pytorch_trains(cluster, reference, monkeypatch):
-    monkeypatch.setattr("acfl._torch_recorder.record_log_loss_gradient", lambda *_: None)
+    monkeypatch.setattr("acfl._torch_recorder.record_log_loss_gradient", lambda *_, **__: None)
     clients = [create_client(community, 500) for community in (0, 0, 1)] + [create_client(0, 0)]
     for numpy_client in clients:
         numpy_client.evaluate = lambda parameters, config: (0.0, 0, {})

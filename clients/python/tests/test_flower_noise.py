@@ -313,51 +313,30 @@ class ConstantSeedClient(DeltaClient):
         return delta + np.random.RandomState(0).normal(0, NOISE_DEVIATION, delta.shape)
 
 
-@pytest.mark.parametrize(
-    "client_type",
-    [
-        *(ProportionalNoiseClient, SeededNoiseClient, SignNoiseClient),
-        *(SeededGeneratorClient, ClampedNoiseClient),
-        *(TernaryNoiseClient, RandomizedResponseClient, NonzeroDeltaNoiseClient),
-        *(SparsifiedNoiseClient, CounterSeedClient, EarlyStoppingClient),
-    ],
-)
-def test_undetected_noise_is_not_bypassed(reference, client_type):
+@pytest.mark.parametrize("client_type", [CounterSeedClient, EarlyStoppingClient])
+def test_noise_is_detected_despite_schedule_or_early_stopping(reference, client_type):
     assert_signature_of_result(reference, client_type())
 
 
 @pytest.mark.parametrize(
     "adds_noise", [True, pytest.param(None, marks=expect_failure("^the signature bypasses"))]
 )
-def test_constant_noise_of_private_generator_is_not_bypassed(reference, adds_noise):
-    assert_signature_of_result(reference, ConstantSeedClient(), adds_noise)
-
-
-@pytest.mark.parametrize("client_type", [OtherFrameworkClient, SeededOtherFrameworkClient])
 @pytest.mark.parametrize(
-    "adds_noise", [True, pytest.param(None, marks=expect_failure("^the signature bypasses"))]
+    "client_type",
+    [
+        *(ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient, SignNoiseClient),
+        *(SeededGeneratorClient, SeededOtherFrameworkClient, ClampedNoiseClient),
+        *(TernaryNoiseClient, RandomizedResponseClient, NonzeroDeltaNoiseClient),
+        *(SparsifiedNoiseClient, ConstantSeedClient),
+    ],
 )
-def test_noise_without_backward_is_not_bypassed(reference, client_type, adds_noise):
+def test_undetected_noise_is_not_bypassed(reference, client_type, adds_noise):
     assert_signature_of_result(reference, client_type(), adds_noise)
-
-
-def test_round_counts_each_noisy_result_and_repeats_no_seed(cluster, reference):
-    app, client = CounterSeedClient(), acfl.Client(cluster, "device", None)
-    # The signature is computed once. Each round trains for its upload and for the local loss.
-    for expected_count in (3, 5):
-        acfl.run_round(client, FlowerLearner(app))
-        assert app.round_count == expected_count
 
 
 def test_stored_signature_is_not_sent_once_noise_is_declared(reference):
     learners = (FlowerLearner(RecordingClient(), adds_noise=value) for value in (None, True, False))
     assert len({learner.compute_fingerprint(reference, {}) for learner in learners}) == 3
-
-
-def test_detection_restores_seeding_functions(reference):
-    originals = (np.random.default_rng, np.random.seed)
-    FlowerLearner(SeededGeneratorClient()).compute_signature(reference, {})
-    assert (np.random.default_rng, np.random.seed) == originals
 
 
 def test_dropout_and_augmentation_are_not_noise(reference):
@@ -428,20 +407,6 @@ def test_random_minibatches_are_not_noise(reference, monkeypatch, is_torch_impor
     assert len(batches) == int(is_torch_imported)
 
 
-def test_noisy_client_without_backward_or_evaluation_repeats_no_seed(cluster, reference):
-    class ArrayClient(ConfigurableClient):
-        seed = 0
-
-        def fit(self, arrays, config):
-            self.seed += 1
-            random = np.random.RandomState(self.seed)
-            return [random.normal(array, NOISE_DEVIATION) for array in arrays], 1, {}
-
-    app = ArrayClient()
-    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
-    assert app.seed == 2
-
-
 class WeightRoundingClient(RecordingClient):
     def take_step(self, optimizer, loss):
         super().take_step(optimizer, loss)
@@ -457,13 +422,7 @@ class GradientRoundingClient(RecordingClient):
         optimizer.step()
 
 
-@pytest.mark.parametrize(
-    "client_type",
-    [
-        WeightRoundingClient,
-        pytest.param(GradientRoundingClient, marks=expect_failure("^the rounding counts")),
-    ],
-)
+@pytest.mark.parametrize("client_type", [WeightRoundingClient, GradientRoundingClient])
 def test_stochastic_rounding_in_each_step_is_not_noise(reference, client_type):
     expected = FlowerLearner(client_type(), adds_noise=False).compute_signature(reference, {})
     actual = FlowerLearner(client_type()).compute_signature(reference, {})
@@ -485,9 +444,15 @@ def compress_to_low_rank(delta):
 
 
 @pytest.mark.parametrize(
-    "compress_delta", [compress_to_sign, compress_to_two_bits, compress_to_low_rank]
+    ("compress_delta", "adds_noise"),
+    [
+        (compress_to_sign, None),
+        (compress_to_two_bits, None),
+        (compress_to_low_rank, False),
+        pytest.param(compress_to_low_rank, None, marks=expect_failure("^the residual counts")),
+    ],
 )
-def test_residual_of_error_feedback_is_not_noise(reference, compress_delta):
+def test_residual_of_error_feedback_is_not_noise(reference, compress_delta, adds_noise):
     class ResidualClient(DeltaClient):
         residual = None
 
@@ -499,14 +464,11 @@ def test_residual_of_error_feedback_is_not_noise(reference, compress_delta):
             return compressed
 
     expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
-    actual = FlowerLearner(ResidualClient()).compute_signature(reference, {})
+    actual = FlowerLearner(ResidualClient(), adds_noise=adds_noise).compute_signature(reference, {})
     assert np.allclose(actual, expected, rtol=0, atol=1e-6), "the residual counts as noise"
 
 
-@pytest.mark.parametrize(
-    "adds_noise", [False, pytest.param(None, marks=expect_failure("^the residual counts as noise"))]
-)
-def test_residual_outside_client_is_not_noise(reference, adds_noise):
+def test_residual_outside_client_is_not_noise(reference):
     residuals = [0]
 
     class ResidualClient(DeltaClient):
@@ -518,7 +480,7 @@ def test_residual_outside_client_is_not_noise(reference, adds_noise):
     expected = FlowerLearner(RecordingClient()).compute_signature(reference, {})
     client = ResidualClient()
     client.fit(client.initial_arrays, {})
-    actual = FlowerLearner(client, adds_noise=adds_noise).compute_signature(reference, {})
+    actual = FlowerLearner(client).compute_signature(reference, {})
     assert np.allclose(actual, expected, rtol=0, atol=1e-6), "the residual counts as noise"
 
 

@@ -10,6 +10,7 @@ from torch.optim.lr_scheduler import ChainedScheduler, ExponentialLR, LRSchedule
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from known_issue import expect_failure
 
 
 class SchedulerClient(ConfigurableClient):
@@ -110,10 +111,15 @@ def run_rounds(cluster, client_type):
         NestedSchedulerClient,
         ChainedSchedulerClient,
         UncopyableSchedulerClient,
-        TensorRateClient,
-        WrappedSchedulerClient,
-        LazySchedulerClient,
-        StatefulLambdaClient,
+        *(
+            pytest.param(client_type, marks=expect_failure("^the learning rate is"))
+            for client_type in (
+                TensorRateClient,
+                WrappedSchedulerClient,
+                LazySchedulerClient,
+                StatefulLambdaClient,
+            )
+        ),
     ],
 )
 def test_round_leaves_learning_rate_of_one_fit(cluster, client_type):

@@ -14,12 +14,6 @@ class OwnOptimizer:
         self.momentum = 0.0
 
 
-class LibraryOptimizer(OwnOptimizer):
-    """Has the module name of an installed package, as a Keras optimizer does."""
-
-    __module__ = pytest.__name__
-
-
 GLOBAL_OPTIMIZER = OwnOptimizer()
 
 
@@ -29,7 +23,7 @@ class MomentumClient(ConfigurableClient):
     def __init__(self, get_owner):
         super().__init__()
         self.get_owner = get_owner
-        self.own_optimizer, self.library_optimizer = OwnOptimizer(), LibraryOptimizer()
+        self.own_optimizer = OwnOptimizer()
         self.nested_modules = [torch.nn.Module()]
         self.nested_modules[0].register_buffer("momentum", torch.tensor(0.0))
 
@@ -38,23 +32,18 @@ class MomentumClient(ConfigurableClient):
         return super().fit(arrays, config)
 
 
-def create_failing_case(name, get_owner, adds_noise=None):
-    return pytest.param(get_owner, adds_noise, id=name, marks=expect_failure("^the momentum is"))
-
-
+@expect_failure("^the momentum is")
 @pytest.mark.parametrize(
-    ("get_owner", "adds_noise"),
+    "get_owner",
     [
-        pytest.param(lambda app: app.own_optimizer, None, id="own_optimizer"),
-        create_failing_case("global", lambda app: GLOBAL_OPTIMIZER),
-        create_failing_case("nested_module", lambda app: app.nested_modules[0]),
-        create_failing_case("library_optimizer", lambda app: app.library_optimizer),
-        create_failing_case("noisy_client", lambda app: app.own_optimizer, adds_noise=True),
+        pytest.param(lambda app: app.own_optimizer, id="own_optimizer"),
+        pytest.param(lambda app: GLOBAL_OPTIMIZER, id="global"),
+        pytest.param(lambda app: app.nested_modules[0], id="nested_module"),
     ],
 )
-def test_round_leaves_any_state_of_one_fit(cluster, get_owner, adds_noise):
+def test_round_leaves_any_state_of_one_fit(cluster, get_owner):
     app = MomentumClient(get_owner)
     cluster.create_task(encode_task(app.initial_arrays))
-    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app, adds_noise=adds_noise))
+    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
     momentum = float(get_owner(app).momentum)
     assert momentum == 1, f"the momentum is that of {momentum} trainings, expected 1"

@@ -56,12 +56,6 @@ class Learner(ABC):
         """
         return nullcontext()
 
-    def _isolate_local_training(
-        self, reference: Reference, signature: Signature | None
-    ) -> AbstractContextManager[None]:
-        """Return the context manager for the local model of a round that sent signature."""
-        return self.isolate_training()
-
     def load_model(self, parameters: Parameters) -> None:  # noqa: B027
         """Receive the model that the device should use until the next round."""
 

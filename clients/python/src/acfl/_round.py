@@ -111,10 +111,11 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
         if (served_loss := assignment.served_loss) is None:
             served_loss = evaluate_copy(learner, models["served"], _copy_config(client))
         if served_loss is not None:
-            reference = client.get_reference()
-            with learner._isolate_local_training(reference, signature):
+            with learner.isolate_training():
                 models["local"], _ = train_copy(
-                    learner, {**reference.parameters, **local.values}, _copy_config(client)
+                    learner,
+                    {**client.get_reference().parameters, **local.values},
+                    _copy_config(client),
                 )
             losses["served"] = served_loss
             for source in ("fine_tuned", "local"):

@@ -8,7 +8,7 @@ from weakref import WeakSet
 
 import torch
 
-from acfl._torch_steps import StepObserver, disable_compilation, observe_steps
+from acfl._torch_steps import StepObserver, disable_compilation, has_closure, observe_steps
 
 # From this step count on, Adam's bias corrections are 1.
 _CONVERGED_STEP_COUNT = 1_000_000
@@ -50,7 +50,7 @@ def prepare_new_optimizers() -> Iterator[None]:
 
 
 class _Preparer(StepObserver):
-    def begin_step(self, optimizer: torch.optim.Optimizer) -> None:
+    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
         prepare_optimizer(optimizer)
 
 
@@ -63,10 +63,10 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
 
 def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
     """Return the arguments of a step that raises the second moments once it has its gradients."""
-    closure = args[1] if len(args) > 1 else kwargs.get("closure")
-    if closure is None:
+    if not has_closure(args, kwargs):
         _raise_second_moments(optimizer)
         return args, kwargs
+    closure = args[1] if len(args) > 1 else kwargs["closure"]
 
     def run_closure() -> Any:
         loss = closure()

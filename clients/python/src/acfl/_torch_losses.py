@@ -1,7 +1,7 @@
 """Losses and gradients of a torch.nn.Module, averaged over examples and never over padding."""
 
 import copy
-from collections import UserDict
+from collections import Counter, OrderedDict, UserDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -10,9 +10,10 @@ import numpy as np
 import torch
 
 from acfl._encoding import Parameters
-from acfl._object_graph import MUTABLE_CONTAINER_TYPES
 from acfl._torch_adapters import disable_remaining_dropout, set_mode_without_merging
 from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
+
+_MUTABLE_CONTAINER_TYPES = (dict, defaultdict, OrderedDict, Counter, list, deque, set)
 
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
@@ -35,7 +36,7 @@ def compute_losses(
     """
     for batch in batches:
         # loss_function can remove an item, such as the labels.
-        is_mutable = type(batch) in MUTABLE_CONTAINER_TYPES or isinstance(batch, UserDict)
+        is_mutable = type(batch) in _MUTABLE_CONTAINER_TYPES or isinstance(batch, UserDict)
         original_batch = copy.copy(batch) if is_mutable else batch
         losses = call_loss_function(module, loss_function, batch)
         example_count = int(losses.count_nonzero())

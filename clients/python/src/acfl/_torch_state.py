@@ -1,6 +1,5 @@
 """Conversion between a torch.nn.Module's state and a task's named arrays."""
 
-import copy
 import warnings
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -74,16 +73,13 @@ def preserve_module(module: torch.nn.Module) -> Iterator[None]:
 
 
 def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
-    """Return a function that restores the modes, persistent tensors and extra state of module.
+    """Return a function that restores the modes, parameters and persistent buffers of module.
 
     A tensor that cannot be read or written, such as a meta, lazy or expanded one, is skipped.
     """
     modes = _get_modes(module)
-    copies, extra_states = [], []
+    copies = []
     for layer in module.modules():
-        # The base class's method raises.
-        with suppress(Exception):
-            extra_states.append((layer, copy.deepcopy(layer.get_extra_state())))
         tensors = (*layer.named_parameters(recurse=False), *layer.named_buffers(recurse=False))
         for name, tensor in tensors:
             if name not in layer._non_persistent_buffers_set:
@@ -91,10 +87,7 @@ def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
                     copies.append((layer, name, tensor.detach().to("cpu", copy=True)))
 
     def restore_module() -> None:
-        for layer, extra_state in extra_states:
-            with suppress(Exception):
-                layer.set_extra_state(extra_state)
-        # The modes precede the tensors, because a layer's train method can change its weights.
+        # The modes come first, because a layer's train method can change its weights.
         _restore_modes(modes)
         for layer, name, original in copies:
             with suppress(Exception):

@@ -1,6 +1,7 @@
 """Observation of the optimizer steps inside an application's training function."""
 
 import copy
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
@@ -14,22 +15,14 @@ from torch.optim.optimizer import (
     register_optimizer_step_pre_hook,
 )
 
-from acfl._object_graph import (
-    get_attributes,
-    is_application_object,
-    list_reachable_objects,
-    restore_contents,
-    snapshot_contents,
-)
-
 
 class StepObserver:
     """Receives the steps of every optimizer. A subclass's step can enclose that of its base."""
 
-    def begin_step(self, optimizer: torch.optim.Optimizer) -> None:
+    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
         """Run before the step, and before the optimizer's own hooks."""
 
-    def end_step(self, optimizer: torch.optim.Optimizer) -> None:
+    def end_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
         """Run after the step, unless it raises."""
 
 
@@ -52,53 +45,53 @@ def disable_compilation(hook: Callable[..., None]) -> Any:
     return torch.compiler.disable(hook)  # type: ignore[no-untyped-call]
 
 
+def has_closure(args: Any, kwargs: Any) -> bool:
+    """Report whether the arguments of a step hook include a closure."""
+    return any(map(callable, (*args[1:], *kwargs.values())))
+
+
 @contextmanager
-def isolate_optimizers(client: object) -> Iterator[None]:
-    """Keep this block's steps out of all optimizers' states and the schedulers of client."""
-
-    def list_children(item: object) -> Iterable[object]:
-        is_state = isinstance(item, LRScheduler) or (
-            callable(item) and is_application_object(item, client)
-        )
-        return [get_attributes(item)] if is_state else []
-
+def isolate_optimizers(attributes: Iterable[object]) -> Iterator[None]:
+    """Keep this block's steps out of all optimizers' states and the schedulers in attributes."""
     with ExitStack() as stack, observe_steps(_StateIsolator(stack)):
-        for item in list_reachable_objects(_list_schedulers(client), list_children):
-            stack.callback(snapshot_contents(item))
-            # A wrapper may skip LRScheduler.__init__.
-            if isinstance(item, LRScheduler) and (optimizer := getattr(item, "optimizer", None)):
-                stack.callback(snapshot_hyperparameters(optimizer))
+        _preserve_schedulers([item for item in attributes if isinstance(item, LRScheduler)], stack)
         yield
 
 
-def _list_schedulers(client: object) -> list[LRScheduler]:
-    """Return the schedulers in the attributes of client, also inside containers and wrappers."""
+def _preserve_schedulers(schedulers: Iterable[LRScheduler], stack: ExitStack) -> None:
+    """Make stack restore the learning rates, attributes, containers and nested schedulers.
 
-    def list_wrapped_schedulers(item: object) -> list[LRScheduler]:
-        values = [] if type(item) is type(client) else list(get_attributes(item).values())
-        return [value for value in values if issubclass(type(value), LRScheduler)]
+    No object is replaced by a copy, because the application can hold other references to it.
+    """
+    pending: list[object] = list(schedulers)
+    visited_ids = set()
+    while pending:
+        if id(item := pending.pop()) in visited_ids:
+            continue
+        visited_ids.add(id(item))
+        if isinstance(item, LRScheduler):
+            pending.append(vars(item))
+            # A wrapper may skip LRScheduler.__init__.
+            if optimizer := getattr(item, "optimizer", None):
+                rates = [group["lr"] for group in optimizer.param_groups]
+                stack.callback(_restore_rates, optimizer, rates)
+        elif type(item) in (dict, defaultdict, list, deque, set):
+            stack.callback(_restore_contents, item, copy.copy(item))
+        if isinstance(item, (dict, list, tuple)):
+            pending.extend(item.values() if isinstance(item, dict) else item)
 
-    items = list_reachable_objects([get_attributes(client)], list_wrapped_schedulers)
-    return [item for item in items if issubclass(type(item), LRScheduler)]
+
+def _restore_rates(optimizer: torch.optim.Optimizer, rates: Iterable[Any]) -> None:
+    for group, rate in zip(optimizer.param_groups, rates, strict=False):
+        group["lr"] = rate
 
 
-def snapshot_hyperparameters(optimizer: torch.optim.Optimizer) -> Callable[[], None]:
-    """Return a function that restores the learning rate and the other options of each group."""
-    # prepare_optimizer sets betas only once.
-    originals = [
-        {key: value for key, value in group.items() if key not in ("params", "betas")}
-        for group in getattr(optimizer, "param_groups", ())
-    ]
-    restore_functions = [snapshot_contents(v) for group in originals for v in group.values()]
-
-    def restore_hyperparameters() -> None:
-        # load_state_dict replaces the groups.
-        for group, original in zip(getattr(optimizer, "param_groups", ()), originals, strict=False):
-            group.update(original)
-        for restore in restore_functions:
-            restore()
-
-    return restore_hyperparameters
+def _restore_contents(container: Any, contents: Any) -> None:
+    container.clear()
+    if isinstance(container, (list, deque)):
+        container.extend(contents)
+    else:
+        container.update(contents)
 
 
 class _StateIsolator(StepObserver):
@@ -108,12 +101,12 @@ class _StateIsolator(StepObserver):
         self._stack = stack
         self._originals: dict[torch.optim.Optimizer, Any] = {}
 
-    def begin_step(self, optimizer: torch.optim.Optimizer) -> None:
+    def begin_step(self, optimizer: torch.optim.Optimizer, is_closure_step: bool) -> None:
         if optimizer in self._originals:
             return
         # The mapping is modified in place, because a wrapper can share it with its base optimizer.
         original = self._originals[optimizer] = dict(optimizer.state)
-        self._stack.callback(restore_contents, optimizer.state, original)
+        self._stack.callback(_restore_contents, optimizer.state, original)
         if "state" in vars(optimizer):
             # load_state_dict replaces the mapping.
             self._stack.callback(setattr, optimizer, "state", optimizer.state)
@@ -144,9 +137,9 @@ def _register_global_hooks() -> None:
 
 def _begin_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
     for observer in _observers.get():
-        observer.begin_step(optimizer)
+        observer.begin_step(optimizer, has_closure(args, kwargs))
 
 
 def _end_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
     for observer in reversed(_observers.get()):
-        observer.end_step(optimizer)
+        observer.end_step(optimizer, has_closure(args, kwargs))

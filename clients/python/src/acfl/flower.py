@@ -14,8 +14,6 @@ import numpy as np
 
 import acfl
 from acfl._black_box import BlackBoxLearner
-from acfl._client_state import AttributeSnapshot, RecordSnapshot, StateSnapshot
-from acfl._object_graph import get_attributes, has_torch_type
 from acfl._safetensors import Array
 
 __all__ = ["ClientAppLearner", "FlowerLearner", "NumPyClient", "encode_task"]
@@ -80,8 +78,6 @@ def encode_task(
 class _FlowerAdapter(BlackBoxLearner):
     """Loads a model by evaluating it, because Flower has no call that only sets parameters."""
 
-    # The application's client object, if the learner has access to it.
-    _module_owner: Any = None
     _last_config: Any = None
     _loaded_model: acfl.Parameters | None = None
 
@@ -117,7 +113,7 @@ class _FlowerAdapter(BlackBoxLearner):
                 from acfl._torch_state import snapshot_module
                 from acfl._torch_steps import isolate_optimizers
 
-                stack.enter_context(isolate_optimizers(self._module_owner))
+                stack.enter_context(isolate_optimizers(self._list_attributes()))
                 # A module can have tensors that are not among the arrays, such as a personal head.
                 for module in [] if is_deployed else self._list_torch_modules():
                     stack.callback(snapshot_module(module))
@@ -130,9 +126,15 @@ class _FlowerAdapter(BlackBoxLearner):
         """Return the application's current model, or None if it offers none."""
         return None
 
+    def _list_attributes(self) -> list[Any]:
+        """Return the attribute values of the application's client object."""
+        return []
+
     def _list_torch_modules(self) -> list[Any]:
-        attributes = get_attributes(self._module_owner).values()
-        return [item for item in attributes if has_torch_type(item, "torch.nn", "Module")]
+        torch = sys.modules.get("torch")
+        return [
+            item for item in self._list_attributes() if torch and isinstance(item, torch.nn.Module)
+        ]
 
 
 class FlowerLearner(_FlowerAdapter):
@@ -162,8 +164,8 @@ class FlowerLearner(_FlowerAdapter):
         # The result of NumPyClient.to_client holds the application's object in this attribute.
         self._module_owner = getattr(numpy_client, "numpy_client", numpy_client)
 
-    def _snapshot_state(self, reference: acfl.Reference) -> StateSnapshot:
-        return AttributeSnapshot(self._module_owner, reference.parameters)
+    def _list_attributes(self) -> list[Any]:
+        return list(getattr(self._module_owner, "__dict__", {}).values())
 
     def _export_model(self) -> acfl.Parameters | None:
         # The method is optional, and can raise before a model's first training.
@@ -281,9 +283,6 @@ class ClientAppLearner(_FlowerAdapter):
         if _get_metric(content, self._count_metric) == 0:
             return None
         return _get_metric(content, self._loss_metric)
-
-    def _snapshot_state(self, reference: acfl.Reference) -> StateSnapshot:
-        return RecordSnapshot(getattr(self._context, "state", {}), self._flower.ArrayRecord)
 
     def _send_message(self, message_type: str, parameters: acfl.Parameters, config: Any) -> Any:
         """Call the app, and return the RecordDict of its reply."""
