@@ -2,8 +2,10 @@ package acfl;
 
 import acfl.RoundResult.ModelSource;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -16,7 +18,11 @@ final class Round {
   private Map<String, float[]> bestParameters;
   // The learner's model before the round. originalParameters is empty if it had none.
   private Map<String, float[]> originalParameters = Collections.emptyMap();
-  private Map<String, Tensor> originalFrozenTensors;
+  // The frozen tensors of this round's tasks, oldest first. The matchingCandidateCount tasks with
+  // the tensor sizes of originalParameters precede the others.
+  private final List<Map<String, Tensor>> frozenTensorCandidates = new ArrayList<>();
+  private int matchingCandidateCount;
+  private boolean hasCalledLearner;
 
   Round(Client client, Learner learner) {
     this.client = client;
@@ -48,8 +54,6 @@ final class Round {
       if (!refreshTask(failure)) {
         throw failure;
       }
-      // The learner's own model cannot belong to a task that it rejects.
-      originalFrozenTensors = client.getReference().getFrozenTensors();
       assignment = checkIn();
     }
     bestParameters = assignment.parameters;
@@ -81,8 +85,7 @@ final class Round {
   /** Reports whether the task or its settings have changed. Adds its own error to failure. */
   private boolean refreshTask(RuntimeException failure) {
     try {
-      // originalFrozenTensors is null if the failure preceded the first call of the learner.
-      return originalFrozenTensors != null && client.refreshTask();
+      return hasCalledLearner && client.refreshTask();
     } catch (IOException | RuntimeException secondFailure) {
       addSuppressedFailure(failure, secondFailure);
       return false;
@@ -97,9 +100,10 @@ final class Round {
 
   private Assignment checkIn() throws IOException {
     Reference reference = client.getReference();
-    if (originalFrozenTensors == null) {
-      saveModel(reference);
+    if (!hasCalledLearner) {
+      saveModel();
     }
+    addFrozenTensorCandidate(reference);
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
     float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
@@ -115,8 +119,8 @@ final class Round {
         });
   }
 
-  private void saveModel(Reference reference) {
-    originalFrozenTensors = reference.getFrozenTensors();
+  private void saveModel() {
+    hasCalledLearner = true;
     try {
       originalParameters = exportCopy();
     } catch (RuntimeException failure) {
@@ -125,10 +129,25 @@ final class Round {
     }
   }
 
+  private void addFrozenTensorCandidate(Reference reference) throws IOException {
+    boolean hasOriginalSizes = true;
+    for (TensorSchema schema : client.getTask().listTrainableTensors()) {
+      float[] values = originalParameters.get(schema.name());
+      hasOriginalSizes &= values != null && values.length == schema.countElements();
+    }
+    int index = hasOriginalSizes ? matchingCandidateCount++ : frozenTensorCandidates.size();
+    frozenTensorCandidates.add(index, reference.getFrozenTensors());
+  }
+
+  /** The model of an updated application can belong to the task that replaced the stored one. */
   private void restoreModel(Throwable failure) {
-    if (!originalParameters.isEmpty()) {
+    if (originalParameters.isEmpty()) {
+      return;
+    }
+    for (Map<String, Tensor> frozen : frozenTensorCandidates) {
       try {
-        learner.loadParameters(originalParameters, originalFrozenTensors);
+        learner.loadParameters(originalParameters, frozen);
+        return;
       } catch (RuntimeException secondFailure) {
         addSuppressedFailure(failure, secondFailure);
       }

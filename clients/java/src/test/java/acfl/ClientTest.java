@@ -247,6 +247,59 @@ public final class ClientTest {
     }
   }
 
+  /** Rejects another base model if requiredBase is not 0. Every gradient fails. */
+  private static final class FailingLearner extends Bf16Learner {
+    int requiredBase;
+    int loadedBase;
+
+    @Override
+    public void loadParameters(Map<String, float[]> loaded, Map<String, Tensor> frozen) {
+      int base = frozen.get("base").getData().get();
+      Arguments.checkArgument(requiredBase == 0 || base == requiredBase, "unsupported base");
+      parameters = loaded;
+      loadedBase = base;
+    }
+
+    @Override
+    public Map<String, float[]> computeGradient() {
+      throw new IllegalStateException("injected");
+    }
+  }
+
+  private static void createNamedTask(String name, int size, int base) throws IOException {
+    var builder = new TensorFileBuilder();
+    builder.addF32("w", List.of((long) size), new float[size]);
+    builder.addTensor("base", "U8", List.of(1L), new byte[] {(byte) base});
+    new Sender(new Options(NODE_URL).setTask(name))
+        .sendRequest(
+            new Request("PUT", "/v1/task", Map.of(), builder.encodeBody()), Exchange::readBody);
+  }
+
+  @Test
+  public void failureAfterTaskReplacementRestoresMatchingFrozenTensors() throws IOException {
+    record Case(String taskName, int newSize, int requiredBase, int expectedBase) {}
+    for (Case test :
+        List.of(
+            new Case("unchanged-app", 2, 0, 1),
+            new Case("new-shape", 3, 0, 2),
+            new Case("new-base", 2, 2, 2))) {
+      createNamedTask(test.taskName, 2, 1);
+      Options options = new Options(NODE_URL).setTask(test.taskName);
+      try (var client = new Client("device", getStateDirectory().resolve(test.taskName), options)) {
+        client.getReference();
+        sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/" + test.taskName, null);
+        createNamedTask(test.taskName, test.newSize, 2);
+        float[] original = Arrays.copyOf(new float[] {5, 6, 7}, test.newSize);
+        var learner = new FailingLearner();
+        learner.parameters = Map.of("w", original.clone());
+        learner.requiredBase = test.requiredBase;
+        assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+        assertArrayEquals(test.taskName, original, learner.parameters.get("w"), 0);
+        assertEquals(test.taskName, test.expectedBase, learner.loadedBase);
+      }
+    }
+  }
+
   @Test
   public void interruptedTokenSourceEndsModelDownload() throws IOException {
     Options.TokenSource tokenSource =
