@@ -50,6 +50,8 @@ type Client struct {
 	lastETag string
 	// base is the base of the last packed model that had one.
 	base *baseModel
+	// completedSequence, if not 0, numbers an upload with a known outcome that the store still holds as pending.
+	completedSequence uint64
 }
 
 // Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
@@ -274,6 +276,9 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, c.state.ClientID)
 	case state.TaskID == c.state.TaskID:
 		state.ClientID = c.state.ClientID
+		if c.completedSequence != 0 && state.LastSequence == c.completedSequence {
+			state.Pending = nil
+		}
 		c.state = state
 	case c.state.Pending == nil:
 		// Versions and tickets of another task mean nothing in this one. LastSequence stays constant while it
@@ -290,6 +295,6 @@ func (c *Client) saveState(next State) error {
 			return fmt.Errorf("save client state: %w", err)
 		}
 	}
-	c.state = next
+	c.state, c.completedSequence = next, 0
 	return nil
 }

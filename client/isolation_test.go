@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -83,5 +84,29 @@ func TestSecondClientOfFileStoreKeepsPendingUpload(t *testing.T) {
 		require.Value(second.Upload(h.Context(), h.checkIn(second), h.newUpdate()))
 		h.assertAppliedCount(2)
 		require.True(h, require.Value(first.Resume(h.Context())) == nil, "the first client resent an acknowledged update")
+	})
+}
+
+// fullDiskStore is a FileStore without a reserve on a full disk.
+type fullDiskStore struct{ FileStore }
+
+func (fullDiskStore) SaveState(State) error { return syscall.ENOSPC }
+
+func TestOutboxWithoutReserveIsEmptiedOnFullDisk(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
+		writer, resumer := h.newClient(store), h.newClient(fullDiskStore{store})
+		for sequence := uint64(1); sequence <= 2; sequence++ {
+			// The second check-in resends update 1, which the file still holds.
+			assignment := h.checkIn(writer)
+			h.setFault("/updates/", -1, resetConnection)
+			_, err := writer.Upload(h.Context(), assignment, h.newUpdate())
+			require.ErrorIs(h, err, ErrUploadPending)
+			h.clearFault()
+			receipt := require.Value(resumer.Resume(h.Context()))
+			require.True(h, receipt != nil && receipt.Sequence == sequence, "receipt = %v, expected sequence %d", receipt, sequence)
+			require.True(h, require.Value(resumer.Resume(h.Context())) == nil, "the client resent an acknowledged update")
+			h.assertAppliedCount(sequence)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"syscall"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -101,7 +102,10 @@ func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
 		} else {
 			next.Pending = nil
 		}
-		if err := c.saveState(next); err != nil {
+		if err := c.saveState(next); next.Pending == nil && errors.Is(err, syscall.ENOSPC) {
+			// An outbox of release 0.3.0 has no reserve. The cluster deduplicates a resend after a restart.
+			c.state, c.completedSequence = next, next.LastSequence
+		} else if err != nil {
 			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
 		}
 		if next.Pending == nil {

@@ -22,3 +22,5 @@ SQLite without a journal would need no space, but a crash could then corrupt the
 **Cost.** The update's bytes stay on disk until that write.
 
 **Tests.** `test_outbox_without_reserve_is_emptied_on_full_disk`, `test_next_write_stores_postponed_deletion` and `diskSpaceIsFreedBeforeOutboxIsEmptied`.
+
+The independent tester `libraries` (a model) found the same bug in Go. It has the same fix, for `ENOSPC`, and the test `TestOutboxWithoutReserveIsEmptiedOnFullDisk`.
