@@ -151,7 +151,7 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := c.cluster.refreshTask(ctx, settingsVersion, c.options.Token); err != nil {
+	if err := c.cluster.refreshTask(ctx, settingsVersion, request{token: c.options.Token}); err != nil {
 		return nil, nil, fmt.Errorf("refresh client_config: %w", err)
 	}
 	assignment.NextUploadDelay = parseRetryAfter(header.Get(api.HeaderNextUpload))

@@ -188,7 +188,7 @@ func validateValues(name string, values []float32, expectedLength int, isStatist
 }
 
 func (c *Cluster) loadTask(ctx context.Context, options Options) error {
-	schema, err := c.downloadTask(ctx, c.token)
+	schema, err := c.downloadTask(ctx, request{token: c.token})
 	if err != nil {
 		return err
 	}
@@ -202,19 +202,22 @@ func (c *Cluster) loadTask(ctx context.Context, options Options) error {
 	return c.loadReference(ctx)
 }
 
-func (c *Cluster) downloadTask(ctx context.Context, token TokenFunc) (schema api.Task, err error) {
-	err = c.sender.send(ctx, request{method: http.MethodGet, path: taskPath, token: token, readReply: func(reply *http.Response) error {
+// downloadTask takes the token and the retry options from r.
+func (c *Cluster) downloadTask(ctx context.Context, r request) (schema api.Task, err error) {
+	r.method, r.path = http.MethodGet, taskPath
+	r.readReply = func(reply *http.Response) error {
 		schema = api.Task{}
 		if err := decodeJSONInto(&schema)(reply); err != nil || schema.TaskID != "" && len(schema.Tensors) > 0 {
 			return err
 		}
 		return errors.New("the reply has no task_id or no tensors")
-	}})
+	}
+	err = c.sender.send(ctx, r)
 	return schema, err
 }
 
 // refreshTask downloads the task again if settingsVersion is newer. Concurrent callers share one request.
-func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, token TokenFunc) error {
+func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, r request) error {
 	if c.task.Load().SettingsVersion >= settingsVersion {
 		return nil
 	}
@@ -226,7 +229,7 @@ func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, token
 	if current.SettingsVersion >= settingsVersion {
 		return nil
 	}
-	next, err := c.downloadSameTask(ctx, token)
+	next, err := c.downloadSameTask(ctx, r)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,8 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	settingsVersion := c.cluster.task.Load().SettingsVersion
 	signature, evaluate, err := c.prepareCheckIn(trainer)
 	// An outdated client_config can cause the failure, and only a check-in would replace it.
-	if err != nil && c.cluster.refreshTask(ctx, settingsVersion+1, c.options.Token) == nil && c.cluster.task.Load().SettingsVersion > settingsVersion {
+	if err != nil && c.cluster.refreshTask(ctx, settingsVersion+1, request{token: c.options.Token, isSinglePass: true}) == nil &&
+		c.cluster.task.Load().SettingsVersion > settingsVersion {
 		signature, evaluate, err = c.prepareCheckIn(trainer)
 	}
 	if err != nil {

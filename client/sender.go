@@ -41,6 +41,8 @@ type request struct {
 	isURLVerified bool
 	// minAttemptTimeout raises Options.AttemptTimeout for a request whose reply can take longer.
 	minAttemptTimeout time.Duration
+	// isSinglePass limits the number of attempts to that of the endpoints.
+	isSinglePass bool
 	// readReply is optional. Its error fails the attempt, which is then repeated.
 	readReply replyReader
 }
@@ -108,6 +110,9 @@ func (s *sender) send(ctx context.Context, r request) error {
 			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 		}
 		s.pool.releaseEndpoint(node, false, failure.downTime)
+		if r.isSinglePass && attemptIndex+1 >= len(s.pool.endpoints) {
+			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
+		}
 		if s.options.OnRetry != nil {
 			s.options.OnRetry(ctx, node.url, err)
 		}

@@ -19,15 +19,15 @@ func (c *Cluster) verifyReplyTask(ctx context.Context, header http.Header, token
 	if match == nil || strings.HasPrefix(taskID, match[1]) {
 		return nil
 	}
-	if _, err := c.downloadSameTask(ctx, token); err != nil {
+	if _, err := c.downloadSameTask(ctx, request{token: token}); err != nil {
 		return permanentError{err}
 	}
 	return fmt.Errorf("the reply's ETag is of task %s, expected %s", match[1], taskID)
 }
 
 // downloadSameTask fails with api.CodeTaskMismatch if another task has replaced the one of Connect.
-func (c *Cluster) downloadSameTask(ctx context.Context, token TokenFunc) (api.Task, error) {
-	schema, err := c.downloadTask(ctx, token)
+func (c *Cluster) downloadSameTask(ctx context.Context, r request) (api.Task, error) {
+	schema, err := c.downloadTask(ctx, r)
 	if err == nil && schema.TaskID != c.task.Load().TaskID {
 		return api.Task{}, api.NewProblem(api.CodeTaskMismatch, "the cluster now trains another task, %s: connect again", schema.TaskID)
 	}

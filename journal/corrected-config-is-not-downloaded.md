@@ -8,6 +8,9 @@
 
 **Fix.** After such a failure the round downloads the task, and repeats those calls once if the settings have changed. The tester's script now recovers in the first round after the correction, as its control does.
 
-**Cost.** One more request in a round whose learner fails. Without a network, the learner's error is reported only after the retry timeout.
+**Cost.** One more request in a round whose learner fails.
 
 **Test.** The conformance scenario `corrected_config`, which failed for all three libraries.
+
+**Regression.** Without a network, that download delayed the learner's error by the whole retry timeout, as the independent tester `libraries` (a model) showed.
+It now makes one attempt for each endpoint, so a silent endpoint still costs one request timeout. The conformance scenario `offline_failure` failed for all three libraries.

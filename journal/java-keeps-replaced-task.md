@@ -8,6 +8,6 @@
 
 **Fix.** After such a failure the round downloads the task, and starts again once if it has changed. The tester's script and its control now complete every round.
 
-**Cost.** One more request in a round whose learner fails. Without a network, the learner's exception is thrown only after the retry timeout.
+**Cost.** One more request in a round whose learner fails.
 
 **Test.** The conformance scenario `replaced_shape`, for all three libraries.

@@ -74,6 +74,7 @@ var suites = map[string]struct {
 		"shared_state":     checkStateSharedByTwoTasks,
 		"replaced_shape":   checkTaskReplacedByAnotherShape,
 		"corrected_config": checkCorrectedConfig,
+		"offline_failure":  checkLearnerFailureWhileOffline,
 	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
@@ -36,4 +37,13 @@ func checkCorrectedConfig(t *testing.T, d *device) {
 	d.requireError(command, learnerErrorText)
 	setConfig(`{"rate":1}`)
 	d.requireReply(command, "round 1 0")
+}
+
+// checkLearnerFailureWhileOffline requires the learner's error without retries of the task's download.
+func checkLearnerFailureWhileOffline(_ *testing.T, d *device) {
+	d.retryTimeout = 10 * time.Second
+	d.checkIn()
+	d.injectPersistentFault(http.MethodGet, sendProblem(api.CodeUnavailable))
+	d.requireError("round 0 3", learnerErrorText)
+	d.requireMaxAttemptCount(http.MethodGet, len(d.endpoints))
 }

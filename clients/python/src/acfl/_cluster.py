@@ -102,10 +102,18 @@ class Cluster:
         """Return the groups of GET /v1/groups. Needs a viewer or admin token."""
         return list(self._request_json("GET", "/v1/groups")["groups"])
 
-    def _download_task(self) -> Task:
+    def _refresh_task(self) -> Task:
+        """Download the task, with one attempt for each endpoint."""
+        self._task = self._download_task(is_single_pass=True)
+        return self._task
+
+    def _download_task(self, *, is_single_pass: bool = False) -> Task:
         """Raise task_mismatch if another task has replaced the one in memory."""
         task = self.connection.send_request(
-            "GET", "/v1/task", lambda reply: Task.from_json(reply.json())
+            "GET",
+            "/v1/task",
+            lambda reply: Task.from_json(reply.json()),
+            is_single_pass=is_single_pass,
         )
         if self._task is not None and task.task_id != self._task.task_id:
             detail = f"the cluster's task is now {task.task_id}; create a new Cluster and Client"

@@ -68,12 +68,14 @@ class Connection:
         body: bytes | None = None,
         *,
         is_streamed: bool = False,
+        is_single_pass: bool = False,
     ) -> Result:
         """Repeat an idempotent request until it succeeds, is refused, or retry_timeout expires.
 
         parse_reply receives each 2xx reply. If it raises KeyError, TypeError or ValueError, the
         reply is not a valid one (a captive portal's page, for example) and the request is retried.
         If is_streamed, parse_reply must read the body itself. It also receives the 416 of a Range.
+        If is_single_pass, the number of attempts is at most that of the endpoints.
         """
         deadline = time.monotonic() + self._retry_timeout
         backoff = _MIN_BACKOFF_SECONDS
@@ -84,7 +86,9 @@ class Connection:
         # A delay doubles once per pass over the nodes, so failover stays prompt.
         growth_factor = 2 ** (1 / len(self._endpoints))
         untrusted_indexes: set[int] = set()
+        attempt_count = 0
         while True:
+            attempt_count += 1
             endpoint_index = self._endpoint_index
             endpoint = self._endpoints[endpoint_index]
             url = endpoint.url + path
@@ -127,6 +131,8 @@ class Connection:
                 if isinstance(error, httpx.ConnectTimeout):
                     connect_timeout *= growth_factor
             self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
+            if is_single_pass and attempt_count == len(self._endpoints):
+                raise UnavailableError(f"{method} {url} ended with {failure}", is_outcome_unknown)
             delay = retry_after + random.SystemRandom().uniform(backoff / 2, backoff)
             if time.monotonic() + delay > deadline:
                 raise UnavailableError(

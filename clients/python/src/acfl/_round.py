@@ -192,7 +192,7 @@ def _have_local_tensors_diverged(
 def _refresh_settings(client: Client, settings_version: int) -> bool:
     """Download the task, and report whether its settings are newer than settings_version."""
     try:
-        return client.cluster.get_task(settings_version + 1).settings_version > settings_version
+        return client.cluster._refresh_task().settings_version > settings_version
     except AcflError as error:
         _logger.warning("cannot refresh client_config after a failure of the learner: %s", error)
         return False

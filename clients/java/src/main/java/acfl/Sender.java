@@ -31,12 +31,14 @@ final class Sender {
   private static final int MAX_REDIRECT_COUNT = 8;
   private static final Pattern TOKEN = Pattern.compile("[!-~]+");
 
-  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final List<Endpoint> endpoints;
   private final Options.TokenSource tokenSource;
   private final Duration requestTimeout;
   private final Duration retryTimeout;
+  private final boolean isSinglePass;
 
   Sender(Options options) {
+    endpoints = new ArrayList<>();
     for (String address : options.endpoints) {
       endpoints.add(new Endpoint(address, options));
     }
@@ -45,6 +47,20 @@ final class Sender {
     tokenSource = options.tokenSource;
     requestTimeout = options.requestTimeout;
     retryTimeout = options.retryTimeout;
+    isSinglePass = false;
+  }
+
+  private Sender(Sender source) {
+    endpoints = source.endpoints;
+    tokenSource = source.tokenSource;
+    requestTimeout = source.requestTimeout;
+    retryTimeout = source.retryTimeout;
+    isSinglePass = true;
+  }
+
+  /** Returns a sender that makes at most one attempt of a request on each endpoint. */
+  Sender createSinglePassSender() {
+    return new Sender(this);
   }
 
   <T> T sendRequest(Request request, ReplyReader<T> reader) throws IOException {
@@ -163,6 +179,10 @@ final class Sender {
       } else if (++consecutiveCertificateFailureCount == endpoints.size()) {
         throw new UnavailableException(
             description + ": no endpoint has a trusted certificate", failure, isOutcomeUnknown);
+      }
+      if (isSinglePass && failureCount == endpoints.size()) {
+        throw new UnavailableException(
+            description + " failed on every endpoint", failure, isOutcomeUnknown);
       }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - firstFailureTime);
       if (elapsed.plusMillis(delayMillis).compareTo(retryTimeout) > 0) {

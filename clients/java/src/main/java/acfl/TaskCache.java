@@ -48,7 +48,7 @@ final class TaskCache {
         loadReference(loadBody(TASK_FILE, taskPath, Task::parseBody), false);
       } catch (InvalidDataException cacheMiss) {
         // The stored task may be outdated, and would then not match a reference downloaded now.
-        loadReference(downloadTask(), true);
+        loadReference(downloadTask(sender), true);
       }
     }
     return reference;
@@ -65,7 +65,7 @@ final class TaskCache {
   /** Downloads the task, and reports whether its ID or its settings version has changed. */
   boolean refreshTask() throws IOException {
     Task previous = getTask();
-    Task current = downloadTask();
+    Task current = downloadTask(sender.createSinglePassSender());
     if (!current.id().equals(previous.id())) {
       invalidateTask();
       return true;
@@ -90,12 +90,12 @@ final class TaskCache {
     directory.getFile(TASK_FILE).deleteFile();
   }
 
-  private Task downloadTask() throws IOException {
-    return downloadBody(TASK_FILE, taskPath, TASK_PATH, reply -> {}, Task::parseBody);
+  private Task downloadTask(Sender taskSender) throws IOException {
+    return downloadBody(taskSender, TASK_FILE, taskPath, TASK_PATH, reply -> {}, Task::parseBody);
   }
 
   private Task downloadSameTask(Task expected) throws IOException {
-    Task current = downloadTask();
+    Task current = downloadTask(sender);
     if (!current.id().equals(expected.id())) {
       throw new RefusedException(
           new Problem(409, Problem.TASK_MISMATCH, "the cluster's task is now " + current.id()));
@@ -123,7 +123,12 @@ final class TaskCache {
         throw cacheMiss;
       }
       return downloadBody(
-          FROZEN_FILE, key, TASK_PATH + "/frozen", reply -> verifyReplyTask(source, reply), decoder);
+          sender,
+          FROZEN_FILE,
+          key,
+          TASK_PATH + "/frozen",
+          reply -> verifyReplyTask(source, reply),
+          decoder);
     }
   }
 
@@ -172,6 +177,7 @@ final class TaskCache {
   }
 
   private <T> T downloadBody(
+      Sender bodySender,
       String fileName,
       String key,
       String path,
@@ -179,7 +185,7 @@ final class TaskCache {
       Download.Decoder<T> decoder)
       throws IOException {
     try (var download = new Download(directory.getFile(fileName), key, StoredFile.MAX_BODY_BYTES)) {
-      T result = download.completeBody(sender, path, verifier, decoder);
+      T result = download.completeBody(bodySender, path, verifier, decoder);
       download.commitFile();
       return result;
     }
