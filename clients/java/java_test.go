@@ -38,10 +38,10 @@ func TestJava(t *testing.T) {
 		if _, err := os.Stat(junitJar); err != nil {
 			t.Skip(err)
 		}
-		const sourcePattern = "src/test/java/acfl/*Test.java"
-		command := javatest.BuildCommand(t, "../..", sourcePattern, junitJar)
+		const sourceDirectory = "src/test/java/acfl"
+		command := javatest.BuildCommand(t, "../..", sourceDirectory+"/*.java", junitJar)
 		arguments := []string{"-Dacfl.url=" + startNode(t), "-Dacfl.otherUrl=" + startNode(t), "org.junit.runner.JUnitCore"}
-		for _, path := range require.Value(filepath.Glob(sourcePattern)) {
+		for _, path := range require.Value(filepath.Glob(sourceDirectory + "/*Test.java")) {
 			arguments = append(arguments, "acfl."+strings.TrimSuffix(filepath.Base(path), ".java"))
 		}
 		runJava(t, command, arguments...)
