@@ -7,7 +7,10 @@
 **Cause.** The [recovery from a replaced task](java-keeps-replaced-task.md) took every exception for the learner's rejection of the old task.
 
 **Fix.** The round restores the frozen tensors of the old task, unless only the new one has the sizes of the learner's model, or `loadParameters` rejects the old ones.
+The `Client` keeps that reference until a round succeeds; without that, a second failed round mixed the tasks again.
 
 **Cost.** A second call of `loadParameters` after such a rejection.
+
+**Left.** A new `Client` has only the new task's frozen tensors, so a failure there still mixes them. Expected failure: `failureInNewClientRestoresFrozenTensorsOfReplacedTask`.
 
 **Test.** `failureAfterTaskReplacementRestoresMatchingFrozenTensors`.

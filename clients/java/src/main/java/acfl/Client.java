@@ -38,6 +38,8 @@ public final class Client implements Closeable {
   private final StateDirectory directory;
   private final TaskCache taskCache;
   private final Outbox outbox;
+  // The reference whose frozen tensors a failed round restored. A successful round sets it to null.
+  volatile Reference restoredReference;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.

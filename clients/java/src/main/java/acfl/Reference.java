@@ -45,6 +45,17 @@ public final class Reference {
     return Collections.unmodifiableMap(tensors);
   }
 
+  /** Reports whether parameters has each trainable tensor of the task, with its element count. */
+  boolean hasSizesOf(Map<String, float[]> parameters) {
+    for (TensorSchema schema : task.listTrainableTensors()) {
+      float[] values = parameters.get(schema.name());
+      if (values == null || values.length != schema.countElements()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the frozen tensors, which all models of the task share. */
   public Map<String, Tensor> getFrozenTensors() {
     return frozenTensors;

@@ -4,6 +4,7 @@ import acfl.RoundResult.ModelSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +19,8 @@ final class Round {
   private Map<String, float[]> bestParameters;
   // The learner's model before the round. originalParameters is empty if it had none.
   private Map<String, float[]> originalParameters = Collections.emptyMap();
-  // The frozen tensors of this round's tasks, oldest first. The matchingCandidateCount tasks with
-  // the tensor sizes of originalParameters precede the others.
-  private final List<Map<String, Tensor>> frozenTensorCandidates = new ArrayList<>();
-  private int matchingCandidateCount;
-  private boolean hasCalledLearner;
+  // The references of the tasks that originalParameters can belong to, oldest first.
+  private final List<Reference> references = new ArrayList<>();
 
   Round(Client client, Learner learner) {
     this.client = client;
@@ -67,6 +65,7 @@ final class Round {
       }
     }
     loadParameters(Assignment.copyTensors(bestParameters));
+    client.restoredReference = null;
     return new RoundResult(assignment, receipt, Collections.unmodifiableMap(losses), bestSource);
   }
 
@@ -85,7 +84,8 @@ final class Round {
   /** Reports whether the task or its settings have changed. Adds its own error to failure. */
   private boolean refreshTask(RuntimeException failure) {
     try {
-      return hasCalledLearner && client.refreshTask();
+      // references is empty if the failure preceded the first call of the learner.
+      return !references.isEmpty() && client.refreshTask();
     } catch (IOException | RuntimeException secondFailure) {
       addSuppressedFailure(failure, secondFailure);
       return false;
@@ -100,10 +100,12 @@ final class Round {
 
   private Assignment checkIn() throws IOException {
     Reference reference = client.getReference();
-    if (!hasCalledLearner) {
+    if (references.isEmpty()) {
       saveModel();
     }
-    addFrozenTensorCandidate(reference);
+    if (!references.contains(reference)) {
+      references.add(reference);
+    }
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
     float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
@@ -120,7 +122,9 @@ final class Round {
   }
 
   private void saveModel() {
-    hasCalledLearner = true;
+    if (client.restoredReference != null) {
+      references.add(client.restoredReference);
+    }
     try {
       originalParameters = exportCopy();
     } catch (RuntimeException failure) {
@@ -129,24 +133,16 @@ final class Round {
     }
   }
 
-  private void addFrozenTensorCandidate(Reference reference) throws IOException {
-    boolean hasOriginalSizes = true;
-    for (TensorSchema schema : client.getTask().listTrainableTensors()) {
-      float[] values = originalParameters.get(schema.name());
-      hasOriginalSizes &= values != null && values.length == schema.countElements();
-    }
-    int index = hasOriginalSizes ? matchingCandidateCount++ : frozenTensorCandidates.size();
-    frozenTensorCandidates.add(index, reference.getFrozenTensors());
-  }
-
   /** The model of an updated application can belong to the task that replaced the stored one. */
   private void restoreModel(Throwable failure) {
     if (originalParameters.isEmpty()) {
       return;
     }
-    for (Map<String, Tensor> frozen : frozenTensorCandidates) {
+    references.sort(Comparator.comparing(reference -> !reference.hasSizesOf(originalParameters)));
+    for (Reference reference : references) {
       try {
-        learner.loadParameters(originalParameters, frozen);
+        learner.loadParameters(originalParameters, reference.getFrozenTensors());
+        client.restoredReference = reference;
         return;
       } catch (RuntimeException secondFailure) {
         addSuppressedFailure(failure, secondFailure);

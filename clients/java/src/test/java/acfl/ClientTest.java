@@ -1,5 +1,6 @@
 package acfl;
 
+import static acfl.KnownIssue.expectFailure;
 import static org.junit.Assert.assertArrayEquals;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
@@ -293,11 +294,31 @@ public final class ClientTest {
         var learner = new FailingLearner();
         learner.parameters = Map.of("w", original.clone());
         learner.requiredBase = test.requiredBase;
-        assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
-        assertArrayEquals(test.taskName, original, learner.parameters.get("w"), 0);
-        assertEquals(test.taskName, test.expectedBase, learner.loadedBase);
+        for (int round = 0; round < 2; round++) {
+          assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+          assertArrayEquals(test.taskName, original, learner.parameters.get("w"), 0);
+          assertEquals(test.taskName, test.expectedBase, learner.loadedBase);
+        }
       }
     }
+  }
+
+  @Test
+  public void failureInNewClientRestoresFrozenTensorsOfReplacedTask() throws IOException {
+    createNamedTask("reopened", 2, 1);
+    Options options = new Options(NODE_URL).setTask("reopened");
+    var learner = new FailingLearner();
+    learner.parameters = Map.of("w", new float[] {5, 6});
+    for (int round = 0; round < 3; round++) {
+      if (round == 1) {
+        sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/reopened", null);
+        createNamedTask("reopened", 2, 2);
+      }
+      try (var client = new Client("device", getStateDirectory(), options)) {
+        assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+      }
+    }
+    expectFailure(() -> assertEquals(1, learner.loadedBase));
   }
 
   @Test
