@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
@@ -67,6 +68,8 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	// The router has served later releases instead of an invalid pin, so no report may make that pin valid again.
+	state.Pins = slices.DeleteFunc(state.Pins, func(pin *check.Pin) bool { return !e.previous.isPinValid(seed.ID, pin) })
 	for _, pin := range state.Pins {
 		pin.UnreportedSeconds += e.measureActiveSeconds(seed.ID)
 	}

@@ -137,3 +137,16 @@ func TestPinEndsOnceAnActiveGroupStopsReporting(t *testing.T) {
 		}
 	}
 }
+
+func TestReportDoesNotRestoreOutdatedPin(t *testing.T) {
+	c, _, follower := newUnreportedFollower(t, 2)
+	for epoch := 0; c.isPinValid(2, c.Groups[2].Check.FindPin(1)); epoch++ {
+		require.True(t, epoch < 40, "the pin is still valid after %d epochs", epoch)
+		c.runRoutedEpochs(1)
+	}
+	receivedVersion := c.Groups[1].ReleasedVersion
+	update, report := c.runRound(follower, grouping.ClientKey{0xff})
+	c.runEpoch([]testUpdate{update}, report)
+	pin := c.Groups[2].Check.FindPin(1)
+	require.True(t, pin.GetVersion() >= receivedVersion, "the pinned version is %d, expected at least %d", pin.GetVersion(), receivedVersion)
+}
