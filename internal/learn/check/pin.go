@@ -64,9 +64,10 @@ func (s *State) recordPinReport(report Report, losses [SourceCount]float32) {
 func (p *Pin) IsExpired() bool { return p.UnreportedSeconds > gainMemorySeconds }
 
 // IsOutdated reports whether the substitute's latest release, which holds servedMass, has twice the training of the pinned model,
-// while neither a majority of reporters nor a rejection justifies the pin. Its clients may never evaluate that release.
-func (p *Pin) IsOutdated(servedMass float64) bool {
-	return (p.Support == 0 || p.IsExpired()) && !p.PendingRejected && servedMass > 2*p.Mass
+// while neither a majority of recent reporters nor a rejection justifies the pin. Its clients may never evaluate that release.
+// Unlike UnreportedSeconds, secondsSinceReport includes the time in which the group had no updates.
+func (p *Pin) IsOutdated(servedMass, secondsSinceReport float64) bool {
+	return (p.Support == 0 || p.IsExpired() || secondsSinceReport > gainMemorySeconds) && !p.PendingRejected && servedMass > 2*p.Mass
 }
 
 // DecidePin reports whether the evaluation of the pending model of pin has ended, and whether that model replaces the pinned one.

@@ -24,7 +24,7 @@ func (s *State) isPinValid(id uint64, pin *check.Pin) bool {
 		return false
 	}
 	if s.Groups[pin.Group] != nil {
-		return !s.hasReleasedSince(pin.Group, pin.Version) || !pin.IsOutdated(s.GetBase(pin.Group).Mass)
+		return !s.hasReleasedSince(pin.Group, pin.Version) || !pin.IsOutdated(s.GetBase(pin.Group).Mass, s.TaskTime-s.Groups[id].Check.GetReportedAt())
 	}
 	// The holder has the clients of pin.Group, which can have received a later version than the pinned one.
 	holder := s.findHolder(pin.Group)

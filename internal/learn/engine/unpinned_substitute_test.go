@@ -150,3 +150,17 @@ func TestReportDoesNotRestoreOutdatedPin(t *testing.T) {
 	pin := c.Groups[2].Check.FindPin(1)
 	require.True(t, pin.GetVersion() >= receivedVersion, "the pinned version is %d, expected at least %d", pin.GetVersion(), receivedVersion)
 }
+
+func TestIdleGroupDoesNotKeepEarlySubstitute(t *testing.T) {
+	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
+	follower := c.addCommunity(2, 0, c.addCommunity(1, 12, nil, 10, 0).optimum, 10, 1)
+	c.runRoutedEpochs(2)
+	follower.clientCount = 3
+	c.runRoutedEpochs(1)
+	follower.clientCount = 0
+	c.runRoutedEpochs(40)
+	require.True(t, c.checkIn(follower).PinnedVersion != 0 && follower.measureError(c.checkIn(follower).GetModel()) > 0.4, "group 2 pins no early model of group 1")
+	c.TaskTime += 3 * secondsPerDay
+	c.runEpoch(nil)
+	c.requireTrainedModel(t, follower)
+}
