@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 type denseDelta []float32
@@ -57,4 +58,19 @@ func TestParallelDeltasDelayAReleaseUntilTheirShareIsWithinTheLimit(t *testing.T
 		share := tensor.Dot(first, first) / tensor.Dot(sum, sum)
 		require.True(t, share <= 0.41, "%+v: one client has %.3f of the sum's squared norm, expected at most 0.4", test, share)
 	}
+}
+
+func TestParallelDeltasAfterSketchLossDoNotDominateRelease(t *testing.T) {
+	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), []Sums{{}, {}, {}, {}, {}, {}, {}, {}, {}}
+	g.addRandomRounds(random, contributions[:4], 1, 1)
+	// A contributor's erasure and a restore both remove this vector.
+	delete(g.vectors, SlotSketches)
+	g.addRandomRounds(random, contributions, 11, 1)
+	for epoch := 0; !g.isReleasable(); epoch++ {
+		require.True(t, epoch < 60, "the buffer is not releasable after %d epochs", epoch)
+		g.addRandomRounds(random, contributions, 1, 1)
+	}
+	first, sum := contributions[0][DeltaSum], g.vectors[DeltaSum]
+	share := tensor.Dot(first, first) / tensor.Dot(sum, sum)
+	require.True(xfail.Mark(t), share <= 0.41, "one client has %.3f of the sum's squared norm, expected at most 0.4", share)
 }
