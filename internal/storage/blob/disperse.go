@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -79,15 +80,24 @@ func (s *Store) handleStoreFragments(ctx context.Context, _ uint64, request []by
 	return nil, s.records.Put(ctx, records...)
 }
 
-func (s *Store) handleFetchFragments(d Digest) (reply []byte, err error) {
+func (s *Store) handleFetchFragments(d Digest) ([]byte, error) {
+	// The segment store logs a failure, and the other fragments are still useful.
+	fragments, _ := s.readFragments(d)
+	return fragments, nil
+}
+
+// readFragments returns this node's readable fragments of d, and the last read error other than segment.ErrNotFound.
+func (s *Store) readFragments(d Digest) (fragments []byte, err error) {
 	for _, key := range s.records.ListKeys() {
 		if digestPrefix(key[:]) == digestPrefix(d[:]) && Digest(key) != d {
-			// The segment store logs a failure, and the other fragments are still useful.
-			body, _ := s.records.Get(key)
-			reply = append(reply, body...)
+			body, readError := s.records.Get(key)
+			if readError != nil && !errors.Is(readError, segment.ErrNotFound) {
+				err = readError
+			}
+			fragments = append(fragments, body...)
 		}
 	}
-	return reply, nil
+	return fragments, err
 }
 
 func newAssembler(d Digest) *erasure.Assembler {

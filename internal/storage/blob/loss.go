@@ -9,7 +9,8 @@ import (
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-// The reply is the node's copy of the blob, or else its fragments. A damaged record counts as absent.
+// The reply is the node's copy of the blob, or else its fragments. A corrupt record counts as absent.
+// Any other read error is returned, since it may be transient.
 var fetchReadableMethod = transport.Method{Name: "blob.fetch_readable.1", Bulk: true}
 
 // notFoundError is ErrNotFound for one digest.
@@ -39,8 +40,8 @@ func (s *Store) ConfirmLoss(ctx context.Context, readError error, nodes []uint64
 
 func (s *Store) handleFetchReadable(d Digest) ([]byte, error) {
 	data, err := s.GetLocal(d)
-	if err == nil || errors.Is(err, segment.ErrClosed) {
+	if !errors.Is(err, segment.ErrNotFound) {
 		return data, err
 	}
-	return s.handleFetchFragments(d)
+	return s.readFragments(d)
 }

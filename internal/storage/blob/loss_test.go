@@ -3,6 +3,8 @@ package blob
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -35,4 +37,22 @@ func TestLossIsConfirmedForCorruptCopy(t *testing.T) {
 		_, readError := c.Nodes[1].Store.Get(t.Context(), digests[0], c.Voters)
 		require.NoError(t, c.Nodes[1].Store.ConfirmLoss(t.Context(), readError, c.Voters))
 	})
+}
+
+func TestLossIsNotConfirmedAfterReadError(t *testing.T) {
+	for name, placement := range map[string]Placement{"copies": PlacementCopies, "fragments": PlacementFragments} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 5, func(t *testing.T, c testCluster) {
+				data := generateBlobs(0, 1, 64_000)[0]
+				require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, placement))
+				// The restart empties the caches.
+				c.CrashNodes(c.Voters...)
+				c.StartNodes(c.Voters...)
+				for _, id := range c.Voters {
+					c.Nodes[id].Disk.FailOperations(errorfs.OpOpen)
+				}
+				require.ErrorContains(t, c.Nodes[1].Store.ConfirmLoss(t.Context(), notFoundError{ComputeDigest(data)}, c.Voters), "may hold")
+			})
+		})
+	}
 }

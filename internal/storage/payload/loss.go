@@ -8,10 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/cluster/transport"
-	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-// fetchReadableMethod is fetchMethod, but a node replies with no fragment instead of an error if its record is unreadable.
+// fetchReadableMethod is fetchMethod, but it fails if any fragment has a read error that may be transient. A corrupt record counts as absent.
 var fetchReadableMethod = transport.Method{Name: "payload.fetch_readable.1", Bulk: true}
 
 // ConfirmLoss returns nil only if every one of nodes answers, and their fragments give none of the payloads of keys.
@@ -34,12 +33,4 @@ func (s *Store) ConfirmLoss(ctx context.Context, keys []Key, nodes []uint64) err
 		})
 	}
 	return checks.Wait()
-}
-
-func (s *Store) handleFetchReadable(ctx context.Context, from uint64, request []byte) ([]byte, error) {
-	reply, err := s.handleFetch(ctx, from, request)
-	if len(request) != keyBytes || errors.Is(err, segment.ErrClosed) {
-		return nil, err
-	}
-	return reply, nil
 }

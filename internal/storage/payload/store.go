@@ -193,7 +193,16 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 	return binary.LittleEndian.AppendUint64(nil, after), nil
 }
 
-func (s *Store) handleFetch(_ context.Context, _ uint64, request []byte) (reply []byte, err error) {
+func (s *Store) handleFetch(ctx context.Context, from uint64, request []byte) ([]byte, error) {
+	reply, err := s.handleFetchReadable(ctx, from, request)
+	if reply != nil {
+		return reply, nil
+	}
+	return nil, err
+}
+
+// handleFetchReadable returns the whole payload, or else the readable fragments and the last read error other than segment.ErrNotFound.
+func (s *Store) handleFetchReadable(_ context.Context, _ uint64, request []byte) (reply []byte, err error) {
 	if len(request) != keyBytes {
 		return nil, fmt.Errorf("payload fetch request has %d bytes, expected %d", len(request), keyBytes)
 	}
@@ -212,8 +221,5 @@ func (s *Store) handleFetch(_ context.Context, _ uint64, request []byte) (reply 
 			reply = append(reply, body...)
 		}
 	}
-	if reply != nil {
-		return reply, nil
-	}
-	return nil, err
+	return reply, err
 }
