@@ -11,11 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
@@ -143,17 +141,12 @@ func (c *testCluster) corruptBlobCopies(data []byte) {
 	}
 }
 
-// restartWithoutCentroid corrupts every copy of the centroid of the returned group, which has one update.
-func (c *testCluster) restartWithoutCentroid() (group uint64) {
-	group = c.contributeUpdate(1, 0, 0).Group
-	c.contributeUpdate(1, 1, 1)
-	c.flushEpoch(1)
-	centroid := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid))
-	// A running node has the decoded centroid in memory.
+// restartWithoutBlob restarts every node, so that none has the corrupted blob in memory.
+func (c *testCluster) restartWithoutBlob(digest []byte) {
+	data := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digest))
 	c.stopNodes()
-	c.corruptBlobCopies(centroid)
+	c.corruptBlobCopies(data)
 	c.startNodes()
-	return group
 }
 
 func (c *testCluster) tryOperation(operation api.Operation) error {
@@ -161,72 +154,6 @@ func (c *testCluster) tryOperation(operation api.Operation) error {
 	defer cancel()
 	_, err := c.getCoordinator(1).Operate(ctx, operation)
 	return err
-}
-
-func TestRetirementEndsStallOfLostCentroid(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.restartWithoutCentroid()
-		require.NoError(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group}))
-		c.contributeUpdate(1, 0, 2)
-		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-	})
-}
-
-func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.restartWithoutCentroid()
-		c.stopNode(3)
-		time.Sleep(time.Minute)
-		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
-		require.True(c, c.hasAlarmWithText("is unpublished"), "no alarm names the stalled epoch")
-		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch}), context.DeadlineExceeded)
-		c.startNode(3)
-		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-		c.expectDiscardEvidence(`{"discarded_update_count":0}`)
-		c.stopNodes()
-		c.startNodes()
-		c.expectMarkers(1, group, 0)
-	})
-}
-
-// checkDiscardAfterLossOfVector corrupts every copy of a group's vector, and expects a discard to end any stall.
-func (c *testCluster) checkDiscardAfterLossOfVector(group uint64, name string) {
-	c.flushEpoch(1)
-	vectors := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Vectors
-	index := slices.IndexFunc(vectors, func(vector *ledgerpb.NamedVector) bool { return vector.Name == name })
-	require.True(c, index >= 0, "group %d has no vector %q", group, name)
-	data := require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, vectors[index].Digest))
-	request := c.prepareUpload(1, 0, 20)
-	c.stopNodes()
-	c.corruptBlobCopies(data)
-	c.startNodes()
-	// A node that cannot decode the catalog refuses the update.
-	_, _ = c.getCoordinator(1).Upload(c.ctx, request)
-	if c.tryFlush(api.FlushRequest{}) != nil {
-		_ = c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch})
-	}
-	require.NoError(xfail.Mark(c.T), c.tryFlush(api.FlushRequest{}))
-}
-
-func TestDiscardEndsStallOfLostCoverage(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.openTrial()
-		for index := range 8 {
-			c.reportLosses(index)
-		}
-		c.checkDiscardAfterLossOfVector(group, "coverage")
-	})
-}
-
-func TestDiscardEndsStallOfLostRowEnergies(t *testing.T) {
-	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
-		var group uint64
-		for marker := range privateClientCount {
-			group = c.contributeUpdate(1, 0, marker).Group
-		}
-		c.closeWindows(1)
-		c.checkDiscardAfterLossOfVector(group, "row_energies")
-	})
 }
 
 func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {

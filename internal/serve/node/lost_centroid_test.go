@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// restartWithoutCentroid corrupts every copy of the centroid of the returned group, which has one update.
+func (c *testCluster) restartWithoutCentroid() (group uint64) {
+	group = c.contributeUpdate(1, 0, 0).Group
+	c.contributeUpdate(1, 1, 1)
+	c.flushEpoch(1)
+	c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
+	return group
+}
+
+func TestRetirementEndsStallOfLostCentroid(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.restartWithoutCentroid()
+		require.NoError(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group}))
+		c.contributeUpdate(1, 0, 2)
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+	})
+}
+
+func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.restartWithoutCentroid()
+		c.stopNode(3)
+		time.Sleep(time.Minute)
+		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
+		require.True(c, c.hasAlarmWithText("is unpublished"), "no alarm names the stalled epoch")
+		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch}), context.DeadlineExceeded)
+		c.startNode(3)
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+		c.expectDiscardEvidence(`{"discarded_update_count":0}`)
+		c.stopNodes()
+		c.startNodes()
+		c.expectMarkers(1, group, 0)
+	})
+}
