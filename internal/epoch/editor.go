@@ -28,6 +28,8 @@ type editor struct {
 	failures  *editFailures
 	// groupOperations are those that the engine has carried out.
 	groupOperations []*ledgerpb.Operation
+	// discardEventSequence is the event that all discards of the epoch share, or 0 before the first.
+	discardEventSequence uint64
 }
 
 func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, generation uint64, findSplit engine.SplitFinder, failures *editFailures) *editor {

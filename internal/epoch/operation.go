@@ -14,10 +14,19 @@ import (
 // applyOperation carries out an operator's request, and adds its outcome to the Publish command.
 func (e *editor) applyOperation(ctx context.Context, operation *ledgerpb.Operation) error {
 	outcome := &ledgerpb.Outcome{OperationId: operation.Id}
+	isDiscard := operation.DiscardEpoch == e.sealed.number
+	if isDiscard && e.discardEventSequence != 0 {
+		outcome.EventSequence = e.discardEventSequence
+		e.publish.Outcomes = append(e.publish.Outcomes, outcome)
+		return nil
+	}
 	nextEventSequence := e.sealed.view.Catalog.EventCount + uint64(len(e.publish.Events)) + 1
 	switch err := e.executeOperation(ctx, operation); {
 	case err == nil:
 		outcome.EventSequence = nextEventSequence
+		if isDiscard {
+			e.discardEventSequence = nextEventSequence
+		}
 	case errors.As(err, &engine.RejectionError{}):
 		outcome.Rejection = err.Error()
 	default:

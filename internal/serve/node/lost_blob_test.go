@@ -186,3 +186,17 @@ func (c *testCluster) hasAlarmWithText(text string) bool {
 	time.Sleep(time.Second)
 	return slices.ContainsFunc(c.getCoordinator(1).GetStatus().Alarms, func(alarm string) bool { return strings.Contains(alarm, text) })
 }
+
+func TestRepeatedDiscardHasOneEvent(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		_, epoch, _ := c.stallByLostBuffer()
+		results := make(chan error, 3)
+		for range cap(results) {
+			go func() { results <- c.tryOperation(api.Operation{Type: api.EventDiscard, Version: epoch}) }()
+		}
+		for range cap(results) {
+			require.NoError(c, <-results)
+		}
+		c.expectDiscardEvidence(`{"discarded_update_count":1}`)
+	})
+}
