@@ -32,6 +32,16 @@ func (s *stepper) findLostSums(ctx context.Context, id uint64) (lostNames []stri
 	return lostNames, isReadable
 }
 
+// markLostBuffer marks the buffer of the seed id if a discard is pending and any of its vectors is lost. It returns their names.
+func (s *stepper) markLostBuffer(ctx context.Context, id uint64) []string {
+	if !s.isDiscardAllowed || !s.canMarkBuffer || s.state.Groups[id] == nil {
+		return nil
+	}
+	lostNames, _ := s.findLostSums(ctx, id)
+	s.isBufferLost[id] = s.isBufferLost[id] || len(lostNames) > 0
+	return lostNames
+}
+
 // hasMarkedBuffer reports whether a group's buffer is marked as lost after the epoch's steps.
 func (e *editor) hasMarkedBuffer() bool {
 	return slices.ContainsFunc(e.state.Pool.ListGroups(), isBufferMarkedLost)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -66,12 +67,14 @@ func (s *stepper) deferFailedStep(ctx context.Context, id uint64, stepErr error)
 }
 
 func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	if s.isDiscardAllowed && s.canMarkBuffer && s.state.Groups[id] != nil {
-		if lostNames, _ := s.findLostSums(ctx, id); len(lostNames) > 0 {
-			s.isBufferLost[id] = true
-		}
+	var record *ledgerpb.Seed
+	var err error
+	// An estimate removes no update, so it need not wait for every voter.
+	if lostNames := s.markLostBuffer(ctx, id); aggregator.CanEstimateSums(lostNames) {
+		record, err = s.replaceBuffer(ctx, id, sum.vectors, lostNames)
+	} else {
+		record, err = s.bufferSeed(ctx, id, sum.vectors)
 	}
-	record, err := s.bufferSeed(ctx, id, sum.vectors)
 	if err != nil && s.isDiscardAllowed {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
 		record, err = s.discardUpdates(ctx, id, err)

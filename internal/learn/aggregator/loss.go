@@ -1,10 +1,28 @@
 package aggregator
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
+
+// CanEstimateSums reports whether a buffer can keep its updates without the vectors lostNames. No release condition depends on SquareSums.
+func CanEstimateSums(lostNames []string) bool { return slices.Equal(lostNames, []string{SquareSums}) }
+
+// EstimateSquareSums returns the SquareSums that the buffer would have if its deltas were equal, which is a lower bound.
+func (b *Buffer) EstimateSquareSums(geometry *tensor.Geometry, deltaSum []float32) []float32 {
+	squareSums, scale := make([]float32, geometry.CountRows()), cmp.Or(b.Scale, 1)
+	if b.CoefficientSum > 0 {
+		for index, row := range geometry.ListRows() {
+			squareSums[index] = float32(min(row.ComputeDot(deltaSum, deltaSum)*scale*scale/b.CoefficientSum, math.MaxFloat32))
+		}
+	}
+	return squareSums
+}
 
 // RemoveSums implements Aggregator. All vectors describe the same updates, so it empties the buffer.
 func (r Robust) RemoveSums(state *State, _ []string) []string {

@@ -15,7 +15,7 @@ func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums) (*grouping
 	return e.bufferBatch(ctx, id, sums, e.batchIndexes, nil)
 }
 
-// ReplaceBuffer is BufferSeed after the removal of the updates in the buffer's vectors lostNames.
+// ReplaceBuffer is BufferSeed after the removal of the updates in the buffer's vectors lostNames, or after estimating those vectors.
 // The plan has counted their clients, so this epoch must not release the group.
 func (e *Epoch) ReplaceBuffer(ctx context.Context, id uint64, sums Sums, lostNames []string) (*grouping.Seed, *Group, error) {
 	return e.bufferBatch(ctx, id, sums, e.batchIndexes, lostNames)
@@ -47,7 +47,13 @@ func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchInde
 		return nil, nil, err
 	}
 	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: batchIndexes, batches: e.batches}
-	if len(lostNames) > 0 {
+	if aggregator.CanEstimateSums(lostNames) {
+		deltaSum, err := group.Vectors[BufferedSum].ReadValues(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		group.Vectors[aggregator.SquareSums] = Values(seed.GetState().Aggregator.Buffer.EstimateSquareSums(e.previous.Layout.Geometry, deltaSum))
+	} else if len(lostNames) > 0 {
 		for _, name := range e.previous.newAggregator().RemoveSums(seed.GetState().Aggregator, lostNames) {
 			delete(group.Vectors, name)
 		}
