@@ -9,10 +9,11 @@ without the file that points to its manifest, Pebble starts a new database.
 
 **Failed attempts.** At first only a later WAL excused the missing one. Pebble deletes the replayed WALs before it creates the next, so a crash between the two made an intact store look damaged.
 Then the start removed the marker after its check. The independent tester `cluster` (a model) showed that a start on a full disk left the WAL unprotected, and that a start of 0.3.0, which keeps the marker, still had the gap.
-The marker now stays, and a current manifest with a later number, which shows that a start has flushed the WAL, excuses it too.
+Then the marker stayed, and a manifest with a later file number excused the WAL. The independent tester `closing` (a model) showed that a start after an interrupted one creates such a manifest beside a live WAL.
+Now the manifest's lowest unflushed WAL number decides, by which Pebble itself deletes WALs.
 
 **Cost.** One more fsync for each new WAL.
 
-**What remains.** A WAL of 0.3.0, one that is lost together with the marker, and one during which Pebble has replaced its manifest, which it does after 128 MB, look like [an old image](bad-checksum-at-end-of-log.md).
+**What remains.** A WAL of 0.3.0, and one that is lost together with the marker, look like [an old image](bad-checksum-at-end-of-log.md).
 
 **Tests.** `TestMissingFileIsDamageOrLosesNoRecord`, and `TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone` for the failed attempts.

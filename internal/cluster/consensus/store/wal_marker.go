@@ -1,15 +1,20 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // walMarkerPrefix and a number are the name of an empty file, which shows that the WAL of that number was created.
@@ -34,9 +39,8 @@ func (s *Store) moveWALMarker(info pebble.WALCreateInfo) error {
 	return errors.Join(err, syncAndClose(s.fs.OpenDir(s.directory)))
 }
 
-// verifyWALMarker returns an error if the marker's WAL is missing, and no later WAL or manifest has replaced it.
-// Release 0.3.0 creates WALs without moving the marker. pebble.Open flushes the WALs into a new manifest,
-// and deletes them before it creates the next.
+// verifyWALMarker returns an error if the marker's WAL is missing, unflushed and not followed by another.
+// Release 0.3.0 creates WALs without moving the marker. pebble.Open deletes the WALs that it has flushed before it creates the next.
 func verifyWALMarker(fileSystem vfs.FS, directory string) (isExistingStore bool, _ error) {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -54,11 +58,44 @@ func verifyWALMarker(fileSystem vfs.FS, directory string) (isExistingStore bool,
 	if markedNumber <= newestNumber {
 		return newestNumber > 0, nil
 	}
-	description, err := pebble.Peek(directory, fileSystem)
-	if err == nil && markedNumber > parseFileNumber(fileSystem.PathBase(description.ManifestFilename), manifestPrefix) {
+	unflushedNumber, err := readMinUnflushedWALNumber(fileSystem, directory)
+	if err == nil && markedNumber >= unflushedNumber {
 		err = fmt.Errorf("the write-ahead log %06d.log is missing", markedNumber)
 	}
 	return true, err
+}
+
+// readMinUnflushedWALNumber reads the current manifest, whose decoder Pebble does not export.
+// A record starts with the optional comparer's name, and then the optional number, each after its tag.
+func readMinUnflushedWALNumber(fileSystem vfs.FS, directory string) (number uint64, _ error) {
+	const comparerTag, numberTag = "\x01", "\x02"
+	description, err := pebble.Peek(directory, fileSystem)
+	if err != nil || !description.Exists {
+		return 0, err
+	}
+	manifest, err := readFile(fileSystem, description.ManifestFilename)
+	if err != nil {
+		return 0, err
+	}
+	for records := record.NewReader(bytes.NewReader(manifest), 0); ; {
+		var edit []byte
+		reader, err := records.Next()
+		if err == nil {
+			edit, err = io.ReadAll(reader)
+		}
+		if errors.Is(err, io.EOF) || record.IsInvalidRecord(err) {
+			return number, nil
+		} else if err != nil {
+			return 0, err
+		}
+		if rest, found := bytes.CutPrefix(edit, []byte(comparerTag)); found {
+			_, length := protowire.ConsumeBytes(rest)
+			edit = rest[max(length, 0):]
+		}
+		if rest, found := bytes.CutPrefix(edit, []byte(numberTag)); found {
+			number, _ = binary.Uvarint(rest)
+		}
+	}
 }
 
 // parseFileNumber returns the number that follows prefix in name, or 0.

@@ -35,10 +35,10 @@ func saveFencesInSeparateWALs(t *testing.T, disk vfs.FS) {
 func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
 	disk := vfs.NewMem()
 	saveFencesInSeparateWALs(t, disk)
-	checkRemovalOfEachFile(t, disk, "")
+	checkRemovalOfEachFile(t, disk, "", savedFenceCount)
 }
 
-func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string) {
+func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string, expectedFenceCount int) {
 	for _, name := range require.Value(disk.List(testDirectory)) {
 		if !strings.HasSuffix(name, suffix) {
 			continue
@@ -52,8 +52,8 @@ func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string) {
 		}
 		require.NoError(t, err)
 		s.Close()
-		if len(contents.Fences) != savedFenceCount {
-			t.Errorf("without %s the store opened with %d of %d fences", name, len(contents.Fences), savedFenceCount)
+		if len(contents.Fences) != expectedFenceCount {
+			t.Errorf("without %s the store opened with %d of %d fences", name, len(contents.Fences), expectedFenceCount)
 		}
 	}
 }
@@ -76,9 +76,14 @@ func TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone(t *testing.T) {
 		if hasCrashed = err != nil; !hasCrashed {
 			s.Close()
 		}
-		checkRemovalOfEachFile(t, disk, ".log")
+		checkRemovalOfEachFile(t, disk, ".log", savedFenceCount)
 		s, contents := openStore(t, disk)
+		// If this Open had no WAL to replay, the flush creates a manifest with a later number than the new WAL's.
+		require.NoError(t, s.SaveFence(0, &wire.Incarnation{Number: 1}))
+		require.NoError(t, s.db.Flush())
+		require.NoError(t, s.SaveFence(savedFenceCount, &wire.Incarnation{Number: 1}))
 		s.Close()
+		checkRemovalOfEachFile(t, disk, ".log", savedFenceCount+1)
 		require.True(t, len(contents.Fences) == savedFenceCount, "a crash at write %d left %d fences", crashIndex, len(contents.Fences))
 	}
 }
