@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -130,12 +131,17 @@ func TestLostBufferIsKeptUntilEveryVoterAnswers(t *testing.T) {
 
 // corruptBlobCopies flips a bit in every whole copy of data on the stopped nodes. Unlike deleteLiveBlob, that outlasts a restart.
 func (c *testCluster) corruptBlobCopies(data []byte) {
+	// Short data also occurs within other blobs. In a record, only two checksums separate it from its digest.
+	const checksumBytes = 16
+	digest := blob.ComputeDigest(data)
 	for _, options := range c.options {
 		disk, directory := options.FS.(*vfs.MemFS), options.getPath(blobDirectory)
 		for _, name := range require.Value(disk.List(directory)) {
 			content := require.Value(disk.UnsafeGetFileDataBuffer(disk.PathJoin(directory, name)))
-			for offset := bytes.Index(content, data); offset >= 0; offset = bytes.Index(content, data) {
-				content[offset+len(data)/2] ^= 1
+			for _, suffix := range bytes.Split(content, digest[:])[1:] {
+				if body := suffix[min(checksumBytes, len(suffix)):]; bytes.HasPrefix(body, data) {
+					body[len(data)/2] ^= 1
+				}
 			}
 		}
 	}
