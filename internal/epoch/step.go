@@ -50,6 +50,10 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*le
 	if s.deferralCause != nil {
 		return s.deferStep(ctx, id, sum, s.deferralCause)
 	}
+	if sum.tally.AppliedCount == 0 {
+		// A step without updates can succeed without reading the buffer.
+		s.markLostBuffer(ctx, id)
+	}
 	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
 	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
 		return record, sum.tally, stepErr

@@ -206,3 +206,13 @@ func TestRepeatedDiscardHasOneEvent(t *testing.T) {
 		c.expectDiscardEvidence(`{"discarded_update_count":1}`)
 	})
 }
+
+func TestDiscardRemovesLostBufferOfIdleGroup(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group, _ := c.deleteBuffer()
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.flushEpoch(1)
+		c.expectDiscardEvidence(`{"discarded_update_count":0}`, `{"removed_update_count":1}`)
+		c.expectMarkers(1, group)
+	})
+}
