@@ -43,3 +43,18 @@ func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
 		c.expectMarkers(1, group, 0)
 	})
 }
+
+func TestResetReplacesCentroidOfMergeCheckpoint(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.contributeUpdate(1, 0, 0).Group
+		c.flushEpoch(1)
+		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group%2 + 1, Successor: group})
+		c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		for _, checkpoint := range c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints {
+			_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, checkpoint.Successor.Centroid)
+			require.NoError(c, err)
+		}
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
+	})
+}
