@@ -28,3 +28,4 @@ a node decodes the seed with the random centroid of a new seed, and the epoch st
 The tests are `TestRetirementEndsStallOfLostCentroid` and `TestDiscardResetsLostCentroidOnceEveryVoterAnswers`.
 
 **Not covered.** A node also needs the task's definition and each coverage vector to decode the catalog, and a private group's row energies to plan its updates. No operation replaces those.
+Nor does one replace a private group's velocity, without which its windows stay unreleased (`TestDiscardReleasesWindowAfterLossOfVelocity`).

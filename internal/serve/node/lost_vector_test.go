@@ -50,3 +50,21 @@ func TestDiscardEndsStallOfLostRowEnergies(t *testing.T) {
 		c.checkDiscardAfterLossOfVector(group, "row_energies")
 	})
 }
+
+func TestDiscardReleasesWindowAfterLossOfVelocity(t *testing.T) {
+	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+		var group uint64
+		for marker := range privateClientCount {
+			group = c.contributeUpdate(1, 0, marker).Group
+		}
+		c.closeWindows(1)
+		c.flushEpoch(1)
+		c.restartWithoutVector(group, "velocity")
+		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
+		require.True(c, c.hasAlarmWithText("is unreleased"), "no alarm names the unreleased window")
+		err := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.flushEpoch(1)
+		require.True(xfail.Mark(c.T), !c.hasAlarmWithText("is unreleased"), "the alarm remains after a discard with the error %v", err)
+	})
+}
