@@ -24,7 +24,7 @@ While a voter is down, each update of the group still needs a discard. A lost su
 `TestLostBufferWithoutCheckpointStallsOnlyOneEpoch`, `TestLostBufferIsKeptUntilEveryVoterAnswers`, `TestPrivateWindowsEndAfterDiscardOfLostSum`.
 
 **A lost centroid.** An operation needed the decoded catalog, and so did its epoch. Now an operation is queued from the ledger alone. While a discard or that group's retirement is pending, and every voter answers without the blob,
-a node decodes the seed with the random centroid of a new seed, and the epoch stores that. A rejected retirement leaves the centroid reset too. No update is dropped.
+a node decodes the seed with the random centroid of a new seed, and the epoch stores that. A rejected retirement leaves the centroid reset too. The tester `recovery` found that no event showed this, so each reset of a group now has one (`TestResetByRejectedRetirementHasEvent`). No update is dropped.
 The tests are `TestRetirementEndsStallOfLostCentroid` and `TestDiscardResetsLostCentroidOnceEveryVoterAnswers`.
 
 **Not covered.** A node also needs the task's definition and each coverage vector to decode the catalog, and a private group's row energies to plan its updates. No operation replaces those.

@@ -60,6 +60,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if err != nil {
 		return err
 	}
+	e.addCentroidEvents(slices.Concat(sealed.state.ResetSeedIDs, decoded.ResetSeedIDs))
 	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
 	eraser := engine.NewEditor(stepped)
 	eraser.EraseClient(sealed.erasedClients...)

@@ -39,6 +39,7 @@ type eventEvidence struct {
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
 	DroppedUpdateCount   int           `json:"dropped_update_count"`
 	GroupCount           int           `json:"group_count"`
+	IsCentroidReset      bool          `json:"centroid_reset"`
 	IsForced             bool          `json:"force"`
 	Predecessor          string        `json:"predecessor"`
 
@@ -109,6 +110,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = "discarded " + formatCount(evidence.DiscardedUpdateCount, "unrecoverable update") + " to publish a stalled epoch"
 		if evidence.RemovedUpdateCount > 0 {
 			action = fmt.Sprintf("discarded the lost buffer of group %s, with %s", group, formatCount(int(evidence.RemovedUpdateCount), "unreleased update"))
+		}
+		if evidence.IsCentroidReset {
+			action = fmt.Sprintf("reset the lost centroid of group %s", group)
 		}
 	case api.EventInherit:
 		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)

@@ -37,7 +37,7 @@ func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
 		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch}), context.DeadlineExceeded)
 		c.startNode(3)
 		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-		c.expectDiscardEvidence(`{"discarded_update_count":0}`)
+		c.expectDiscardEvidence(`{"centroid_reset":true}`, `{"discarded_update_count":0}`)
 		c.stopNodes()
 		c.startNodes()
 		c.expectMarkers(1, group, 0)
@@ -56,5 +56,13 @@ func TestResetReplacesCentroidOfMergeCheckpoint(t *testing.T) {
 			require.NoError(c, err)
 		}
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
+	})
+}
+
+func TestResetByRejectedRetirementHasEvent(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.restartWithoutCentroid()
+		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 1000}), string(api.CodeOperationRejected))
+		c.expectDiscardEvidence(`{"centroid_reset":true}`)
 	})
 }
