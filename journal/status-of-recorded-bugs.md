@@ -8,7 +8,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 | ID | Entry | Status | Evidence |
 |---|---|---|---|
-| K1 | A bad model spreads as a substitute | Partly fixed; open | [Fixed](bad-substitutes.md) for a group's main substitute. A minority with another one, and a group without reports, still get the latest release. `TestBadSubstituteDoesNotReachGroupWithoutReports`, `TestBadSubstituteDoesNotReachMinorityOfGroup`, `TestBadSubstituteDoesNotReachIdleGroup` |
+| K1 | A bad model spreads as a substitute | Partly fixed; open | [Fixed](bad-substitutes.md) for two substitutes of a group. Without reports a pin ends once the training has doubled: `TestBadSubstituteWithDoubledMassDoesNotReachGroupWithoutReports` |
 | K2 | A first release replaces a better substitute | Fixed | [bad-substitutes.md](bad-substitutes.md) |
 | K3 | A private restore drops updates | Fixed | [private-restore-drops-updates.md](private-restore-drops-updates.md). Impossible for backups of 0.3.0, whose original spent the whole budget |
 | K4 | Small dialects with little data get no group | Limit | They share their parent's model, and the run met `no_harm` |
@@ -23,18 +23,18 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Fixed, except for a second fault before the repair ends | [Third copy](payload-without-margin.md): `TestPayloadsRegainThirdCopyAfterShortAbsence`. [Rollback](rolled-back-node-lacks-data.md): `TestNodeWithoutItsPayloadsDoesNotReportServing` |
 | K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry` |
 | K15 | A rolling restart fails a backup | Fixed | [backup-is-cut.md](backup-is-cut.md), which does not cover an upgrade from 0.2.0 |
-| K16 | A suspended task's epochs stall with free space | Open | [The fix of K12](suspended-task-blocks-the-cluster.md) bounds such an epoch's wait at 13 s. `TestEpochOfSuspendedTaskDoesNotStall` |
+| K16 | A suspended task's epochs stall with free space | Fixed | [suspended-task-blocks-the-cluster.md](suspended-task-blocks-the-cluster.md) |
 | K17 | A stalled task keeps empty nodes from voting | Open | [stalled-task-blocks-voting.md](stalled-task-blocks-voting.md). `TestStalledTaskDoesNotKeepEmptyNodeFromVoting` |
 | K18 | Random histories fail | Fixed | [harmful-random-histories.md](harmful-random-histories.md) |
 | K19 | An erased client dominates a release | Fixed | [erased-client-dominates-merge.md](erased-client-dominates-merge.md) |
 | K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). `TestRegressionOverReleasesDoesNotIsolateUpdate` |
 | K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
 | K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
-| K23 | Unprepared Adam sends biased deltas | Fixed for PyTorch | [adam-step-with-closure.md](adam-step-with-closure.md). Other frameworks keep the bias, and have no test |
+| K23 | Unprepared Adam sends biased deltas | Partly fixed; open | Fixed for a step with a closure. Other frameworks: `test_mean_numpy_update_raises_rare_token` |
 | K24 | Nothing detects overfitting without loss reports | Reduced; open | [unchecked-overfitting.md](unchecked-overfitting.md). The smallest case of `TestUncheckedGroupsDoNotOverfit` |
 | K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
-| K26 | A minority has no veto | Open | [Three attempts](harm-without-a-group.md). `TestReleasesDoNotHarmMinority` |
-| K27 | Foreign clients pass a community's trials | Open | [A weight cut was tried and undone](foreign-clients.md). `TestForeignClientsDoNotDegradeModel`. The model that the foreign clients get is K8 |
+| K26 | A minority has no veto | Fixed from 5 clients on | [Such a minority gets a group](harm-without-a-group.md). A smaller one shares its language's model: `TestDisjointMinorityBelowMinGroupClientsLearns` |
+| K27 | Foreign clients pass a community's trials | Fixed for new tasks | [foreign-clients.md](foreign-clients.md). An existing task needs the changelog's upgrade step |
 | K28 | A drift stops releases for a day | Fixed for a drift of all signatures | [trial-quorums.md](trial-quorums.md). A drift of only some clients was not rerun |
 | K29 | Group losses include the untrained model | Fixed | [group-losses-include-untrained-model.md](group-losses-include-untrained-model.md) |
 | K30 | A private model oscillates | Fixed | [private-momentum.md](private-momentum.md). A private task still has no trials |
@@ -49,9 +49,9 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Not examined | Suspected causes were fixed before 0.3.0, and the soak was not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestClientWithParallelDeltasDoesNotDominateRelease` |
-| K43 | An erased signature stays in a checkpoint | Fixed for new data | [erased-signature-remains.md](erased-signature-remains.md). A checkpoint of 0.3.0 can keep a repeated signature: `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` |
-| K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedGroup` |
+| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md). `TestParallelDeltasAfterSketchLossDoNotDominateRelease` |
+| K43 | An erased signature stays in a checkpoint | Fixed, except in one kind of checkpoint of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md). `TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients` |
+| K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Partly fixed; open | [Fixed for a removed member](removed-member-certificate.md). `TestReplacedMachineCannotReadData`. Tokens and a blocked client's downloads are as documented |
 | K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs were not examined |
 | K47 | Membership changes fill full disks | Not examined | Mitigated before 0.3.0, and not rerun |
@@ -64,8 +64,8 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K54 | A private task without a cohort keeps its initial groups | Limit | Grouping needs signatures, which only the cohort gives |
 | K55 | Flower clients of 0.2.0 and 0.3.0 get separate groups | Impossible in a client | [Both signatures are released, and differ](flower-client-without-pytorch.md) |
 | K56 | A restore with an earlier clock lowers versions | Fixed within a cluster | [restore-with-earlier-clock.md](restore-with-earlier-clock.md). Impossible in another cluster, which has only the backup and its clock |
-| K57 | Java resends an upload that a proxy refuses | Partly fixed; open | [java-refusal-before-body.md](java-refusal-before-body.md). `EarlyReplyTest.refusalAfterContinueIsFinal` |
-| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless the former leader's entries cannot be copied](floor-of-partitioned-leader.md): `TestRestartedLeaderWithCompactedLogDoesNotBlockElection`. Slow disks, not attempted: `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
+| K57 | Java resends an upload that a proxy refuses | Fixed | [java-refusal-before-body.md](java-refusal-before-body.md) |
+| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless the former leader's entries cannot be copied](floor-of-partitioned-leader.md): `TestRestartedLeaderWithCompactedLogDoesNotBlockElection`. Slow disks, [after a failed attempt](slow-disk.md): `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
 | K59 | A failed restore keeps its blobs; an update after the end | Partly fixed; open | [The end](lagging-task-end.md) is fixed, and [the blobs](failed-restore-keeps-blobs.md) unless the restoring node stops: `TestRestoreWhoseNodeIsCutOffLeavesNoBlobs` |
 | K60 | A repeated epoch attempt draws noise again | No bug | [No client sees the unpublished draw](privacy.md) |
 | K61 | Documented platforms were never run | Open, no test | CUDA, macOS, Android, systemd, Docker, a kubelet and the real `flwr` have no recorded run |
@@ -81,7 +81,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 ## Without an expected-failure test
 
-- **Open:** topics in K6, other frameworks in K23, buffers of 0.2.0 and a small group's moves in K42, and long epochs in K46.
+- **Open:** topics in K6, buffers of 0.2.0 and a small group's moves in K42, and long epochs in K46.
 - **Open, but gaps in testing that no test can show:** K61, K63, K65 and K67.
 - **Not examined:** K40, K47 and K50, and parts of K28, K48, K64, K66 and K70.
 
