@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// The voter's removal waits for the lost blob, and the buffer's removal waits for the voter.
+func TestDeadVoterCanBeRemovedAfterDiscardOfLostBuffer(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		_, epoch, _ := c.stallByLostBuffer()
+		c.stopNode(3)
+		time.Sleep(startupDuration)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		c.flushEpoch(1)
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Minute)
+		defer cancel()
+		require.NoError(xfail.Mark(c.T), c.getCoordinator(1).RemoveMember(ctx, 3))
+	})
+}
