@@ -1,0 +1,42 @@
+package node
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+func TestRejectedRetirementDoesNotResetLostCentroid(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.restartWithoutCentroid()
+		expected := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid
+		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 1000}), string(api.CodeOperationRejected))
+		actual := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid
+		require.True(xfail.Mark(c.T), bytes.Equal(actual, expected), "the centroid of group %d has the digest %x, expected %x", group, actual, expected)
+	})
+}
+
+// The centroids of a new task differ between runs, and can leave the reset one nearest to the client. Those of a fixture are constant.
+func TestClientKeepsTrainedModelAfterCentroidReset(t *testing.T) {
+	runWithFormat3(t, func(c *testCluster) {
+		readNonZeroParameters := func() map[int]float32 {
+			reply, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: "client10", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1),
+			})
+			return selectNonZero(c.decodeModel(reply.Model, err))
+		}
+		group := c.releaseSixUpdates(10)
+		expected := readNonZeroParameters()
+		require.True(c, len(expected) > 0, "the client gets the initial model before the loss")
+		c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.expectDiscardEvidence(`{"centroid_reset":true}`, `{"discarded_update_count":0}`)
+		c.flushEpoch(1)
+		actual := readNonZeroParameters()
+		require.True(xfail.Mark(c.T), maps.Equal(actual, expected), "the client's model has the non-zero parameters %v, expected %v", actual, expected)
+	})
+}
