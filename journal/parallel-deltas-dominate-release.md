@@ -12,9 +12,9 @@ The earlier conditions still apply.
 **Cost.** Up to 64 KB for each buffer, also in the disk reserve, and one hash for each value of a delta: 2 ms for 1.4M values. An epoch skips both if its release is within the limit even in the worst case, as in a busy group.
 
 A sketch describes one client's updates, so a backup omits it and an erasure removes it: `TestBackupOmitsSketchesOfBufferedUpdates`, `TestErasureRemovesTheSketchOfABufferedUpdate`.
-The independent tester `learning` (a model) noted that a retirement passed sketches on without their clients, out of an erasure's reach. It now drops them (`TestRetirementPassesNoSketchToTheSuccessor`).
+The independent tester `learning` (a model) noted that a retirement passed sketches on without their clients, out of an erasure's reach. It now zeroes them; deleting them disabled the successor's own, as the independent tester `final` (a model) showed (`TestRetirementPassesNoSketchToTheSuccessor`).
 
 **Rejected.** Taking one client as parallel and the others as orthogonal needs no sketch. But 5 clients with 3 orthogonal deltas each would never release, since further updates raise that bound.
 
 **What stays approximate.** Above 1,024 parameters a measured squared norm has a standard error of up to 4.4%. A first version let a share of 0.436 pass, so the tested client's now has a margin of 15%. The limit on amplified rows still has only the two cases.
-So has a buffer without complete sketches: one of 0.3.0, one after a restore, a retirement or the erasure of a contributor, one whose planned release was deferred after such an epoch, and one with `min_release_clients` of 2 or over 64 slots.
+So has a buffer without complete sketches: one of 0.3.0, one after a restore or the erasure of a contributor, one whose planned release was deferred after such an epoch, and one with `min_release_clients` of 2 or over 64 slots.

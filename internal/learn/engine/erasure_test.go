@@ -76,4 +76,7 @@ func TestRetirementPassesNoSketchToTheSuccessor(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventRetire, Group: 1, Successor: 2})
 	sketches := c.readVector(2, aggregator.SlotSketches)
 	require.True(t, tensor.Dot(sketches, sketches) == 0, "the successor has the sketches of the retired group")
+	c.runEpoch(c.trainClients(1, 2))
+	sketches = c.readVector(2, aggregator.SlotSketches)
+	require.True(t, tensor.Dot(sketches, sketches) > 0, "the successor no longer sketches its own updates")
 }

@@ -21,7 +21,7 @@ import (
 // errSecretKey fails a whole file, where any other invalid entry is skipped: no node may hold a key that issues tokens.
 var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
 
-var errUnsupportedCurve = errors.New("expected the curve Ed25519 or P-256")
+var errUnsupportedKey = errors.New("expected an Ed25519, P-256 or RSA key")
 
 // clientKeyMap holds the keys that verify client tokens, by kid.
 type clientKeyMap map[string]clientKey
@@ -117,7 +117,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 	if len(skipReasons) == len(entries) {
 		err := fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
 		if !slices.ContainsFunc(entries, func(entry keyEntry) bool {
-			return entry.key.public == nil && !errors.Is(entry.err, errUnsupportedCurve)
+			return entry.key.public == nil && !errors.Is(entry.err, errUnsupportedKey)
 		}) {
 			return fmt.Errorf("%w; it %w that verifies tokens", err, errNoEntry)
 		}
@@ -181,8 +181,9 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 		err = json.Unmarshal(encoded, &parsed)
 	}
 	if err != nil {
-		if curve, _ := members["crv"].(string); !slices.Contains([]string{"", "Ed25519", "P-256"}, curve) {
-			err = fmt.Errorf("%w; %w", err, errUnsupportedCurve)
+		// These are the registered key types and curves that go-jose cannot parse.
+		if curve, _ := members["crv"].(string); members["kty"] == "AKP" || slices.Contains([]string{"Ed448", "X25519", "X448", "secp256k1"}, curve) {
+			err = fmt.Errorf("%w; %w", err, errUnsupportedKey)
 		}
 		return keyID, key, err
 	}

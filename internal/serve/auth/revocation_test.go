@@ -11,6 +11,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRemovingTheOnlyClientKeyRevokesItsTokens(t *testing.T) {
@@ -57,7 +58,7 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 
 	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
 	writeEditedFile(t, settings.OperatorTokensFile, viewerLine+"\nadmin 12ab")
-	for _, content := range []string{"", encodeJWKS(), encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
+	for _, content := range []string{"", `{"keys": [{"kty": "EC", "crv": "P256"}]}`, encodeJWKS(), encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
 		writeEditedFile(t, setPath, content)
 		err := verifier.Reload()
 		require.ErrorContains(t, err, "keys.jwks")
@@ -70,7 +71,7 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 
 func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
 	parsableKey := require.Value(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}.MarshalJSON())
-	for _, encryptionKey := range []string{string(parsableKey), strings.Replace(string(parsableKey), "Ed25519", "X25519", 1)} {
+	for _, encryptionKey := range []string{string(parsableKey), strings.Replace(string(parsableKey), "Ed25519", "X25519", 1), `{"kty": "AKP", "alg": "ML-DSA-44"}`} {
 		settings, _, _ := createSettings(t)
 		signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
 		writeEditedFile(t, setPath, encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
@@ -81,6 +82,16 @@ func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
 		require.ErrorContains(t, verifier.Reload(), "keys.jwks")
 		requireIdentity(t, verifier, token, Identity{})
 	}
+}
+
+func TestPEMFileOfUnknownAlgorithmRevokesItsKey(t *testing.T) {
+	settings, signer, _ := createSettings(t)
+	verifier := require.Value(NewVerifier(settings, discardLogger))
+	ed448Key := "MEMwBQYDK2VxAzoA" + strings.Repeat("A", 76)
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "-----BEGIN PUBLIC KEY-----\n"+ed448Key+"\n-----END PUBLIC KEY-----\n")
+	err := verifier.Reload()
+	require.ErrorContains(t, err, "no usable key")
+	require.ErrorIs(xfail.Mark(t), err, errNoEntry)
 }
 
 func TestMalformedPKCS1FileKeepsItsKey(t *testing.T) {
