@@ -10,4 +10,4 @@
 
 **Tests.** `TestLossIsNotConfirmedAfterReadError` in the packages `blob` and `payload`.
 
-**Cost.** A node with a permanent read error delays a discard until it is stopped, and a removal or a reset until its disk is replaced.
+**Cost.** A permanent read error delays a discard until the operator deletes the unreadable file. The independent tester `final` (a model) showed that stopping the node instead can cost the quorum, and that the deletion works.
