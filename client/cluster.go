@@ -89,6 +89,8 @@ type Cluster struct {
 	sketches    map[string]sketch
 	models      *modelCache
 	latestBase  atomic.Pointer[baseModel]
+	// taskRefreshCount counts the finished refreshes whose outcome applies to every Client.
+	taskRefreshCount atomic.Uint64
 }
 
 // Connect downloads the task, and its reference model unless options.CacheDirectory has it.
@@ -217,19 +219,25 @@ func (c *Cluster) downloadTask(ctx context.Context, r request) (schema api.Task,
 }
 
 // refreshTask downloads the task again if settingsVersion is newer. Concurrent callers share one request.
+// With r.isSinglePass, it also returns nil after a concurrent refresh that failed or found no newer version.
 func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, r request) error {
 	if c.task.Load().SettingsVersion >= settingsVersion {
 		return nil
 	}
+	refreshCount := c.taskRefreshCount.Load()
 	if err := c.taskRefresh.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.taskRefresh.Release(1)
 	current := c.task.Load()
-	if current.SettingsVersion >= settingsVersion {
+	if current.SettingsVersion >= settingsVersion || r.isSinglePass && c.taskRefreshCount.Load() != refreshCount {
 		return nil
 	}
 	next, err := c.downloadSameTask(ctx, r)
+	// A cancellation or a permanent failure can be specific to ctx or r.token.
+	if err == nil || ctx.Err() == nil && !classifyFailure(err).isPermanent {
+		c.taskRefreshCount.Add(1)
+	}
 	if err != nil {
 		return err
 	}

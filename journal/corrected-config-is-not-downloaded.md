@@ -14,3 +14,8 @@
 
 **Regression.** Without a network, that download delayed the learner's error by the whole retry timeout, as the independent tester `libraries` (a model) showed.
 It now makes one attempt for each endpoint, so a silent endpoint still costs one request timeout. The conformance scenario `offline_failure` failed for all three libraries.
+
+**Regression in Go.** The independent tester `retest` (a model) found that failing clients of one `Cluster` downloaded the task one after another, because a waiter returned early only if the version had risen.
+With three silent endpoints, 10 clients got their errors after 32 s and 30 requests. A waiter now accepts the outcome of the refresh in progress, unless that was cancelled or refused: 3 s and 3 requests.
+A round can thus miss a correction made during the shared request, and it still waits for the refresh of another client's check-in, with its retries.
+Tests: `TestFailingRoundsShareTaskRefresh`, `TestCancelledOrRefusedTaskRefreshIsNotShared`.
