@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,8 @@ type Client struct {
 	lastETag string
 	// base is the base of the last packed model that had one.
 	base *baseModel
-	// completedSequence, if not 0, numbers an upload with a known outcome that the store still holds as pending.
+	// completedUpload, if not nil, has a known outcome, but the store still holds it as pending under completedSequence.
+	completedUpload   *PendingUpload
 	completedSequence uint64
 }
 
@@ -276,7 +278,7 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, c.state.ClientID)
 	case state.TaskID == c.state.TaskID:
 		state.ClientID = c.state.ClientID
-		if c.completedSequence != 0 && state.LastSequence == c.completedSequence {
+		if state.LastSequence == c.completedSequence && reflect.DeepEqual(state.Pending, c.completedUpload) {
 			state.Pending = nil
 		}
 		c.state = state
@@ -295,6 +297,6 @@ func (c *Client) saveState(next State) error {
 			return fmt.Errorf("save client state: %w", err)
 		}
 	}
-	c.state, c.completedSequence = next, 0
+	c.state, c.completedUpload, c.completedSequence = next, nil, 0
 	return nil
 }

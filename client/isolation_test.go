@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -108,5 +109,28 @@ func TestOutboxWithoutReserveIsEmptiedOnFullDisk(t *testing.T) {
 			require.True(h, require.Value(resumer.Resume(h.Context())) == nil, "the client resent an acknowledged update")
 			h.assertAppliedCount(sequence)
 		}
+	})
+}
+
+func TestCompletedUploadDoesNotHideAnotherWithSameSequence(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		path := filepath.Join(h.TempDir(), "state.json")
+		storePendingUpload := func(loss float32) {
+			writer, update := h.newClient(FileStore{path}), h.newUpdate()
+			update.ServedLoss = &loss
+			h.setFault("/updates/", -1, resetConnection)
+			_, err := writer.Upload(h.Context(), h.checkIn(writer), update)
+			require.ErrorIs(h, err, ErrUploadPending)
+			h.clearFault()
+		}
+		storePendingUpload(1)
+		resumer := h.newClient(fullDiskStore{FileStore{path}})
+		h.setFault("/updates/", -1, replyWithProblem(api.CodeShapeMismatch, ""))
+		_, err := resumer.Resume(h.Context())
+		require.True(h, HasCode(err, api.CodeShapeMismatch) && !errors.Is(err, ErrUploadPending), "Resume returned %v, expected a final refusal", err)
+		require.NoError(h, os.Remove(path))
+		storePendingUpload(2)
+		require.Value(resumer.Resume(h.Context()))
+		h.assertAppliedCount(1)
 	})
 }

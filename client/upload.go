@@ -104,7 +104,8 @@ func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
 		}
 		if err := c.saveState(next); next.Pending == nil && errors.Is(err, syscall.ENOSPC) {
 			// An outbox of release 0.3.0 has no reserve. The cluster deduplicates a resend after a restart.
-			c.state, c.completedSequence = next, next.LastSequence
+			c.completedUpload, c.completedSequence = c.state.Pending, next.LastSequence
+			c.state = next
 		} else if err != nil {
 			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
 		}
