@@ -46,7 +46,7 @@ type endpoint struct {
 }
 
 // endpointPool tracks the health and the load of the nodes. No request goes to a node that is down
-// while another is up; only a successful probe or reply marks it up again.
+// while another that it may use is up; only a successful probe or reply marks it up again.
 type endpointPool struct {
 	httpClient *http.Client
 	endpoints  []*endpoint
@@ -82,19 +82,20 @@ func (p *endpointPool) close() {
 
 // acquireEndpoint returns preferred if it is up, which reuses its connection, and otherwise
 // the less loaded of two random nodes. The caller must call releaseEndpoint.
-func (p *endpointPool) acquireEndpoint(preferred *endpoint) *endpoint {
+// The random selection omits excluded, which must not contain every node.
+func (p *endpointPool) acquireEndpoint(preferred *endpoint, excluded ...*endpoint) *endpoint {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	candidates := make([]*endpoint, 0, 32)
 	for _, e := range p.endpoints {
-		if !e.isDown {
-			candidates = append(candidates, e)
-		} else {
+		if e.isDown {
 			p.startProbeIfDue(e)
+		} else if !slices.Contains(excluded, e) {
+			candidates = append(candidates, e)
 		}
 	}
 	if len(candidates) == 0 {
-		candidates = p.endpoints
+		candidates = slices.DeleteFunc(append(candidates, p.endpoints...), func(e *endpoint) bool { return slices.Contains(excluded, e) })
 	}
 	selected := preferred
 	if selected == nil || selected.isDown {

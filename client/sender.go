@@ -41,7 +41,7 @@ type request struct {
 	isURLVerified bool
 	// minAttemptTimeout raises Options.AttemptTimeout for a request whose reply can take longer.
 	minAttemptTimeout time.Duration
-	// isSinglePass limits the number of attempts to that of the endpoints.
+	// isSinglePass limits the request to one attempt for each endpoint.
 	isSinglePass bool
 	// readReply is optional. Its error fails the attempt, which is then repeated.
 	readReply replyReader
@@ -93,8 +93,9 @@ func (s *sender) send(ctx context.Context, r request) error {
 		r.affinity = new(atomic.Pointer[endpoint])
 	}
 	firstProbeDelay := probeDelay
+	var excluded []*endpoint
 	for attemptIndex := 0; ; attemptIndex++ {
-		node := s.pool.acquireEndpoint(r.affinity.Swap(nil))
+		node := s.pool.acquireEndpoint(r.affinity.Swap(nil), excluded...)
 		err := s.sendWatched(ctx, node, r, firstProbeDelay)
 		if err == nil {
 			s.pool.releaseEndpoint(node, true, 0)
@@ -110,7 +111,10 @@ func (s *sender) send(ctx context.Context, r request) error {
 			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 		}
 		s.pool.releaseEndpoint(node, false, failure.downTime)
-		if r.isSinglePass && attemptIndex+1 >= len(s.pool.endpoints) {
+		if r.isSinglePass {
+			excluded = append(excluded, node)
+		}
+		if len(excluded) == len(s.pool.endpoints) {
 			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 		}
 		if s.options.OnRetry != nil {

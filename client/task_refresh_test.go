@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -67,4 +68,19 @@ func TestCancelledOrRefusedTaskRefreshIsNotShared(t *testing.T) {
 			require.True(h, requestCount == 2, "%d task requests, expected 2", requestCount)
 		})
 	}
+}
+
+func TestTaskRefreshAttemptsEachEndpointOnce(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		for range 20 {
+			h.setFault(taskPath, -1, replyWithProblem(api.CodeOverloaded, ""))
+			h.runFailingRound(h.Context())
+			var hosts []string
+			for _, r := range h.findRequests(taskPath) {
+				hosts = append(hosts, r.URL.Host)
+			}
+			slices.Sort(hosts)
+			require.True(h, slices.Equal(hosts, []string{"a.test", "b.test", "c.test"}), "hosts = %v, expected each endpoint once", hosts)
+		}
+	})
 }
