@@ -40,6 +40,8 @@ public final class Client implements Closeable {
   private final Outbox outbox;
   // The reference whose frozen tensors a failed round restored. A successful round sets it to null.
   volatile Reference restoredReference;
+  // The checksum of the parameters that were restored with restoredReference.
+  volatile long restoredChecksum;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.

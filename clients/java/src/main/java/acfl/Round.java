@@ -9,6 +9,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.zip.CRC32;
 
 /** One execution of {@link Client#runRound}. */
 final class Round {
@@ -122,15 +124,29 @@ final class Round {
   }
 
   private void saveModel() {
-    if (client.restoredReference != null) {
-      references.add(client.restoredReference);
-    }
     try {
       originalParameters = exportCopy();
     } catch (RuntimeException failure) {
       // A learner need not have a model before the first call of loadParameters.
       Client.LOGGER.fine("the learner exports no model to restore after a failure: " + failure);
     }
+    // The application can have loaded another task's model since the failed round.
+    Reference restoredReference = client.restoredReference;
+    if (restoredReference != null && client.restoredChecksum == computeOriginalChecksum()) {
+      references.add(restoredReference);
+    }
+  }
+
+  private long computeOriginalChecksum() {
+    var checksum = new CRC32();
+    for (float[] values : new TreeMap<>(originalParameters).values()) {
+      for (float value : values) {
+        for (int shift = 0; shift < Float.SIZE; shift += Byte.SIZE) {
+          checksum.update(Float.floatToIntBits(value) >>> shift);
+        }
+      }
+    }
+    return checksum.getValue();
   }
 
   /** The model of an updated application can belong to the task that replaced the stored one. */
@@ -138,6 +154,8 @@ final class Round {
     if (originalParameters.isEmpty()) {
       return;
     }
+    // The learner owns the arrays after loadParameters.
+    client.restoredChecksum = computeOriginalChecksum();
     references.sort(Comparator.comparing(reference -> !reference.hasSizesOf(originalParameters)));
     for (Reference reference : references) {
       try {

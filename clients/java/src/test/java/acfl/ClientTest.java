@@ -322,6 +322,42 @@ public final class ClientTest {
   }
 
   @Test
+  public void failureRestoresFrozenTensorsOfModelLoadedBetweenRounds() throws IOException {
+    createNamedTask("reloaded", 2, 1);
+    Options options = new Options(NODE_URL).setTask("reloaded");
+    var learner = new FailingLearner();
+    learner.parameters = Map.of("w", new float[] {5, 6});
+    try (var client = new Client("device", getStateDirectory(), options)) {
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+      Assignment assignment = replaceTaskAndCheckIn(client, "reloaded");
+      learner.loadParameters(assignment.copyParameters(), client.getReference().getFrozenTensors());
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+    }
+    assertEquals(2, learner.loadedBase);
+  }
+
+  @Test
+  public void failureAfterCheckInRestoresFrozenTensorsOfReplacedTask() throws IOException {
+    createNamedTask("checked-in", 2, 1);
+    Options options = new Options(NODE_URL).setTask("checked-in");
+    var learner = new FailingLearner();
+    try (var client = new Client("device", getStateDirectory(), options)) {
+      learner.loadParameters(
+          Map.of("w", new float[] {5, 6}), client.getReference().getFrozenTensors());
+      replaceTaskAndCheckIn(client, "checked-in");
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+    }
+    expectFailure(() -> assertEquals(1, learner.loadedBase));
+  }
+
+  private static Assignment replaceTaskAndCheckIn(Client client, String name) throws IOException {
+    sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/" + name, null);
+    createNamedTask(name, 2, 2);
+    assertFails(RefusedException.class, Problem.TASK_MISMATCH, () -> client.checkIn(null));
+    return client.checkIn(null);
+  }
+
+  @Test
   public void interruptedTokenSourceEndsModelDownload() throws IOException {
     Options.TokenSource tokenSource =
         () -> {
