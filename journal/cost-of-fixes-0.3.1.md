@@ -48,9 +48,21 @@ The same method with d442c74:
 
 The median processor time is 9% higher. It was higher in all four comparisons, by 1% to 9%.
 
+## With the budget of anonymous connections, sketches and the WAL marker
+
+The same method with 9a55280:
+
+| | 0.3.0 | 9a55280 |
+|---|---|---|
+| p50, ms | 12.3, 10.8, 10.9 | 12.4, 11.5, 12.8 |
+| p99, ms | 21.1, 17.5, 19.3 | 20.6, 19.6, 39.4 |
+| Processor time, s | 141.8, 131.5, 126.4 | 137.7, 134.3, 135.4 |
+
+The median processor time is 3% higher. At 613fd02, before the marker, it was 7% higher, and the median p99 20.6 ms against 17.8.
+
 ## Learning
 
-docs/results.md has the recorded workloads at d442c74. Before the fixes, its table was:
+Before the fixes, the table of docs/results.md was:
 
 | Workload | Communities | Groups | Recovered | Mean gap | Worst gap | Worst rise | Worst excess |
 |---|---|---|---|---|---|---|---|
@@ -61,6 +73,18 @@ docs/results.md has the recorded workloads at d442c74. Before the fixes, its tab
 | `languages-topical` | 19 | 31, 31, 29 | 16, 15, 16 | 0.103, 0.097, 0.098 | 0.328, 0.367, 0.332 | 0.15, 0.13, 0.08 | 0.01, 0.00, 0.00 |
 | `dialects`, nightly | 30 | 30, 30, 30 | 30, 30, 30 | 0.054, 0.052, 0.053 | 0.116, 0.100, 0.114 | 0.08, 0.06, 0.03 | 0.05, 0.06, 0.03 |
 | `languages`, nightly | 19 | 17, 17, 18 | 17, 17, 17 | 0.159, 0.158, 0.158 | 0.412, 0.387, 0.391 | 0.02, 0.08, 0.01 | 0.00, 0.00, 0.00 |
+
+At d442c74:
+
+| Workload | Communities | Groups | Recovered | Mean gap | Worst community's gap | Worst rise | Worst excess |
+|---|---|---|---|---|---|---|---|
+| `dialects` | 30 | 30, 30, 30 | 30, 30, 30 | 0.035, 0.036, 0.034 | 0.076, 0.074, 0.070 | 0.03, 0.03, 0.05 | 0.01, 0.02, 0.04 |
+| `dialects-hard` | 30 | 30, 30, 30 | 30, 30, 30 | 0.048, 0.046, 0.048 | 0.103, 0.122, 0.133 | 0.06, 0.07, 0.07 | 0.06, 0.05, 0.07 |
+| `single` | 1 | 1, 1, 1 | 1, 1, 1 | 0.003, 0.003, 0.003 | 0.003, 0.003, 0.003 | 0.01, 0.00, 0.01 | 0.00, 0.00, 0.00 |
+| `languages` | 19 | 17, 17, 18 | 17, 17, 17 | 0.056, 0.051, 0.053 | 0.264, 0.208, 0.201 | 0.33, 0.02, 0.02 | 0.00, 0.00, 0.00 |
+| `languages-topical` | 19 | 29, 32, 31 | 16, 16, 16 | 0.101, 0.100, 0.097 | 0.352, 0.381, 0.344 | 0.08, 0.11, 0.15 | 0.01, 0.00, 0.00 |
+| `dialects`, nightly | 30 | 30, 30, 30 | 30, 30, 30 | 0.054, 0.053, 0.054 | 0.108, 0.110, 0.112 | 0.05, 0.05, 0.03 | 0.04, 0.04, 0.04 |
+| `languages`, nightly | 19 | 17, 17, 18 | 17, 17, 17 | 0.161, 0.158, 0.153 | 0.404, 0.404, 0.389 | 0.02, 0.04, 0.02 | 0.00, 0.00, 0.01 |
 
 No run recovers fewer communities. A mean gap changes by at most 0.005, and a worst gap rises by at most 0.031.
 
@@ -75,3 +99,21 @@ Without loss reports (`--unchecked-share 1`, seed 1), 0.3.0 and then d442c74:
 | `languages-topical` | 19 | 29, 29 | 16, 16 | 0.131, 0.131 | 0.348, 0.350 | 0.17, 0.16 | 0.00, 0.00 |
 | `dialects`, nightly | 30 | 30, 30 | 30, 30 | 0.063, 0.062 | 0.144, 0.147 | 0.08, 0.08 | 0.09, 0.10 |
 | `languages`, nightly | 19 | 17, 17 | 17, 17 | 0.180, 0.181 | 0.424, 0.426 | 1.22, 1.30 | 1.22, 1.30 |
+
+### With `min_group_clients` 5
+
+docs/results.md has 8bd7d99. Against d442c74, no run with reports recovers fewer communities. A mean gap rises by at most 0.002, a worst excess by 0.035, and a worst rise by 0.12.
+Without loss reports, seed 1:
+
+| Workload | Communities | Groups | Recovered | Mean gap | Worst community's gap | Worst rise | Worst excess |
+|---|---|---|---|---|---|---|---|
+| `dialects` | 30 | 30 | 30 | 0.043 | 0.121 | 0.10 | 0.09 |
+| `dialects-hard` | 30 | 30 | 30 | 0.054 | 0.099 | 0.10 | 0.12 |
+| `single` | 1 | 1 | 1 | 0.003 | 0.003 | 0.01 | 0.00 |
+| `languages` | 19 | 18 | 17 | 0.075 | 0.248 | 0.91 | 0.67 |
+| `languages-topical` | 19 | 33 | 15 | 0.125 | 0.350 | 0.16 | 0.00 |
+| `dialects`, nightly | 30 | 30 | 30 | 0.063 | 0.147 | 0.09 | 0.10 |
+| `languages`, nightly | 19 | 18 | 17 | 0.181 | 0.422 | 1.25 | 1.25 |
+
+Without reports, `languages-topical` recovers 15 in 2 of 5 seeds, and eebbc11 16 in all 5. The language that no longer counts as recovered, Italian or French, has a gap of 0.00 or 0.01,
+so topics have probably taken some of its clients. The mean gap is lower in all 5. The change stays, because the [old bug](foreign-clients.md) served a community worse than local training.

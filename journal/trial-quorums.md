@@ -22,3 +22,6 @@ An independent review (a model) found that every tie was left out, so 5 of 8 rep
 **What conflicts.** With more ties, no model reaches 16 of 24, and 0.3.0 served the initial model forever, which breaks B05 (K51).
 In `TestTiedReportsDoNotPreventReleases` a tenth of the clients reports a gain and all others tie. A false tenth can send exactly those reports, so no rule both releases there and excludes what a false fifth can explain.
 The exception stays, since K51 needs only plain use, and a bad release needs colluding clients too. Such a group still needs two standard errors over all reports, and the quorum among the untied ones.
+
+**What remains.** The script of K51, which draws new data in each run, still shows the bug in 2 of 30 runs, both with and without this change.
+In the run that was examined, 100 reports of 2 examples each left a trial inconclusive. No test shows that.
