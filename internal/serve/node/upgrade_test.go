@@ -111,6 +111,21 @@ func TestGateClosesAgainIfEarlierVoterReturnsBeforeFirstEpoch(t *testing.T) {
 	})
 }
 
+// The voter answers between its two absences, but not at the seal.
+func TestReturnOfEarlierVoterRestartsAbsenceTimeout(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		require.NoError(c, outdated.Close())
+		time.Sleep(25 * time.Second)
+		require.NoError(c, c.startOutdatedPeer(fixtureNodeCount).Close())
+		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 before the seal")
+		_, snapshot, err := c.getCoordinator(1).Ledger.SealEpoch(c.ctx, 0, nil)
+		require.NoError(c, err)
+		require.NoError(c, snapshot.Close())
+		time.Sleep(10 * time.Second)
+		require.True(xfail.Mark(c.T), c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 after a voter's absence of 10 s, expected at least 15 s")
+	})
+}
+
 func TestTaskCreationWaitsForAbsentVoterDuringUpgrade(t *testing.T) {
 	for _, isReturning := range []bool{true, false} {
 		runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
