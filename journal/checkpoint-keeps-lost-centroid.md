@@ -9,3 +9,15 @@
 **Fix.** The reset replaces that copy too.
 
 **Test.** `TestResetReplacesCentroidOfMergeCheckpoint`.
+
+## Open: a centroid that only a checkpoint holds
+
+**Found by** the independent tester `discard` (a model).
+
+**Symptom.** If every copy of a merged group's centroid is lost, backups fail and a discard is rejected.
+
+**Cause.** Only the lost centroid of a live seed starts a reset.
+
+**Not fixed.** A discard would have to check the checkpoints' centroids too.
+
+**Test.** `TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid`, an expected failure.

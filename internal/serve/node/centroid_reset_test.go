@@ -2,8 +2,11 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -39,4 +42,26 @@ func TestClientKeepsTrainedModelAfterCentroidReset(t *testing.T) {
 		actual := readNonZeroParameters()
 		require.True(xfail.Mark(c.T), maps.Equal(actual, expected), "the client's model has the non-zero parameters %v, expected %v", actual, expected)
 	})
+}
+
+func TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group, successor := c.contributeUpdate(1, 0, 0).Group, c.contributeUpdate(1, 1, 1).Group
+		c.flushEpoch(1)
+		digest := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid
+		c.applyOperation(api.Operation{Type: api.EventMerge, Group: group, Successor: successor})
+		require.NoError(c, c.tryBackup())
+		c.restartWithoutBlob(digest)
+		require.True(c, c.tryBackup() != nil, "a backup succeeds without the centroid of the merged group %d", group)
+		discardErr := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.flushEpoch(1)
+		err := c.tryBackup()
+		require.True(xfail.Mark(c.T), err == nil, "the backup has the error %v after a discard with the error %v", err, discardErr)
+	})
+}
+
+func (c *testCluster) tryBackup() error {
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	return c.getCoordinator(1).WriteBackup(ctx, io.Discard)
 }
