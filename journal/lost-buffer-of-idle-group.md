@@ -9,3 +9,15 @@
 **Fix.** While a discard is pending, the step of a group without updates checks its buffer too. There is still no alarm.
 
 **Test.** `TestDiscardRemovesLostBufferOfIdleGroup`.
+
+## Open: the discard of a stalled epoch misses idle groups
+
+**Found by** the independent tester `discard` (a model).
+
+**Symptom.** Several buffers are lost, and an update of one group stalls the epoch. The discard ends the stall, but backups fail until another discard.
+
+**Cause.** An owner reuses the steps that it saved before the discard (`findSteps`), so it does not check their buffers.
+
+**Not fixed.** Repeating those steps once a discard is pending would write their blobs again, which needs disk space.
+
+**Test.** `TestDiscardOfStalledEpochRemovesLostBufferOfIdleGroup`, an expected failure.

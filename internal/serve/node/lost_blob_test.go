@@ -20,6 +20,10 @@ import (
 // deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
 func (c *testCluster) deleteBuffer() (group uint64, restoreBlob func()) {
 	group = c.contributeUpdate(1, 0, 0).Group
+	return group, c.deleteGroupBuffer(group)
+}
+
+func (c *testCluster) deleteGroupBuffer(group uint64) (restoreBlob func()) {
 	// Only the blobs of earlier versions can be collected.
 	for range 4 {
 		c.flushEpoch(1)
@@ -29,7 +33,7 @@ func (c *testCluster) deleteBuffer() (group uint64, restoreBlob func()) {
 			restoreBlob = c.deleteLiveBlob(vector.Digest)
 		}
 	}
-	return group, restoreBlob
+	return restoreBlob
 }
 
 // stallByLostBuffer calls deleteBuffer, and returns the epoch that the group's next update stalls.
