@@ -21,3 +21,11 @@
 **Not fixed.** Repeating those steps once a discard is pending would write their blobs again, which needs disk space.
 
 **Test.** `TestDiscardOfStalledEpochRemovesLostBufferOfIdleGroup`, an expected failure.
+
+## Open: while a voter is down
+
+**Found by** the independent tester `discard` (a model). No fix was tried, and each test is an expected failure.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A discard does not estimate an idle group's lost `squares`. Its next update stalls the task until another discard. No update is dropped | `advanceSeed` ignores the names that `markLostBuffer` returns | `TestDiscardEstimatesSquareSumsOfIdleGroupWhileVoterIsDown` |

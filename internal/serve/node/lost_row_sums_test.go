@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
@@ -41,5 +42,21 @@ func TestLostSlotSumsDropNoUpdate(t *testing.T) {
 		group := c.discardAfterLossOfRowSums(aggregator.SlotSums)
 		bufferedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).BufferedUpdateCount
 		require.True(xfail.Mark(c.T), bufferedCount == 2, "group %d buffers %d updates, expected 2", group, bufferedCount)
+	})
+}
+
+// The step of an idle group only marks its buffer, and a marked buffer is replaced only if every voter answers.
+func TestDiscardEstimatesSquareSumsOfIdleGroupWhileVoterIsDown(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.contributeUpdate(1, 0, 0).Group
+		c.flushEpoch(1)
+		c.restartWithoutVector(group, aggregator.SquareSums)
+		c.stopNode(3)
+		time.Sleep(startupDuration)
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.flushEpoch(1)
+		nextGroup := c.contributeUpdate(1, 0, 1).Group
+		require.True(c, nextGroup == group, "the next update is in group %d, expected %d", nextGroup, group)
+		require.NoError(xfail.Mark(c.T), c.tryFlush(api.FlushRequest{}))
 	})
 }
