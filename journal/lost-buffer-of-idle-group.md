@@ -29,3 +29,4 @@
 | Symptom | Cause | Test |
 |---|---|---|
 | A discard does not estimate an idle group's lost `squares`. Its next update stalls the task until another discard. No update is dropped | `advanceSeed` ignores the names that `markLostBuffer` returns | `TestDiscardEstimatesSquareSumsOfIdleGroupWhileVoterIsDown` |
+| With about 40 marked buffers and a round trip of 60 ms, an upload and a flush take 4 to 12 s instead of 0.6 s | `advanceSeed` reads each marked buffer and confirms its loss in series, in every epoch, although no removal is possible | `TestMarkedBuffersDoNotSlowEpochsWhileVoterIsDown` |
