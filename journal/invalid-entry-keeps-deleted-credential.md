@@ -14,7 +14,7 @@ A file from which all entries were deleted revokes them, since the last credenti
 The independent tester `http` (a model) showed that this kept a deleted signing key if an encryption key remained. A set whose keys are all well-formed and unusable now revokes too
 (`TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey`). Its script still reports the empty JSON file. That tester judged the replaced test weaker, since it asserts the opposite for a mistyped line.
 The independent tester `recovery` (a model) found two errors in that rule, both fixed: a key on an unsupported curve counted as malformed, and a malformed PKCS #1 file as well-formed (`TestMalformedPKCS1FileKeepsItsKey`).
-After the independent testers `final` and `retest` (models), only registered types and curves count as unsupported. A PEM key of an algorithm that Go does not know still counts as malformed: `TestPEMFileOfUnknownAlgorithmRevokesItsKey` is an expected failure.
+After the independent testers `final` and `retest` (models), only registered types and curves counted as unsupported. [A rule without a list](unknown-algorithm-keeps-removed-key.md) has replaced that.
 
 **Cost.** An entry that is deleted from an invalid file stays valid until that file is repaired.
 

@@ -21,7 +21,12 @@ const minRSAKeyBits = 2048
 type clientKey struct {
 	public crypto.PublicKey
 	method jwt.SigningMethod
+	fields keyFields
 }
+
+// keyFields holds a key's type and public value as its file encodes them, which needs no knowledge of the algorithm.
+// It is zero if the entry is neither a JSON Web Key nor contains a SubjectPublicKeyInfo.
+type keyFields struct{ keyType, value string }
 
 func selectSigningMethod(public crypto.PublicKey) (jwt.SigningMethod, error) {
 	switch key := public.(type) {

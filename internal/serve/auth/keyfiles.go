@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"crypto"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,8 +22,6 @@ import (
 // errSecretKey fails a whole file, where any other invalid entry is skipped: no node may hold a key that issues tokens.
 var errSecretKey = errors.New("got a private or symmetric key, expected only public keys")
 
-var errUnsupportedKey = errors.New("expected an Ed25519, P-256 or RSA key")
-
 // clientKeyMap holds the keys that verify client tokens, by kid.
 type clientKeyMap map[string]clientKey
 
@@ -34,6 +33,14 @@ type keyEntry struct {
 	keyID string
 	key   clientKey
 	err   error
+}
+
+// isDamaged reports whether e is malformed, and not a key of an unknown algorithm. An unparsable entry is malformed
+// if its syntax is invalid, or if it is an altered copy of a key in previous: it has that key's kid, and its type or its value.
+func (e keyEntry) isDamaged(previous clientKeyMap) bool {
+	original, found := previous[e.keyID]
+	isAlteredCopy := found && (e.key.fields.keyType == original.fields.keyType || e.key.fields.value == original.fields.value)
+	return e.key.public == nil && (e.key.fields.keyType == "" || isAlteredCopy)
 }
 
 // errNoEntry marks a well-formed file from which every credential was removed.
@@ -56,7 +63,7 @@ func loadKeyFiles(directory string, previous keyFileMap, logger *slog.Logger) (f
 			continue
 		}
 		path, keys := filepath.Join(directory, file.Name()), clientKeyMap{}
-		if err := keys.loadFile(path, logger); err == nil {
+		if err := keys.loadFile(path, previous[path], logger); err == nil {
 			files[path] = keys
 		} else if err = fmt.Errorf("%s: %w", path, err); isRemoval(err) {
 			removalErr = errors.Join(removalErr, err)
@@ -91,8 +98,8 @@ func (k clientKey) isEqual(other clientKey) bool {
 }
 
 // loadFile logs and skips the keys that it cannot use, as RFC 7517 recommends: an identity provider
-// also publishes keys for encryption and for other algorithms. It fails if no key remains.
-func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
+// also publishes keys for encryption and for other algorithms. It fails if no key remains, with errNoEntry unless an entry is damaged.
+func (m clientKeyMap) loadFile(path string, previous clientKeyMap, logger *slog.Logger) error {
 	entries, err := readKeyFile(path)
 	if err != nil {
 		return err
@@ -116,9 +123,7 @@ func (m clientKeyMap) loadFile(path string, logger *slog.Logger) error {
 	}
 	if len(skipReasons) == len(entries) {
 		err := fmt.Errorf("the file has no usable key%s", strings.Join(skipReasons, ""))
-		if !slices.ContainsFunc(entries, func(entry keyEntry) bool {
-			return entry.key.public == nil && !errors.Is(entry.err, errUnsupportedKey)
-		}) {
+		if !slices.ContainsFunc(entries, func(entry keyEntry) bool { return entry.isDamaged(previous) }) {
 			return fmt.Errorf("%w; it %w that verifies tokens", err, errNoEntry)
 		}
 		return err
@@ -158,11 +163,27 @@ func readKeyFile(path string) (entries []keyEntry, _ error) {
 }
 
 func parsePEMEntry(keyID string, text []byte) keyEntry {
-	entry := keyEntry{keyID: keyID}
+	entry := keyEntry{keyID: keyID, key: clientKey{fields: parsePEMKeyFields(text)}}
 	if entry.key.public, entry.err = parsePublicKeyPEM(text); entry.err == nil {
 		entry.key.method, entry.err = selectSigningMethod(entry.key.public)
+	} else {
+		entry.key.public = nil // Package x509 can return a typed nil pointer with an error.
 	}
 	return entry
+}
+
+// parseJWKFields checks only the syntax of RFC 7518: the values are in base64url, and the coordinates of a point have one length.
+func parseJWKFields(encoded []byte) keyFields {
+	var key struct{ Kty, Crv, N, X, Y string }
+	if err := json.Unmarshal(encoded, &key); err != nil || key.Kty == "" || key.Y != "" && len(key.X) != len(key.Y) {
+		return keyFields{}
+	}
+	for _, value := range []string{key.N, key.X, key.Y} {
+		if _, err := base64.RawURLEncoding.DecodeString(value); err != nil {
+			return keyFields{}
+		}
+	}
+	return keyFields{keyType: key.Kty + key.Crv, value: key.N + key.X}
 }
 
 func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
@@ -171,9 +192,10 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 		return "", key, err
 	}
 	keyID, _ = members["kid"].(string)
-	if members["d"] != nil || members["k"] != nil {
+	if members["d"] != nil || members["k"] != nil || members["priv"] != nil {
 		return keyID, key, errSecretKey
 	}
+	key.fields = parseJWKFields(encoded)
 	// The other members define the key, so a certificate or thumbprint that go-jose refuses must not disable it.
 	maps.DeleteFunc(members, func(name string, _ any) bool { return strings.HasPrefix(name, "x5") })
 	var parsed jose.JSONWebKey
@@ -181,10 +203,6 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 		err = json.Unmarshal(encoded, &parsed)
 	}
 	if err != nil {
-		// These are the registered key types and curves that go-jose cannot parse.
-		if curve, _ := members["crv"].(string); members["kty"] == "AKP" || slices.Contains([]string{"Ed448", "X25519", "X448", "secp256k1"}, curve) {
-			err = fmt.Errorf("%w; %w", err, errUnsupportedKey)
-		}
 		return keyID, key, err
 	}
 	key.public = parsed.Key
@@ -195,5 +213,6 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 	if keyID == "" || !slices.Contains([]string{"", "sig"}, parsed.Use) || !slices.Contains([]string{"", method.Alg()}, parsed.Algorithm) {
 		return keyID, key, fmt.Errorf(`got use %q and alg %q, expected a kid, use "sig" and alg %q`, parsed.Use, parsed.Algorithm, method.Alg())
 	}
-	return keyID, clientKey{parsed.Key, method}, nil
+	key.method = method
+	return keyID, key, nil
 }

@@ -54,9 +54,10 @@ func TestInvalidJWKSNamesItsCause(t *testing.T) {
 	key := require.Value(GenerateSigner()).key
 	for expected, content := range map[string]string{
 		"not a JSON Web Key Set": "<html>",
-		"expected a kid":         encodeJWKS(jose.JSONWebKey{Key: key.Public()}),
+		"expected a kid":         fmt.Sprintf(`{"keys": [null, %s]}`, require.Value(jose.JSONWebKey{Key: key.Public()}.MarshalJSON())),
 		"private":                encodeJWKS(jose.JSONWebKey{Key: key, KeyID: "a"}),
 		"symmetric":              encodeJWKS(jose.JSONWebKey{Key: []byte("secret"), KeyID: "a"}),
+		"only public keys":       `{"keys": [{"kty": "AKP", "priv": "AAAA"}]}`,
 		"a different key":        encodeJWKS(jose.JSONWebKey{Key: key.Public(), KeyID: pemSigner.KeyID}),
 	} {
 		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "keys.jwks"), content)

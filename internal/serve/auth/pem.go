@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -47,11 +48,7 @@ func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
 	case block.Type == pemPublicKey:
 		return x509.ParsePKIXPublicKey(block.Bytes)
 	case block.Type == "RSA "+pemPublicKey:
-		key, err := x509.ParsePKCS1PublicKey(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		return key, nil
+		return x509.ParsePKCS1PublicKey(block.Bytes)
 	case block.Type == pemCertificate:
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
@@ -61,6 +58,33 @@ func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
 	default:
 		return nil, fmt.Errorf("got a PEM block of type %.40q, expected %s or %s", block.Type, pemPublicKey, pemCertificate)
 	}
+}
+
+// parsePEMKeyFields returns the fields of the SubjectPublicKeyInfo (RFC 5280) in the first block of text, a public key or a certificate.
+func parsePEMKeyFields(text []byte) keyFields {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return keyFields{}
+	}
+	var certificate struct {
+		Body struct {
+			Version                                            int `asn1:"optional,explicit,tag:0"`
+			SerialNumber, Signature, Issuer, Validity, Subject asn1.RawValue
+			Key                                                struct {
+				Algorithm asn1.RawValue
+				Value     asn1.BitString
+			}
+		}
+	}
+	key := &certificate.Body.Key
+	var target any = key
+	if block.Type == pemCertificate {
+		target = &certificate
+	}
+	if _, err := asn1.Unmarshal(block.Bytes, target); err != nil {
+		return keyFields{}
+	}
+	return keyFields{keyType: string(key.Algorithm.FullBytes), value: string(key.Value.Bytes)}
 }
 
 func encodePrivateKey(key crypto.Signer) ([]byte, error) {

@@ -1,6 +1,10 @@
 package auth
 
 import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +15,6 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRemovingTheOnlyClientKeyRevokesItsTokens(t *testing.T) {
@@ -58,7 +61,8 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 
 	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
 	writeEditedFile(t, settings.OperatorTokensFile, viewerLine+"\nadmin 12ab")
-	for _, content := range []string{"", `{"keys": [{"kty": "EC", "crv": "P256"}]}`, encodeJWKS(), encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
+	misspelledSet := strings.Replace(encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}), "Ed25519", "ED25519", 1)
+	for _, content := range []string{"", misspelledSet, `{"keys": [null]}`, `{"keys": [{"kty": "RSA", "n": "!"}]}`, `{"error": "unavailable"}`, encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
 		writeEditedFile(t, setPath, content)
 		err := verifier.Reload()
 		require.ErrorContains(t, err, "keys.jwks")
@@ -84,14 +88,61 @@ func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
 	}
 }
 
+// requireReloadResult loads before, which verifies signer's tokens, from the file name, and reloads after, which has no usable key.
+// Those tokens must then have the identity expected. A file that revokes them must also allow a start.
+func requireReloadResult(t *testing.T, signer *Signer, name, before, after string, expected Identity) {
+	t.Helper()
+	settings, _, _ := createSettings(t)
+	path := filepath.Join(settings.ClientKeysDirectory, name)
+	writeEditedFile(t, path, before)
+	verifier, token := require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour))
+	requireIdentity(t, verifier, token, aliceIdentity)
+	writeEditedFile(t, path, after)
+	for range 2 {
+		require.ErrorContains(t, verifier.Reload(), name)
+		requireIdentity(t, verifier, token, expected)
+	}
+	if expected == (Identity{}) {
+		requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)), token, expected)
+	}
+}
+
+func generateP256Signer() *Signer {
+	return require.Value(newSigner(require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+}
+
+func TestKeySetOfUnknownCurveRevokesItsKey(t *testing.T) {
+	signer := generateP256Signer()
+	before := encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID})
+	for _, keyID := range []string{"other", "", signer.KeyID} {
+		after := encodeJWKS(jose.JSONWebKey{Key: generateP256Signer().key.Public(), KeyID: keyID})
+		requireReloadResult(t, signer, "keys.jwks", before, strings.Replace(after, `"P-256"`, `"BP-256"`, 1), Identity{})
+	}
+}
+
 func TestPEMFileOfUnknownAlgorithmRevokesItsKey(t *testing.T) {
-	settings, signer, _ := createSettings(t)
-	verifier := require.Value(NewVerifier(settings, discardLogger))
-	ed448Key := "MEMwBQYDK2VxAzoA" + strings.Repeat("A", 76)
-	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "-----BEGIN PUBLIC KEY-----\n"+ed448Key+"\n-----END PUBLIC KEY-----\n")
-	err := verifier.Reload()
-	require.ErrorContains(t, err, "no usable key")
-	require.ErrorIs(xfail.Mark(t), err, errNoEntry)
+	signer, other := generateP256Signer(), generateP256Signer()
+	const p256Identifier, unknownIdentifier = "\x2a\x86\x48\xce\x3d\x03\x01\x07", "\x2a\x86\x48\xce\x3d\x03\x01\x06"
+	for _, text := range [][]byte{
+		[]byte("-----BEGIN PUBLIC KEY-----\nMEMwBQYDK2VxAzoA" + strings.Repeat("A", 76) + "\n-----END PUBLIC KEY-----\n"), // Ed448
+		encodePEM(pemCertificate, bytes.Replace(createNegativeSerialCertificate(other.key), []byte(p256Identifier), []byte(unknownIdentifier), 1)),
+	} {
+		requireReloadResult(t, signer, signer.KeyID+".pem", string(signer.EncodePublicKey()), string(text), Identity{})
+		requireReloadResult(t, signer, "keys.json", fmt.Sprintf("{%q: %q}", signer.KeyID, signer.EncodePublicKey()), fmt.Sprintf(`{"other": %q}`, text), Identity{})
+	}
+}
+
+func TestDamagedCopyOfKeyKeepsIt(t *testing.T) {
+	signer := generateP256Signer()
+	set := encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID})
+	for original, damaged := range map[string]string{`"P-256"`: `"P256"`, `"x":"`: `"x":"!`, `"y"`: `"Y"`, `"kty":"EC",`: ""} {
+		requireReloadResult(t, signer, "keys.jwks", set, strings.Replace(set, original, damaged, 1), aliceIdentity)
+	}
+	for index := range signer.publicDER {
+		damaged := bytes.Clone(signer.publicDER)
+		damaged[index] ^= 0x10
+		requireReloadResult(t, signer, signer.KeyID+".pem", string(signer.EncodePublicKey()), string(encodePEM(pemPublicKey, damaged)), aliceIdentity)
+	}
 }
 
 func TestMalformedPKCS1FileKeepsItsKey(t *testing.T) {
