@@ -9,7 +9,7 @@
 **Fix.** From format 4, a client's record holds the wall time of its last block or unblock. A restore clears a block if the default task records a later unblock.
 Always preferring the default task's flag was rejected, because it would also clear a later block in another cluster's backup.
 
-**Limits.** A block from before format 4 has no time, and stays. So does one whose unblock went through a node whose clock was behind the block's time.
+**Limits.** A block stays if its unblock went through a node whose clock was behind the block's time.
 
 **Cost.** 7 bytes in the record of each client that was ever blocked or unblocked.
 
@@ -21,5 +21,4 @@ The default ledger publishes no catalog there, so it stayed below format 4 until
 **Second fix.** Once any task has format 4, a block or an unblock in a ledger without a task carries its time. Such a command has format 4, and raises that ledger's format.
 Tests: `TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask`, `TestBlockKeepsFormatWhileUpgradeIsPending`.
 
-**Open.** A block that 0.3.0 set has no time, and a backup names neither its cluster nor its own time. Clearing such a block after any recorded unblock was rejected,
-because it would admit a client that another cluster blocked later. A second unblock lifts it. Expected failure: `TestRestoreKeepsUnblockOfBlockWithoutTime`.
+[A block of 0.3.0](restore-revives-block-without-time.md) has no time.

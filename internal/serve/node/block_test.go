@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/backupframe"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -61,11 +63,10 @@ func TestUnblockHoldsForAClientTableThatIsBeingCopied(t *testing.T) {
 // restoreAfterUnblock blocks clientID, takes a backup, unblocks clientID, and replaces the named task with that backup.
 func (c *testCluster) restoreAfterUnblock(clientID string) {
 	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, true))
-	c.restoreAfterUnblockOfExistingBlock(clientID)
+	c.unblockAndRestore(clientID, c.writeBackupBytes())
 }
 
-func (c *testCluster) restoreAfterUnblockOfExistingBlock(clientID string) {
-	backup := c.writeBackupBytes()
+func (c *testCluster) unblockAndRestore(clientID string, backup []byte) {
 	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, false))
 	require.NoError(c, c.nodes[1].DeleteTask(c.ctx, c.taskName))
 	require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, bytes.NewReader(backup)))
@@ -108,22 +109,50 @@ func TestBlockKeepsFormatWhileUpgradeIsPending(t *testing.T) {
 	})
 }
 
+// blockClientWithoutTime blocks the task's only client with the command of release 0.3.0.
+func (c *testCluster) blockClientWithoutTime(clientID string) {
+	require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, clientID, true))
+	change := &ledgerpb.ChangeClient{OperationId: []byte("block"), Action: ledgerpb.ChangeClient_ACTION_BLOCK}
+	taskLedger := c.getCoordinator(1).Ledger
+	snapshot := require.Value(taskLedger.ReadSnapshot(c.ctx))
+	require.NoError(c, taskLedger.GetView().ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
+		change.Client = entry.Key
+		return false
+	}))
+	require.NoError(c, snapshot.Close())
+	require.Value(taskLedger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}}))
+}
+
+// removeBlockTimes returns backup with the client records that release 0.3.0 would write.
+func removeBlockTimes(t require.TestingT, backup []byte) []byte {
+	var output bytes.Buffer
+	reader, writer := require.Value(backupframe.NewReader(bytes.NewReader(backup))), require.Value(backupframe.NewWriter(&output, ledger.Format3))
+	for record := (&backuppb.Record{}); record.GetState() == nil; {
+		require.NoError(t, reader.ReadFrame(func(data []byte) error { return proto.Unmarshal(data, record) }))
+		for _, entry := range record.GetEntries().GetClients() {
+			entry.Client.BlockChangeUnixMilliseconds = 0
+		}
+		require.NoError(t, writer.WriteFrame(require.Value(proto.Marshal(record))))
+	}
+	return output.Bytes()
+}
+
 func TestRestoreKeepsUnblockOfBlockWithoutTime(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		named := c.addNamedTask("emoji")
 		request := named.prepareUpload(1, 0, 0)
-		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, true))
-		// Release 0.3.0 blocks a client with this command, which has no time.
-		change := &ledgerpb.ChangeClient{OperationId: []byte("block"), Action: ledgerpb.ChangeClient_ACTION_BLOCK}
-		namedLedger := named.getCoordinator(1).Ledger
-		snapshot := require.Value(namedLedger.ReadSnapshot(c.ctx))
-		require.NoError(c, namedLedger.GetView().ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
-			change.Client = entry.Key
-			return false
-		}))
-		require.NoError(c, snapshot.Close())
-		require.Value(namedLedger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}}))
-		named.restoreAfterUnblockOfExistingBlock(request.ClientID)
+		named.blockClientWithoutTime(request.ClientID)
+		named.unblockAndRestore(request.ClientID, named.writeBackupBytes())
+		require.NoError(c, named.serveUpload(1, request))
+	})
+}
+
+func TestRestoreOfLegacyBackupKeepsUnblock(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		named := c.addNamedTask("emoji")
+		request := named.prepareUpload(1, 0, 0)
+		named.blockClientWithoutTime(request.ClientID)
+		named.unblockAndRestore(request.ClientID, removeBlockTimes(c, named.writeBackupBytes()))
 		err := named.serveUpload(1, request)
 		if err != nil {
 			c.expectCode(err, api.CodeClientBlocked)

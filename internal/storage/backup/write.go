@@ -138,7 +138,12 @@ func (w *entryWriter) flushEntries() error {
 
 func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) error {
 	w := &entryWriter{writer: writer, entries: &ledgerpb.Import{}}
+	now := time.Now()
 	err := view.ScanClients(atSeal, func(entry *ledgerpb.ClientEntry) bool {
+		// A block from before Format4 has no time. With an upper bound, a restore recognizes an unblock that follows the backup.
+		if client := entry.Client; client.Blocked && client.BlockChangeUnixMilliseconds == 0 && view.IsFormatActive(ledger.Format4) {
+			client.BlockChangeUnixMilliseconds = now.UnixMilli()
+		}
 		w.entries.Clients = append(w.entries.Clients, entry)
 		return w.flushIfFull()
 	})
