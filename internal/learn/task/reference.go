@@ -17,6 +17,9 @@ import (
 // and the digits that many signature scales share, are compressed apart from the random low digits.
 const planeCount = 4
 
+// planeCompressionLevel bounds the search for matches. gzip.BestCompression takes up to 100 times as long on a plane with few distinct bytes.
+const planeCompressionLevel = 7
+
 // EncodeReference returns the trainable tensors of the initial model, with the sketch that defines signatures.
 func (t *Task) EncodeReference(form api.ReferenceForm) []byte {
 	var builder tensor.Builder
@@ -54,7 +57,7 @@ func addPlanes(builder *tensor.Builder, prefix string, values []float32) {
 			plane[i] = byte(math.Float32bits(value) >> (8 * planeIndex))
 		}
 		// Matches shorten a plane with long runs, but lengthen one of independent bytes.
-		compressed := selectShorter(compressParts(gzip.HuffmanOnly, plane), compressParts(gzip.BestCompression, plane))
+		compressed := selectShorter(compressParts(gzip.HuffmanOnly, plane), compressParts(planeCompressionLevel, plane))
 		builder.AddBytes(prefix+strconv.Itoa(planeIndex), compressed)
 	}
 }

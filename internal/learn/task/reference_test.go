@@ -48,6 +48,15 @@ func TestCompressedReferenceTakesUnderHalfTheBytes(t *testing.T) {
 	}
 }
 
+func TestCompressedReferenceAvoidsSlowestCompression(t *testing.T) {
+	var builder tensor.Builder
+	addPlanes(&builder, "plane", make([]float32, 10_000))
+	plane := require.Value(require.Value(tensor.Parse(builder.Encode())).GetBytes("plane0"))
+	// See the field XFL in RFC 1952.
+	const extraFlagsOffset, slowestAlgorithm = 8, 2
+	require.True(t, plane[extraFlagsOffset] != slowestAlgorithm, "the gzip header names the slowest algorithm, which can take minutes")
+}
+
 func TestExpandReferenceRefusesAnInvalidSchema(t *testing.T) {
 	task := require.Value(Parse(encodeMatrixTask(2)))
 	body := task.EncodeReference(api.ReferenceCompressed)
