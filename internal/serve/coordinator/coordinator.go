@@ -80,7 +80,7 @@ type Coordinator struct {
 	// quorum ends when this node is next found to have no quorum, or to lag behind it.
 	quorum atomic.Pointer[context.Context]
 
-	// references maps an api.ReferenceForm to the func() api.Model that encodes it at its first request.
+	// references maps an api.ReferenceForm to the func() api.Model that encodes it once.
 	references sync.Map
 	// modelFetches is keyed by the model's name.
 	modelFetches singleflight.Group
@@ -110,6 +110,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for range proposerCount {
 		running.Go(func() { c.proposeBatches(ctx) })
 	}
+	running.Go(func() { c.prepareReference(ctx) })
 	c.watchQuorum(ctx)
 	running.Wait()
 }

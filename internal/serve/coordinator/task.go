@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -20,6 +21,9 @@ import (
 
 // minReplicatedBytesPerSecond extends the timeout for a large task, which this node sends to every voter.
 const minReplicatedBytesPerSecond = 2 << 20
+
+// referencePollInterval is the time between two checks of whether the catalog has decoded the task.
+const referencePollInterval = time.Second
 
 // GetTask describes the coordinator's task.
 func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
@@ -50,8 +54,23 @@ func (c *Coordinator) GetReference(ctx context.Context, form api.ReferenceForm) 
 	if err != nil {
 		return api.Model{}, err
 	}
+	return c.cacheReference(state.Task, form), nil
+}
+
+// prepareReference encodes the form that the client libraries request, since that can exceed a proxy's read timeout.
+func (c *Coordinator) prepareReference(ctx context.Context) {
+	for syncutil.Sleep(ctx, referencePollInterval) {
+		if state := c.Catalog.GetLoaded(); state != nil {
+			// The encoding cannot be canceled, and must not delay a shutdown.
+			go c.cacheReference(state.Task, api.ReferenceCompressed)
+			return
+		}
+	}
+}
+
+func (c *Coordinator) cacheReference(definition *task.Task, form api.ReferenceForm) api.Model {
 	getReference, _ := c.references.LoadOrStore(form, sync.OnceValue(func() api.Model {
-		body, name := state.Task.EncodeReference(form), state.Task.ID
+		body, name := definition.EncodeReference(form), definition.ID
 		if form != api.ReferencePlain {
 			name += "-" + string(form)
 		}
@@ -61,7 +80,7 @@ func (c *Coordinator) GetReference(ctx context.Context, form api.ReferenceForm) 
 		}
 		return api.Model{ETag: `"` + name + `"`, Body: body}
 	}))
-	return getReference.(func() api.Model)(), nil
+	return getReference.(func() api.Model)()
 }
 
 // AddFrozenTensors is task.Task.AddFrozenTensors for the coordinator's task.

@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // The encoding of a large model can exceed a proxy's read timeout. A request that encodes the body allocates at least its size.
@@ -36,6 +35,6 @@ func TestFirstRequestDoesNotEncodeCompressedReference(t *testing.T) {
 		firstBytes, bodyBytes := measureRequest()
 		secondBytes, _ := measureRequest()
 		require.True(t, secondBytes < bodyBytes, "the second request allocates %d bytes, expected less than the body's %d", secondBytes, bodyBytes)
-		require.True(xfail.Mark(t), firstBytes < bodyBytes, "the first request allocates %d bytes and the second %d, expected less than the body's %d", firstBytes, secondBytes, bodyBytes)
+		require.True(t, firstBytes < bodyBytes, "the first request allocates %d bytes and the second %d, expected less than the body's %d", firstBytes, secondBytes, bodyBytes)
 	})
 }
