@@ -36,6 +36,7 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 			handler = slog.NewTextHandler(command.ErrOrStderr(), logOptions)
 		}
 		daemon.RaiseGOMAXPROCS()
+		daemon.SetSoftMemoryLimit()
 		return daemon.Run(command.Context(), daemon.Options{Config: settings, Version: version, Logger: slog.New(handler), Reloads: reloads})
 	}
 	return command

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -213,7 +212,7 @@ func (d *daemon) registerMetrics() {
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "acfl_build_info", Help: "Always 1; the label is the running version.", ConstLabels: prometheus.Labels{"version": d.Version},
 	}).Set(1)
-	if limitBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+	if limitBytes, err := readMemoryLimit(); err == nil {
 		factory.NewGauge(prometheus.GaugeOpts{
 			Name: "acfl_memory_limit_bytes", Help: "The memory of this process's cgroup, or else of its machine, at start-up.",
 		}).Set(float64(limitBytes))
