@@ -11,6 +11,6 @@ A node confirms by a linearizable read that there is none, since the first epoch
 
 **Cost.** A failed restore also fails a concurrent one of the same task.
 
-**Limit.** A restoring node that stops proposes no abort, so its blobs stay until the next abort or task. Expected failure: `TestRestoreWhoseNodeIsCutOffLeavesNoBlobs`.
+[A restoring node that stops](stopped-restore-keeps-blobs.md) proposes no abort.
 
 **Tests.** `TestFailedRestoreOfDefaultTaskLeavesNoBlobs` was an expected failure, and now also runs a slow restore during the collection. `TestAbortRejectsConcurrentCreation`.

@@ -29,6 +29,8 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 
 // Restore loads a backup into a task that has no model, and returns the restore event.
 func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, error) {
+	c.creationCount.Add(1)
+	defer c.creationCount.Add(-1)
 	view, err := c.readView(ctx)
 	if err != nil {
 		return api.Event{}, err

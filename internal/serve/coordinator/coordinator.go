@@ -84,6 +84,8 @@ type Coordinator struct {
 	references sync.Map
 	// modelFetches is keyed by the model's name.
 	modelFetches singleflight.Group
+	// creationCount counts the creations and restores of the task that are in progress on this node.
+	creationCount atomic.Int64
 }
 
 // New returns a coordinator. The caller runs Run.
@@ -99,6 +101,7 @@ func New(options Options) *Coordinator {
 	}, []string{"source"})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	options.Transport.Handle(methodGetRecentModel, coordinator.handleGetRecentModel)
+	options.Transport.Handle(methodIsCreatingTask, coordinator.handleIsCreatingTask)
 	return coordinator
 }
 
@@ -111,6 +114,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		running.Go(func() { c.proposeBatches(ctx) })
 	}
 	running.Go(func() { c.prepareReference(ctx) })
+	running.Go(func() { c.abortAbandonedCreations(ctx) })
 	c.watchQuorum(ctx)
 	running.Wait()
 }

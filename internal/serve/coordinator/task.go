@@ -101,6 +101,8 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, 
 type taskProposer func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error
 
 func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
+	c.creationCount.Add(1)
+	defer c.creationCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout+time.Duration(len(body)/minReplicatedBytesPerSecond)*time.Second)
 	defer cancel()
 	definition, body, err := task.ParseNew(body)

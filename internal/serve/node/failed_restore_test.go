@@ -12,7 +12,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const largeBackupParameterCount = 100_000
@@ -28,6 +27,19 @@ func writeLargeBackup(t *testing.T) *bytes.Buffer {
 	return &backup
 }
 
+// restoreWithPause delays the last byte of backup by pause, and then reads every blob of the restored task.
+func (c *testCluster) restoreWithPause(nodeID uint64, backup *bytes.Buffer, pause time.Duration) {
+	reader, writer := io.Pipe()
+	go func() {
+		_, _ = writer.Write(backup.Next(backup.Len() - 1))
+		time.Sleep(pause)
+		_, err := backup.WriteTo(writer)
+		writer.CloseWithError(err)
+	}()
+	require.Value(c.nodes[nodeID].RestoreTask(c.ctx, c.taskName, reader))
+	require.NoError(c, c.getCoordinator(2).WriteBackup(c.ctx, io.Discard))
+}
+
 func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backup := writeLargeBackup(t)
@@ -40,16 +52,19 @@ func TestFailedRestoreOfDefaultTaskLeavesNoBlobs(t *testing.T) {
 		require.True(t, blobBytes < 4*largeBackupParameterCount, "node 1 has %d bytes of blobs, expected less than one model", blobBytes)
 
 		// The collection continues during a slow restore, and deletes none of its blobs.
-		reader, writer := io.Pipe()
-		go func() {
-			_, _ = writer.Write(backup.Next(backup.Len() - 1))
-			time.Sleep(30 * time.Second)
-			_, err := backup.WriteTo(writer)
-			writer.CloseWithError(err)
-		}()
-		require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, reader))
-		require.NoError(t, c.getCoordinator(2).WriteBackup(c.ctx, io.Discard))
+		c.restoreWithPause(1, backup, 30*time.Second)
 	})
+}
+
+func TestPausedRestoreIsNotAborted(t *testing.T) {
+	for _, leaderOffset := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			backup := writeLargeBackup(t)
+			c := startCluster(t)
+			nodeID := (c.getCoordinator(1).GetStatus().LeaderID-1+leaderOffset)%testNodeCount + 1
+			c.restoreWithPause(nodeID, backup, 2*time.Minute)
+		})
+	}
 }
 
 func TestRestoreWhoseNodeIsCutOffLeavesNoBlobs(t *testing.T) {
@@ -73,6 +88,6 @@ func TestRestoreWhoseNodeIsCutOffLeavesNoBlobs(t *testing.T) {
 			options := c.options[id]
 			blobBytes += storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
 		}
-		require.True(xfail.Mark(t), blobBytes < 4*largeBackupParameterCount, "nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
+		require.True(t, blobBytes < 4*largeBackupParameterCount, "nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
 	})
 }

@@ -102,6 +102,11 @@ func proposeImport(ctx context.Context, replica *replicated.Ledger, namespace ui
 	return err
 }
 
+// AbortCreations makes the ledger reject each creation or restore that has begun, and turns their blobs into garbage.
+func AbortCreations(ctx context.Context, replica *replicated.Ledger) {
+	abortImport(ctx, replica, generateNamespace())
+}
+
 // abortImport also runs after ctx has ended. The ledger rejects it if the restore's last step took effect.
 func abortImport(ctx context.Context, replica *replicated.Ledger, namespace uint32) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)

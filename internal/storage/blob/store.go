@@ -248,6 +248,9 @@ func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	s.cache.DeleteFunc(func(d Digest) bool { return !isLive[digestPrefix(d[:])] && !s.records.Retain(segment.Key(d), 0) })
 }
 
+// HasBlobs reports whether this node stores any blob or fragment.
+func (s *Store) HasBlobs() bool { return len(s.records.ListKeys()) > 0 }
+
 // CollectConfirmed deletes the blobs that were stored before the call and whose stamp is at most
 // throughStamp, if isGarbage then returns true. It does not call isGarbage if the store is empty.
 func (s *Store) CollectConfirmed(throughStamp uint64, isGarbage func() bool) {

@@ -26,6 +26,9 @@ func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 	return payload.Key{Stamp: update.Stamp, Attempt: [16]byte(update.Attempt)}
 }
 
+// HasBlobs is blob.Store.HasBlobs.
+func (s *Store) HasBlobs() bool { return s.blobs.HasBlobs() }
+
 // collectAbortedBlobs deletes the blobs of failed restores until there is a task. It repeats, since a write can outlast its restore.
 func (s *Store) collectAbortedBlobs(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, abortedBlobInterval) {
