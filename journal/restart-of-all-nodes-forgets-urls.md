@@ -6,6 +6,7 @@
 
 **Cause.** `listReleasedModels` keeps the replaced models only in memory. [A restarted node asks its peers](restarted-node-forgets-urls.md), but here none of them has the list.
 
-**Fix.** None was attempted. The list would have to be stored on disk.
+**Fix.** None was attempted. Both the list and the digests that the collection retains would have to be stored, in a new format.
+Rejected: finding a blob by the digest in the name would serve expired and unreleased models, and stored earlier catalogs would keep erased clients' data.
 
 **Test.** `TestRecentModelURLSurvivesRestartOfAllNodes`, an expected failure.

@@ -30,6 +30,8 @@ type lineage struct {
 	shortIDs map[uint64]string
 	// childCount counts the groups that were created since the last restore.
 	restoreCount, childCount int
+
+	hasChangedMinReleaseClients bool
 }
 
 // addEvents returns the lineage after events. It does not modify l, which earlier views share.
@@ -65,12 +67,22 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 		switch api.EventType(event.Type) {
 		case api.EventRename:
 			l.renames[event.Group] = append(slices.Clip(l.renames[event.Group]), event)
+		case api.EventSettings:
+			l.hasChangedMinReleaseClients = l.hasChangedMinReleaseClients || setsMinReleaseClients(event)
 		case api.EventRestore:
 			l.restoreCount, l.childCount = l.restoreCount+1, 0
 		}
 	}
 	return l
 }
+
+func setsMinReleaseClients(event *ledgerpb.Event) bool {
+	var partial struct{ Grouping grouping.Config }
+	return event.Type == string(api.EventSettings) && json.Unmarshal(event.Evidence, &partial) == nil && partial.Grouping.MinReleaseClients != 0
+}
+
+// HasChangedMinReleaseClients reports whether an operator has set min_release_clients since the task's creation.
+func (v *View) HasChangedMinReleaseClients() bool { return v.hasChangedMinReleaseClients }
 
 // FindRestoredGroup returns the side of an earlier merge whose clients event gives a group again, or 0.
 func FindRestoredGroup(event *ledgerpb.Event) uint64 { return cmp.Or(decodeRestoredGroups(event)) }
@@ -122,7 +134,7 @@ func copyMap[Value any](source map[uint64]Value) map[uint64]Value {
 func (l *Ledger) loadLineage(reader kv.Reader) error {
 	var events []*ledgerpb.Event
 	err := l.view.ScanEvents(reader, 0, func(event *ledgerpb.Event) bool {
-		if FindRestoredGroup(event) == 0 {
+		if FindRestoredGroup(event) == 0 && !setsMinReleaseClients(event) {
 			event.Evidence = nil // That of a settings event can have 1 MiB.
 		}
 		events = append(events, event)

@@ -13,6 +13,10 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 	}
 	previous := e.state.Pool
 	e.replacePool(previous.EraseClient(clients...))
+	minReleaseClients := previous.GetConfig().MinReleaseClients
+	if e.state.HasChangedMinReleaseClients {
+		minReleaseClients = 1
+	}
 	for id, group := range e.state.Groups {
 		group = group.clone()
 		e.state.Groups[id] = group
@@ -27,7 +31,7 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 			delete(group.Vectors, servedCoverage)
 			group.Check.SquaredCentroidNorm = 0
 		}
-		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize, previous.GetConfig().MinReleaseClients)
+		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize, minReleaseClients)
 	}
 	for _, client := range clients {
 		e.eraseStatistics(client)

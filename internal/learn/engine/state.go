@@ -58,6 +58,8 @@ type State struct {
 	Pool        *grouping.Pool
 	// Lineage is not stored. A driver derives it from the events.
 	Lineage grouping.Lineage
+	// HasChangedMinReleaseClients is also derived from the events. They do not record the setting's first value.
+	HasChangedMinReleaseClients bool
 	// Groups has an entry for each seed of Pool that is not a spare.
 	Groups map[uint64]*Group
 }

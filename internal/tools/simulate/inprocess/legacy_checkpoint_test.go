@@ -9,7 +9,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -34,8 +33,8 @@ func convertFoldsToLegacy(t *testing.T, state *engine.State) {
 }
 
 // requireLegacyErasure lets the only client of a group send its signature twice, retires the group, and erases the client.
-// The counts are min_release_clients during the training and at the erasure. resultT receives the result for the format of 0.3.0.
-func requireLegacyErasure(t *testing.T, resultT require.TestingT, formerMinCount, currentMinCount int) {
+// The counts are min_release_clients during the training and at the erasure.
+func requireLegacyErasure(t *testing.T, formerMinCount, currentMinCount int) {
 	f := newFleet(t)
 	f.editConfig(func(config *grouping.Config) { config.MinReleaseClients = formerMinCount })
 	f.backend.options.AssignGroup = func(simulate.CheckIn) int { return 0 }
@@ -44,6 +43,7 @@ func requireLegacyErasure(t *testing.T, resultT require.TestingT, formerMinCount
 	f.runRounds(2, 1, community)
 	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(community)}))
 	f.editConfig(func(config *grouping.Config) { config.MinReleaseClients = currentMinCount })
+	f.backend.state.HasChangedMinReleaseClients = currentMinCount != formerMinCount
 	isKeptAfterErasure := func() bool {
 		editor := engine.NewEditor(f.backend.state)
 		editor.EraseClient(grouping.ClientKey{byte(device.Client)})
@@ -54,19 +54,19 @@ func requireLegacyErasure(t *testing.T, resultT require.TestingT, formerMinCount
 	require.True(t, !isKeptAfterErasure(), "a checkpoint in the current format contains the erased client's signature")
 
 	convertFoldsToLegacy(t, f.backend.state)
-	require.True(resultT, !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
+	require.True(t, !isKeptAfterErasure(), "a checkpoint in the format of 0.3.0 contains the erased client's signature")
 }
 
 func TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint(t *testing.T) {
-	requireLegacyErasure(t, t, 5, 5)
+	requireLegacyErasure(t, 5, 5)
 }
 
 func TestErasureRemovesSignatureFromLegacyCheckpointOfOneClientRelease(t *testing.T) {
-	requireLegacyErasure(t, t, 1, 1)
+	requireLegacyErasure(t, 1, 1)
 }
 
 func TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients(t *testing.T) {
-	requireLegacyErasure(t, xfail.Mark(t), 1, 5)
+	requireLegacyErasure(t, 1, 5)
 }
 
 func TestErasureKeepsLegacyCheckpointOfReleasedGroup(t *testing.T) {
