@@ -20,5 +20,6 @@ and that no planted restore bug exercised the audit. One ratio of 1.3 now holds 
 The manual's run with many rounds also failed, in round 5: a restored release keeps its noise in the model, which accumulates under the later marks.
 The audit now judges each release's own sum, as `canaries` does, and not the whole model.
 
-**Open.** `-privacy.full` of `internal/serve/node`, which CI does not run, fails after about ten rounds, in 0.3.0 too, with -0.03 at an earlier marker against a limit of 0.025.
-A repeated sum would give about +1. The probable cause is the test's observer, which ignores the step's backoff.
+`-privacy.full` of `internal/serve/node`, which CI does not run, failed in 0.3.0 too, with -0.03 at an earlier marker against a limit of 0.025. A repeated sum would give about +1.
+The first guess, the step's backoff, was wrong: it was 0. Each round merges an untrained group by its noisy mass, which shrank a value of about 100 by 0.2% in the failing round.
+The test's observer now follows that one factor. Its limits are unchanged.

@@ -78,6 +78,15 @@ func newSumObserver(parameterCount int) *sumObserver {
 	return &sumObserver{make([]float32, parameterCount), make([]float32, parameterCount)}
 }
 
+// followMerge applies the factor by which a merge with an untrained group has shrunk model. That group's weight is its noisy mass.
+// Any other change remains for the next recoverSum.
+func (o *sumObserver) followMerge(model []float32) {
+	const minFactor = 0.9
+	if squaredNorm := tensor.Dot(o.model, o.model); squaredNorm > 0 {
+		tensor.Scale(min(max(tensor.Dot(model, o.model)/squaredNorm, minFactor), 1), o.model)
+	}
+}
+
 // recoverSum takes each release in turn, and returns a positive multiple of its noisy sum: about the mean delta, in a large group.
 func (o *sumObserver) recoverSum(model []float32) []float32 {
 	const deltaGain, velocityGain, momentum = 4, 3.5, privateMomentum
@@ -263,6 +272,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			marker := round % testParameterCount
 			raceUploads(marker)
 			mergeGroup()
+			observer.followMerge(c.readServedModel(group.Load()))
 			c.restartLeaderDuringEpoch()
 			raceUploads(marker)
 			var backup bytes.Buffer
