@@ -243,6 +243,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		return err
 	}
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, DefersAnyFailure: attempts.stepFailures.isPersistent}
+	request.IsDiscardAllowed = d.Ledger.GetView().IsDiscardAllowed()
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
 	fetching.Go(func() (err error) {
@@ -254,6 +255,9 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		attempts.stepFailures.recordFailure()
 		return err
+	}
+	if !request.IsDiscardAllowed && d.Ledger.GetView().IsDiscardAllowed() {
+		return errors.New("a discard was submitted during the steps, so they are repeated to check every vector")
 	}
 	d.lastTransferDuration = time.Since(advanceTime)
 	edits := newEditor(sealed, advanced, control.Generation, d.reviewer.forceSplit, &attempts.edits)

@@ -26,6 +26,8 @@ type editor struct {
 	settings  catalog.Settings
 	publish   *ledgerpb.Publish
 	failures  *editFailures
+	// losses are those that the steps have found.
+	losses []*epochpb.Loss
 	// groupOperations are those that the engine has carried out.
 	groupOperations []*ledgerpb.Operation
 	// discardEventSequence is the event that all discards of the epoch share, or 0 before the first.
@@ -40,7 +42,7 @@ func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, generat
 		NextSeedId: sealed.view.Catalog.NextSeedId,
 		Tallies:    advanced.Tallies,
 	}
-	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures}
+	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures, losses: advanced.Losses}
 }
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
@@ -48,7 +50,9 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if err := e.addResetEvents(); err != nil {
 		return err
 	}
-	e.addRemovalEvents()
+	if err := e.addLossEvents(); err != nil {
+		return err
+	}
 	sealed := e.sealed
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
@@ -59,7 +58,7 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 	for index, seeds := range chunks {
 		slots <- struct{}{}
 		var fetchTimes map[uint64]time.Time
-		if _, remainingSeeds := sealed.findSteps(seeds, request.Voters); r.Transport.IsPacing() {
+		if _, remainingSeeds := sealed.findSteps(seeds, request); r.Transport.IsPacing() {
 			fetchTimes = pacer.scheduleFetches(remainingSeeds, time.Now())
 		}
 		group.Go(func() (err error) {
@@ -79,6 +78,7 @@ func combineReplies(replies []*epochpb.AdvanceSeedsReply) *epochpb.AdvanceSeedsR
 	for _, reply := range replies {
 		combined.Seeds = append(combined.Seeds, reply.Seeds...)
 		combined.Tallies = append(combined.Tallies, reply.Tallies...)
+		combined.Losses = append(combined.Losses, reply.Losses...)
 	}
 	return combined
 }
@@ -91,14 +91,17 @@ type seedStep struct {
 	// unreplicated has the blobs of the seeds that were stepped together, until they are durable on voters.
 	unreplicated *atomic.Pointer[catalog.Batch]
 	voters       []uint64
+	// loss is nil unless the seed has lost vectors. Without isDiscardAllowed, the step may not have checked them.
+	loss             *epochpb.Loss
+	isDiscardAllowed bool
 }
 
-// findSteps returns the earlier results of seeds for the same voters, and the seeds that have none.
-func (e *sealedEpoch) findSteps(seeds, voters []uint64) (steps []seedStep, remainingSeeds []uint64) {
+// findSteps returns the earlier results of seeds for the same Voters and IsDiscardAllowed as in request, and the seeds that have none.
+func (e *sealedEpoch) findSteps(seeds []uint64, request *epochpb.AdvanceSeedsRequest) (steps []seedStep, remainingSeeds []uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, seed := range seeds {
-		if step, found := e.steps[seed]; found && slices.Equal(step.voters, voters) {
+		if step, found := e.steps[seed]; found && slices.Equal(step.voters, request.Voters) && step.isDiscardAllowed == request.IsDiscardAllowed {
 			steps = append(steps, step)
 		} else {
 			remainingSeeds = append(remainingSeeds, seed)
@@ -114,7 +117,7 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 }
 
 func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (*epochpb.AdvanceSeedsReply, error) {
-	steps, remainingSeeds := sealed.findSteps(seeds, request.Voters)
+	steps, remainingSeeds := sealed.findSteps(seeds, request)
 	if len(remainingSeeds) > 0 {
 		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes, nil)
 		if err != nil {
@@ -143,6 +146,9 @@ func (r *Runner) replicateSteps(ctx context.Context, sealed *sealedEpoch, steps 
 			step.unreplicated.Store(nil)
 		}
 		reply.Seeds = append(reply.Seeds, step.record)
+		if step.loss != nil {
+			reply.Losses = append(reply.Losses, step.loss)
+		}
 		if step.tally.AppliedCount+step.tally.DiscardedCount > 0 {
 			reply.Tallies = append(reply.Tallies, step.tally)
 		}
@@ -162,9 +168,8 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
-		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: r.Ledger.GetView().IsDiscardAllowed(),
+		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: request.IsDiscardAllowed,
 		voters: request.Voters, reachableVoters: r.listReachableVoters(), confirmBlobLoss: r.confirmBlobLoss,
-		canMarkBuffer: sealed.view.IsFormatActive(ledger.Format4), isBufferLost: map[uint64]bool{},
 		gatherSum: func(seed uint64) (*seedSum, error) {
 			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
 			return sums.getSum(seed), err
@@ -179,7 +184,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		steps[id] = seedStep{record, tally, unreplicated, request.Voters}
+		steps[id] = seedStep{record, tally, unreplicated, request.Voters, s.loss, request.IsDiscardAllowed}
 	}
 	unreplicated.Store(batch)
 	sealed.saveSteps(steps)

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -62,6 +64,10 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 		return nil, fmt.Errorf("epoch %d is already published", number)
 	}
 	sealed, err := planEpoch(ctx, view, state)
+	// The discard's step replaces lost row energies.
+	if errors.Is(err, blob.ErrNotFound) && r.Ledger.GetView().IsDiscardAllowed() {
+		err = nil
+	}
 	if err == nil {
 		r.sealed = sealed
 		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
@@ -76,6 +82,7 @@ func (r *Runner) computeLoadFactor() float64 {
 	return min(float64(max(len(voters), 1))/float64(max(reachableCount, 1)), 2)
 }
 
+// planEpoch also returns the epoch with an error of LoadRowScales, which is its only read of a blob.
 func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
 	sealed := &sealedEpoch{
 		number:  view.Control.Sealed.Epoch,

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -28,31 +29,22 @@ type stepper struct {
 	confirmBlobLoss func(ctx context.Context, readError error, voters []uint64) error
 
 	voters, reachableVoters []uint64
-	// canMarkBuffer is false before format 4, whose ledger is the first to accept the removal of a marked buffer.
-	canMarkBuffer bool
-	// isBufferLost holds the groups whose next record marks the buffer as lost.
-	isBufferLost map[uint64]bool
+	// loss and isMarked are the results of findLoss for the seed of the last advanceSeed.
+	loss     *epochpb.Loss
+	isMarked bool
 }
 
 // advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
 func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	if isBufferMarkedLost(s.state.Pool.GetSeed(id)) {
-		lostNames, isReadable := s.findLostSums(ctx, id)
-		if len(lostNames) > 0 && len(subtractNodes(s.voters, s.reachableVoters)) == 0 {
-			record, err := s.replaceBuffer(ctx, id, sum.vectors, lostNames)
-			if err != nil {
-				return s.deferFailedStep(ctx, id, err)
-			}
-			return record, sum.tally, nil
-		}
-		s.isBufferLost[id] = !isReadable
+	// An interrupted check is incomplete, and a later attempt would reuse its step.
+	if s.loss, s.isMarked = s.findLoss(ctx, id); s.isDiscardAllowed && ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
+	if s.loss != nil {
+		return s.deferStep(ctx, id, sum, fmt.Errorf("%w: vectors %q", blob.ErrNotFound, slices.Concat(s.loss.ReplacedNames, s.loss.KeptNames)))
 	}
 	if s.deferralCause != nil {
 		return s.deferStep(ctx, id, sum, s.deferralCause)
-	}
-	if sum.tally.AppliedCount == 0 {
-		// A step without updates can succeed without reading the buffer.
-		s.markLostBuffer(ctx, id)
 	}
 	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
 	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
@@ -71,14 +63,7 @@ func (s *stepper) deferFailedStep(ctx context.Context, id uint64, stepErr error)
 }
 
 func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	var record *ledgerpb.Seed
-	var err error
-	// An estimate removes no update, so it need not wait for every voter.
-	if lostNames := s.markLostBuffer(ctx, id); aggregator.CanEstimateSums(lostNames) {
-		record, err = s.replaceBuffer(ctx, id, sum.vectors, lostNames)
-	} else {
-		record, err = s.bufferSeed(ctx, id, sum.vectors)
-	}
+	record, err := s.bufferSeed(ctx, id, sum.vectors)
 	if err != nil && s.isDiscardAllowed {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
 		record, err = s.discardUpdates(ctx, id, err)
@@ -95,13 +80,13 @@ func (s *stepper) discardUpdates(ctx context.Context, id uint64, bufferError err
 	if errors.Is(bufferError, catalog.ErrNonFinite) {
 		return s.bufferSeed(ctx, id, engine.Sums{})
 	}
-	if !errors.Is(bufferError, blob.ErrNotFound) {
+	if !errors.Is(bufferError, blob.ErrNotFound) || !slices.ContainsFunc(s.loss.GetKeptNames(), aggregator.IsUpdateSum) {
 		return nil, bufferError
 	}
 	if err := s.confirmBlobLoss(ctx, bufferError, s.reachableVoters); err != nil {
 		return nil, err
 	}
-	seed, group, err := s.plan.SkipSeed(ctx, id)
+	seed, group, err := s.plan.SkipSeed(ctx, id, s.loss.GetReplacedNames())
 	if err != nil {
 		return nil, err
 	}
@@ -129,15 +114,7 @@ func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*l
 }
 
 func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
-	seed, group, err := s.plan.BufferSeed(ctx, id, sums)
-	if err != nil {
-		return nil, err
-	}
-	return s.encodeSeed(seed, group)
-}
-
-func (s *stepper) replaceBuffer(ctx context.Context, id uint64, sums engine.Sums, lostNames []string) (*ledgerpb.Seed, error) {
-	seed, group, err := s.plan.ReplaceBuffer(ctx, id, sums, lostNames)
+	seed, group, err := s.plan.BufferSeed(ctx, id, sums, s.loss.GetReplacedNames())
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +123,7 @@ func (s *stepper) replaceBuffer(ctx context.Context, id uint64, sums engine.Sums
 
 func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
 	if buffer := seed.GetState().GetAggregator().GetBuffer(); buffer != nil {
-		buffer.IsLost = s.isBufferLost[seed.ID]
+		buffer.IsLost = s.isMarked
 	}
 	if group != nil && s.view.Control.GetSealed().GetBackup() {
 		seed.GetState().Aggregator.CountBackup()

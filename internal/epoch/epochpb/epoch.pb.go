@@ -229,6 +229,8 @@ type AdvanceSeedsRequest struct {
 	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// Set once this step has failed persistently. A group whose step fails for any reason then only buffers its updates.
 	DefersAnyFailure bool `protobuf:"varint,5,opt,name=defers_any_failure,json=defersAnyFailure,proto3" json:"defers_any_failure,omitempty"`
+	// Set if the leader has applied a discard of this epoch. An owner's ledger can lag.
+	IsDiscardAllowed bool `protobuf:"varint,6,opt,name=is_discard_allowed,json=isDiscardAllowed,proto3" json:"is_discard_allowed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -298,10 +300,18 @@ func (x *AdvanceSeedsRequest) GetDefersAnyFailure() bool {
 	return false
 }
 
+func (x *AdvanceSeedsRequest) GetIsDiscardAllowed() bool {
+	if x != nil {
+		return x.IsDiscardAllowed
+	}
+	return false
+}
+
 type AdvanceSeedsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seeds         []*ledgerpb.Seed       `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	Tallies       []*ledgerpb.Tally      `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Losses        []*Loss                `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +360,75 @@ func (x *AdvanceSeedsReply) GetTallies() []*ledgerpb.Tally {
 	return nil
 }
 
+func (x *AdvanceSeedsReply) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss names the vectors of a group that no reachable voter can supply.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplacedNames []string               `protobuf:"bytes,2,rep,name=replaced_names,json=replacedNames,proto3" json:"replaced_names,omitempty"`
+	// The group keeps these until every voter answers without them.
+	KeptNames     []string `protobuf:"bytes,3,rep,name=kept_names,json=keptNames,proto3" json:"kept_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Loss) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Loss) GetReplacedNames() []string {
+	if x != nil {
+		return x.ReplacedNames
+	}
+	return nil
+}
+
+func (x *Loss) GetKeptNames() []string {
+	if x != nil {
+		return x.KeptNames
+	}
+	return nil
+}
+
 type GetPartialSumsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -361,7 +440,7 @@ type GetPartialSumsRequest struct {
 
 func (x *GetPartialSumsRequest) Reset() {
 	*x = GetPartialSumsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +452,7 @@ func (x *GetPartialSumsRequest) String() string {
 func (*GetPartialSumsRequest) ProtoMessage() {}
 
 func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +465,7 @@ func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsRequest.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetPartialSumsRequest) GetEpoch() uint64 {
@@ -419,7 +498,7 @@ type GetPartialSumsReply struct {
 
 func (x *GetPartialSumsReply) Reset() {
 	*x = GetPartialSumsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +510,7 @@ func (x *GetPartialSumsReply) String() string {
 func (*GetPartialSumsReply) ProtoMessage() {}
 
 func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +523,7 @@ func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsReply.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetPartialSumsReply) GetSums() []*PartialSum {
@@ -468,7 +547,7 @@ type PartialSum struct {
 
 func (x *PartialSum) Reset() {
 	*x = PartialSum{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +559,7 @@ func (x *PartialSum) String() string {
 func (*PartialSum) ProtoMessage() {}
 
 func (x *PartialSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +572,7 @@ func (x *PartialSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSum.ProtoReflect.Descriptor instead.
 func (*PartialSum) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartialSum) GetTally() *ledgerpb.Tally {
@@ -528,7 +607,7 @@ type ProbeLinksRequest struct {
 
 func (x *ProbeLinksRequest) Reset() {
 	*x = ProbeLinksRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +619,7 @@ func (x *ProbeLinksRequest) String() string {
 func (*ProbeLinksRequest) ProtoMessage() {}
 
 func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +632,7 @@ func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksRequest.ProtoReflect.Descriptor instead.
 func (*ProbeLinksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeLinksRequest) GetNodes() []uint64 {
@@ -580,7 +659,7 @@ type ProbeLinksReply struct {
 
 func (x *ProbeLinksReply) Reset() {
 	*x = ProbeLinksReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +671,7 @@ func (x *ProbeLinksReply) String() string {
 func (*ProbeLinksReply) ProtoMessage() {}
 
 func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +684,7 @@ func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksReply.ProtoReflect.Descriptor instead.
 func (*ProbeLinksReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeLinksReply) GetEchoedBytes() map[uint64]uint64 {
@@ -630,19 +709,26 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8b\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb9\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12,\n" +
-	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x1a:\n" +
+	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x12,\n" +
+	"\x12is_discard_allowed\x18\x06 \x01(\bR\x10isDiscardAllowed\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +
 	"\x11AdvanceSeedsReply\x12'\n" +
 	"\x05seeds\x18\x01 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12,\n" +
-	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\"]\n" +
+	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12(\n" +
+	"\x06losses\x18\x03 \x03(\v2\x10.acfl.epoch.LossR\x06losses\"b\n" +
+	"\x04Loss\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12%\n" +
+	"\x0ereplaced_names\x18\x02 \x03(\tR\rreplacedNames\x12\x1d\n" +
+	"\n" +
+	"kept_names\x18\x03 \x03(\tR\tkeptNames\"]\n" +
 	"\x15GetPartialSumsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aingress\x18\x02 \x01(\x04R\aingress\x12\x14\n" +
@@ -681,7 +767,7 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
 	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
@@ -689,33 +775,35 @@ var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*Sample)(nil),                // 3: acfl.epoch.Sample
 	(*AdvanceSeedsRequest)(nil),   // 4: acfl.epoch.AdvanceSeedsRequest
 	(*AdvanceSeedsReply)(nil),     // 5: acfl.epoch.AdvanceSeedsReply
-	(*GetPartialSumsRequest)(nil), // 6: acfl.epoch.GetPartialSumsRequest
-	(*GetPartialSumsReply)(nil),   // 7: acfl.epoch.GetPartialSumsReply
-	(*PartialSum)(nil),            // 8: acfl.epoch.PartialSum
-	(*ProbeLinksRequest)(nil),     // 9: acfl.epoch.ProbeLinksRequest
-	(*ProbeLinksReply)(nil),       // 10: acfl.epoch.ProbeLinksReply
-	nil,                           // 11: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	nil,                           // 12: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 13: acfl.epoch.PartialSum.PayloadsEntry
-	nil,                           // 14: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	(*ledgerpb.Seed)(nil),         // 15: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 16: acfl.ledger.Tally
+	(*Loss)(nil),                  // 6: acfl.epoch.Loss
+	(*GetPartialSumsRequest)(nil), // 7: acfl.epoch.GetPartialSumsRequest
+	(*GetPartialSumsReply)(nil),   // 8: acfl.epoch.GetPartialSumsReply
+	(*PartialSum)(nil),            // 9: acfl.epoch.PartialSum
+	(*ProbeLinksRequest)(nil),     // 10: acfl.epoch.ProbeLinksRequest
+	(*ProbeLinksReply)(nil),       // 11: acfl.epoch.ProbeLinksReply
+	nil,                           // 12: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	nil,                           // 13: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 14: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 15: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 16: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 17: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
 	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	11, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	15, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	16, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	8,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	16, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	12, // 6: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	13, // 7: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	14, // 8: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	16, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	17, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	6,  // 4: acfl.epoch.AdvanceSeedsReply.losses:type_name -> acfl.epoch.Loss
+	9,  // 5: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	17, // 6: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	13, // 7: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	14, // 8: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	15, // 9: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -729,7 +817,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

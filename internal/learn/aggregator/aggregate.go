@@ -28,6 +28,7 @@ type Aggregate struct {
 	geometry               *tensor.Geometry
 	slotSums, parallelSums []float32
 	maxShare               float64
+	hasEstimatedSlots      bool
 }
 
 // Release implements Aggregator.
@@ -35,7 +36,7 @@ func (r Robust) Release(state *State, vectors Sums) *Aggregate {
 	aggregate := state.Buffer.newAggregate(vectors)
 	// A segment that several slots share has about 1/maxSegmentCount of the squared norm.
 	aggregate.geometry, aggregate.slotSums, aggregate.maxShare = r.Geometry, vectors[SlotSums], max(r.getMaxShare(), 4.0/maxSegmentCount)
-	aggregate.parallelSums = vectors[ParallelSums]
+	aggregate.parallelSums, aggregate.hasEstimatedSlots = vectors[ParallelSums], state.Buffer.HasEstimatedSlots
 	state.Buffer, state.ReleasedUpdateCount = &Buffer{}, state.ReleasedUpdateCount+state.Buffer.UpdateCount
 	return aggregate
 }
@@ -88,7 +89,8 @@ func (a *Aggregate) limitShares(factors []float64, slotSums []float32) {
 		low, high = min(low, amplifications[index]), max(high, amplifications[index])
 	}
 	isDominated := func(maxAmplification float64) bool {
-		return slices.ContainsFunc(segments, func(segment []float32) bool {
+		// An estimate does not show which client supplies a row, so it permits only equal amplifications.
+		return a.hasEstimatedSlots || slices.ContainsFunc(segments, func(segment []float32) bool {
 			var excess float64
 			for index, value := range segment {
 				excess += min(amplifications[index], maxAmplification) * (float64(value) - a.maxShare*totals[index])
@@ -96,7 +98,7 @@ func (a *Aggregate) limitShares(factors []float64, slotSums []float32) {
 			return excess > 0
 		})
 	}
-	if !isDominated(high) {
+	if high == 0 || !isDominated(high) {
 		return
 	}
 	for range bisectionCount {

@@ -10,8 +10,8 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// CanEstimateSums reports whether a buffer can keep its updates without the vectors lostNames. No release condition depends on SquareSums.
-func CanEstimateSums(lostNames []string) bool { return slices.Equal(lostNames, []string{SquareSums}) }
+// IsUpdateSum reports whether the vector with that name holds buffered updates. A buffer keeps its updates without any other vector.
+func IsUpdateSum(name string) bool { return name == DeltaSum || name == OpenSum || name == ClosedSum }
 
 // EstimateSquareSums returns the SquareSums that the buffer would have if its deltas were equal, which is a lower bound.
 func (b *Buffer) EstimateSquareSums(geometry *tensor.Geometry, deltaSum []float32) []float32 {

@@ -381,10 +381,12 @@ type Buffer struct {
 	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
 	// The time for which the group has had updates while the buffer lacked clients.
 	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
-	// Set by an operator's discard if a majority of the voters lacks a vector of the buffer. It allows a later epoch to remove the buffer.
-	IsLost        bool `protobuf:"varint,12,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by an operator's discard if a majority of the voters lacks a vector of the group. It allows a later epoch to replace that vector.
+	IsLost bool `protobuf:"varint,12,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// Set if a discard has replaced SlotSums with an estimate, or removed ParallelSums.
+	HasEstimatedSlots bool `protobuf:"varint,20,opt,name=has_estimated_slots,json=hasEstimatedSlots,proto3" json:"has_estimated_slots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Buffer) Reset() {
@@ -497,6 +499,13 @@ func (x *Buffer) GetWaitedSeconds() float64 {
 func (x *Buffer) GetIsLost() bool {
 	if x != nil {
 		return x.IsLost
+	}
+	return false
+}
+
+func (x *Buffer) GetHasEstimatedSlots() bool {
+	if x != nil {
+		return x.HasEstimatedSlots
 	}
 	return false
 }
@@ -847,7 +856,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
-	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xbc\x03\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xec\x03\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -861,7 +870,8 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x15sketched_update_count\x18\n" +
 	" \x01(\x04R\x13sketchedUpdateCount\x12%\n" +
 	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\x12\x17\n" +
-	"\ais_lost\x18\f \x01(\bR\x06isLost\"\xed\x01\n" +
+	"\ais_lost\x18\f \x01(\bR\x06isLost\x12.\n" +
+	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlots\"\xed\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -26,18 +27,20 @@ const velocityVector, formerParentModel, rowEnergies = "velocity", "former_paren
 const servedVelocity = "served_velocity"
 
 // LoadRowScales completes the plan of a private task, with one small vector of each group that has updates. Call it once, before the Epoch is shared.
-func (e *Epoch) LoadRowScales(ctx context.Context) error {
+// The plan is valid despite an error: the scales keep each delta's norm, so the privacy guarantee holds without them, even if nodes differ in that.
+func (e *Epoch) LoadRowScales(ctx context.Context) (failures error) {
 	for id := range e.batchIndexes {
 		if vector := e.previous.Groups[id].Vectors[rowEnergies]; vector != nil {
 			energies, err := vector.ReadValues(ctx)
 			if err != nil {
-				return fmt.Errorf("read the row energies of group %d: %w", id, err)
+				failures = errors.Join(failures, fmt.Errorf("read the row energies of group %d: %w", id, err))
+				continue
 			}
 			geometry := e.previous.Layout.Geometry
 			e.planBatch(aggregator.Private{Mechanism: e.previous.Privacy, Geometry: geometry, RowScales: privacy.ComputeRowScales(geometry, energies)}, e.previous.Pool.GetSeed(id))
 		}
 	}
-	return nil
+	return failures
 }
 
 // closesWindow reports whether the epoch is the last of its window. Its updates belong to the window of the previous version.

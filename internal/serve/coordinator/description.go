@@ -40,6 +40,7 @@ type eventEvidence struct {
 	DroppedUpdateCount   int           `json:"dropped_update_count"`
 	GroupCount           int           `json:"group_count"`
 	IsCentroidReset      bool          `json:"centroid_reset"`
+	LostVectors          []string      `json:"lost_vectors"`
 	IsForced             bool          `json:"force"`
 	Predecessor          string        `json:"predecessor"`
 
@@ -110,6 +111,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = "discarded " + formatCount(evidence.DiscardedUpdateCount, "unrecoverable update") + " to publish a stalled epoch"
 		if evidence.RemovedUpdateCount > 0 {
 			action = fmt.Sprintf("discarded the lost buffer of group %s, with %s", group, formatCount(int(evidence.RemovedUpdateCount), "unreleased update"))
+		}
+		if len(evidence.LostVectors) > 0 {
+			action = fmt.Sprintf("discarded the lost vectors of group %s: %s", group, strings.Join(evidence.LostVectors, ", "))
 		}
 		if evidence.IsCentroidReset {
 			action = fmt.Sprintf("reset the lost centroid of group %s", group)

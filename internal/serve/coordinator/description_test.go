@@ -62,6 +62,7 @@ func TestOperatorEventsStateTheirEffect(t *testing.T) {
 		{api.EventRollback, `{"checkpoint_version":1886793201287170}`, "An operator rolled group 1 (Scots) back to its model of version 1886793201287170."},
 		{api.EventRollback, `{"restored_group":2}`, "A rollback returned group 1 (Scots) to the model that group 2 had before the merge."},
 		{api.EventDiscard, `{"discarded_update_count":3}`, "An operator discarded 3 unrecoverable updates to publish a stalled epoch."},
+		{api.EventDiscard, `{"lost_vectors":["prior","slots"]}`, "An operator discarded the lost vectors of group 1 (Scots): prior, slots."},
 		{api.EventDiscard, `{"centroid_reset":true}`, "An operator reset the lost centroid of group 1 (Scots)."},
 		{api.EventDiscard, `{"removed_update_count":2}`, "An operator discarded the lost buffer of group 1 (Scots), with 2 unreleased updates."},
 		{api.EventRestore, `{"backup_version":7}`, "An operator restored the backup of version 7."},

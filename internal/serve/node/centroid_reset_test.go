@@ -56,7 +56,7 @@ func TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid(t *testing.T) {
 		discardErr := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 		c.flushEpoch(1)
 		err := c.tryBackup()
-		require.True(xfail.Mark(c.T), err == nil, "the backup has the error %v after a discard with the error %v", err, discardErr)
+		require.True(c, err == nil, "the backup has the error %v after a discard with the error %v", err, discardErr)
 	})
 }
 

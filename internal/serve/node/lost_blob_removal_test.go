@@ -7,10 +7,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The voter's removal waits for the lost blob, and the buffer's removal waits for the voter.
+// The buffer's removal waits for the voter, so the voter's removal must not wait for the lost blob.
 func TestDeadVoterCanBeRemovedAfterDiscardOfLostBuffer(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		_, epoch, _ := c.stallByLostBuffer()
@@ -20,6 +19,6 @@ func TestDeadVoterCanBeRemovedAfterDiscardOfLostBuffer(t *testing.T) {
 		c.flushEpoch(1)
 		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Minute)
 		defer cancel()
-		require.NoError(xfail.Mark(c.T), c.getCoordinator(1).RemoveMember(ctx, 3))
+		require.NoError(c, c.getCoordinator(1).RemoveMember(ctx, 3))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
@@ -54,11 +55,15 @@ func (c *testCluster) tryFlush(request api.FlushRequest) error {
 func TestDiscardEndsStallOfLostBuffer(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group, epoch, restoreBlob := c.stallByLostBuffer()
+		c.stopNode(3)
+		time.Sleep(startupDuration)
 		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
 		defer cancel()
 		require.Value(c.getCoordinator(1).Operate(ctx, api.Operation{Type: api.EventDiscard, Version: epoch}))
-		// The discard does not change the buffer, so a copy that returns is valid.
+		// Without node 3 the discard does not change the buffer, so a copy that returns is valid.
 		restoreBlob()
+		c.startNode(3)
+		time.Sleep(startupDuration)
 		c.contributeUpdate(1, 0, 2)
 		c.flushEpoch(1)
 		counters := c.getCoordinator(1).Ledger.GetView().Counters
@@ -100,14 +105,14 @@ func TestLostBufferWithoutCheckpointStallsOnlyOneEpoch(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		c.contributeUpdate(1, 0, 2)
 		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-		c.expectMarkers(1, group, 2)
-		c.expectDiscardEvidence(`{"discarded_update_count":1}`, `{"removed_update_count":1}`)
+		c.expectMarkers(1, group, 1, 2)
+		c.expectRemovalOfBuffer()
 		for marker := range 8 {
 			c.contributeUpdate(1, 0, 3+marker)
 		}
 		c.flushEpoch(1)
 		releasedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).ReleasedUpdateCount
-		require.True(c, releasedCount == 9, "group %d has released %d updates, expected 9", group, releasedCount)
+		require.True(c, releasedCount == 10, "group %d has released %d updates, expected 10", group, releasedCount)
 	})
 }
 
@@ -120,6 +125,24 @@ func (c *testCluster) expectDiscardEvidence(expected ...string) {
 		}
 	}
 	require.True(c, slices.Equal(actual, expected), "the discard events have the evidence %v, expected %v", actual, expected)
+}
+
+// expectRemovalOfBuffer expects the events of one discard after deleteBuffer. The sketch of one short delta is the same blob as its buffer.
+func (c *testCluster) expectRemovalOfBuffer() {
+	c.Helper()
+	c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"lost_vectors":["sketches"]}`, `{"discarded_update_count":0}`)
+}
+
+// The buffer stays for the stopped voter's copy, and a group has no second one.
+func TestDiscardKeepsStalledUpdateOfLostBufferWhileVoterIsDown(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.stallByLostBuffer()
+		c.stopNode(3)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.discardNextEpoch())
+		discardedCount := c.getCoordinator(1).Ledger.GetView().Counters.Discarded
+		require.True(xfail.Mark(c.T), discardedCount == 0, "%d intact updates are discarded, expected 0", discardedCount)
+	})
 }
 
 func TestLostBufferIsKeptUntilEveryVoterAnswers(t *testing.T) {
@@ -172,7 +195,7 @@ func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		c.closeWindows(1)
 		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
-		c.expectDiscardEvidence(`{"discarded_update_count":1}`, `{"removed_update_count":1}`)
+		c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"discarded_update_count":0}`)
 	})
 }
 
@@ -187,7 +210,7 @@ func TestLostSumOfClosedWindowRaisesAlarmUntilDiscard(t *testing.T) {
 		c.flushEpoch(1)
 		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
 		require.True(c, !c.hasAlarmWithText("is unreleased"), "the alarm remains after the discard")
-		c.expectDiscardEvidence(`{"discarded_update_count":0}`, `{"removed_update_count":1}`)
+		c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"discarded_update_count":0}`)
 	})
 }
 
@@ -207,7 +230,7 @@ func TestRepeatedDiscardHasOneEvent(t *testing.T) {
 		for range cap(results) {
 			require.NoError(c, <-results)
 		}
-		c.expectDiscardEvidence(`{"discarded_update_count":1}`)
+		c.expectRemovalOfBuffer()
 	})
 }
 
@@ -216,7 +239,7 @@ func TestDiscardRemovesLostBufferOfIdleGroup(t *testing.T) {
 		group, _ := c.deleteBuffer()
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 		c.flushEpoch(1)
-		c.expectDiscardEvidence(`{"discarded_update_count":0}`, `{"removed_update_count":1}`)
+		c.expectRemovalOfBuffer()
 		c.expectMarkers(1, group)
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runWithFormat3 starts the data directories of release 0.3.0.
@@ -41,7 +40,7 @@ func (c *testCluster) corruptDispersedBlob(digest []byte) {
 	}
 }
 
-// The discard's epoch is sealed in format 3, in which a step marks no buffer.
+// The discard's epoch is sealed in format 3.
 func TestLostBufferStallsOnlyOneEpochAfterUpgrade(t *testing.T) {
 	runWithFormat3(t, func(c *testCluster) {
 		group := c.contributeUpdate(1, 1, 11).Group
@@ -57,6 +56,6 @@ func TestLostBufferStallsOnlyOneEpochAfterUpgrade(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch})
 		nextGroup := c.contributeUpdate(1, 1, 13).Group
 		require.True(c, nextGroup == group, "the next update is in group %d, expected %d", nextGroup, group)
-		require.NoError(xfail.Mark(c.T), c.tryFlush(api.FlushRequest{}))
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
 	})
 }

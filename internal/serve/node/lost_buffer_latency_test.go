@@ -7,10 +7,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// Each epoch confirms the losses in series, although it can remove no buffer without the stopped voter.
+// No buffer can be removed without the stopped voter, so no epoch needs to read one.
 func TestMarkedBuffersDoNotSlowEpochsWhileVoterIsDown(t *testing.T) {
 	const minGroupCount, seedCount, oneWayDelay = 16, 128, 30 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
@@ -45,6 +44,6 @@ func TestMarkedBuffersDoNotSlowEpochsWhileVoterIsDown(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 		c.flushEpoch(1)
 		duration := measureFlush()
-		require.True(xfail.Mark(t), duration < 2*baseline, "a flush takes %v with %d marked buffers, and %v with none", duration, len(groups), baseline)
+		require.True(t, duration < 2*baseline, "a flush takes %v with %d marked buffers, and %v with none", duration, len(groups), baseline)
 	})
 }

@@ -6,10 +6,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The idle group's owner reuses the step that it saved before the discard.
+// The idle group's owner must not reuse the step that it saved before the discard.
 // The constant centroids of a fixture select two groups with different owners.
 func TestDiscardOfStalledEpochRemovesLostBufferOfIdleGroup(t *testing.T) {
 	runWithFormat3(t, func(c *testCluster) {
@@ -24,7 +23,7 @@ func TestDiscardOfStalledEpochRemovesLostBufferOfIdleGroup(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch})
 		c.flushEpoch(1)
 		view := c.getCoordinator(1).Ledger.GetView()
-		require.True(c, view.FindSeed(activeGroup).BufferedUpdateCount == 0, "the active group %d keeps its lost buffer", activeGroup)
-		require.NoError(xfail.Mark(c.T), c.tryBackup())
+		require.True(c, view.FindSeed(activeGroup).RemovedUpdateCount == 1, "the active group %d keeps its lost buffer", activeGroup)
+		require.NoError(c, c.tryBackup())
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // discardAfterLossOfRowSums corrupts the vector name between two updates of the returned group, and ends the stall by a discard.
@@ -26,7 +25,7 @@ func (c *testCluster) discardAfterLossOfRowSums(name string) (group uint64) {
 func TestLostSquareSumsDropNoUpdate(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.discardAfterLossOfRowSums(aggregator.SquareSums)
-		c.expectDiscardEvidence(`{"discarded_update_count":0}`)
+		c.expectDiscardEvidence(`{"lost_vectors":["squares"]}`, `{"discarded_update_count":0}`)
 		c.expectMarkers(1, group, 0, 1)
 		for marker := range 8 {
 			c.contributeUpdate(1, 0, 2+marker)
@@ -41,11 +40,10 @@ func TestLostSlotSumsDropNoUpdate(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.discardAfterLossOfRowSums(aggregator.SlotSums)
 		bufferedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).BufferedUpdateCount
-		require.True(xfail.Mark(c.T), bufferedCount == 2, "group %d buffers %d updates, expected 2", group, bufferedCount)
+		require.True(c, bufferedCount == 2, "group %d buffers %d updates, expected 2", group, bufferedCount)
 	})
 }
 
-// The step of an idle group only marks its buffer, and a marked buffer is replaced only if every voter answers.
 func TestDiscardEstimatesSquareSumsOfIdleGroupWhileVoterIsDown(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.contributeUpdate(1, 0, 0).Group
@@ -57,6 +55,6 @@ func TestDiscardEstimatesSquareSumsOfIdleGroupWhileVoterIsDown(t *testing.T) {
 		c.flushEpoch(1)
 		nextGroup := c.contributeUpdate(1, 0, 1).Group
 		require.True(c, nextGroup == group, "the next update is in group %d, expected %d", nextGroup, group)
-		require.NoError(xfail.Mark(c.T), c.tryFlush(api.FlushRequest{}))
+		require.NoError(c, c.tryFlush(api.FlushRequest{}))
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) restartWithoutVector(group uint64, name string) {
@@ -27,7 +26,7 @@ func (c *testCluster) checkDiscardAfterLossOfVector(group uint64, name string) {
 	if c.tryFlush(api.FlushRequest{}) != nil {
 		_ = c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch})
 	}
-	require.NoError(xfail.Mark(c.T), c.tryFlush(api.FlushRequest{}))
+	require.NoError(c, c.tryFlush(api.FlushRequest{}))
 }
 
 func TestDiscardEndsStallOfLostCoverage(t *testing.T) {
@@ -65,6 +64,6 @@ func TestDiscardReleasesWindowAfterLossOfVelocity(t *testing.T) {
 		require.True(c, c.hasAlarmWithText("is unreleased"), "no alarm names the unreleased window")
 		err := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 		c.flushEpoch(1)
-		require.True(xfail.Mark(c.T), !c.hasAlarmWithText("is unreleased"), "the alarm remains after a discard with the error %v", err)
+		require.True(c, !c.hasAlarmWithText("is unreleased"), "the alarm remains after a discard with the error %v", err)
 	})
 }

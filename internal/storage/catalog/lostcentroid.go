@@ -21,9 +21,7 @@ func (s *Store) canResetCentroid(ctx context.Context, record *ledgerpb.Seed, rea
 	if !errors.Is(readError, blob.ErrNotFound) || !isResetRequested(view, record.Id) || s.ConfirmBlobLoss(ctx, readError, view.Control.Voters) != nil {
 		return false
 	}
-	// The voters have also collected the centroids of the versions that a lagging node decodes.
-	latest, err := s.ledger.ReadView(ctx)
-	return err == nil && latest.Catalog.GetVersion() == view.Catalog.GetVersion() && bytes.Equal(latest.FindSeed(record.Id).GetCentroid(), record.Centroid)
+	return bytes.Equal(view.FindSeed(record.Id).GetCentroid(), record.Centroid) && s.isLatestVersion(ctx, view.Catalog.GetVersion())
 }
 
 // isResetRequested reports whether a discard, or a retirement of the seed id, is pending.

@@ -151,7 +151,12 @@ func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 		if err != nil {
 			return nil, err
 		}
-		return ListDigests(latest), nil
+		// The replacement of a discarded blob waits for a dead voter, so that voter's removal must not wait for the blob.
+		var discarded []blob.Digest
+		if goal != blob.GoalOwnShare {
+			discarded = s.listDiscardedDigests(ctx, latest)
+		}
+		return slices.DeleteFunc(ListDigests(latest), func(digest blob.Digest) bool { return slices.Contains(discarded, digest) }), nil
 	}
 	common, dispersed := listDigests(view)
 	if err := s.blobs.EnsureLive(ctx, view.Catalog.Version, dispersed, view.Control.Voters, limitGoal(view, goal), listLive); err != nil {

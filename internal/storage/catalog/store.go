@@ -152,7 +152,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 			return nil, fmt.Errorf("migrate seed %d: %w", record.Id, err)
 		}
 	}
-	if state.Router, err = state.NewRouter(ctx); err != nil {
+	if state.Router, err = s.buildRouter(ctx, state.State); err != nil {
 		return nil, err
 	}
 	state.releasedModels, state.firstDecodedVersion = listReleasedModels(state, previous), state.GetVersion()
