@@ -28,6 +28,8 @@ type editor struct {
 	failures  *editFailures
 	// losses are those that the steps have found.
 	losses []*epochpb.Loss
+	// resetSeedIDs are the seeds that were decoded without their lost centroid.
+	resetSeedIDs []uint64
 	// groupOperations are those that the engine has carried out.
 	groupOperations []*ledgerpb.Operation
 	// discardEventSequence is the event that all discards of the epoch share, or 0 before the first.
@@ -64,7 +66,9 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if err != nil {
 		return err
 	}
-	e.addCentroidEvents(slices.Concat(sealed.state.ResetSeedIDs, decoded.ResetSeedIDs))
+	e.resetSeedIDs = slices.Concat(sealed.state.ResetSeedIDs, decoded.ResetSeedIDs)
+	e.addCentroidEvents()
+	d.estimateCentroids(ctx, sealed.state, decoded.Seeds, e.resetSeedIDs)
 	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
 	eraser := engine.NewEditor(stepped)
 	eraser.EraseClient(sealed.erasedClients...)
@@ -74,12 +78,15 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 			return err
 		}
 	}
+	if isReverted, err := e.revertCentroidResets(); isReverted || err != nil {
+		return err
+	}
 	if !e.settings.ReviewerPaused {
 		if err := e.applyIntents(ctx, d.reviewer.reviewedPool, intents); err != nil {
 			d.Logger.Warn("dropped intents that cannot be carried out", "epoch", sealed.number, "error", err)
 		}
 	}
-	batch, err := e.encodeSeeds(stepped, decoded.ResetSeedIDs)
+	batch, err := e.encodeSeeds(stepped)
 	if err != nil {
 		return err
 	}
@@ -148,10 +155,10 @@ func (e *editor) addEvents(events ...engine.Event) {
 }
 
 // encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
-func (e *editor) encodeSeeds(stepped *engine.State, resetSeedIDs []uint64) (*catalog.Batch, error) {
+func (e *editor) encodeSeeds(stepped *engine.State) (*catalog.Batch, error) {
 	edited, unchangedCentroids := e.state, map[uint64][]byte{}
 	for _, record := range e.publish.Seeds {
-		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(resetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
+		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.resetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid
 		}
 	}

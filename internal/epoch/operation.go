@@ -105,7 +105,7 @@ func (e *editor) reportDiscard(epoch uint64) error {
 	for _, tally := range e.publish.Tallies {
 		discardedCount += tally.DiscardedCount
 	}
-	if epoch != e.sealed.number || discardedCount == 0 && len(e.losses) == 0 && len(e.sealed.state.ResetSeedIDs) == 0 {
+	if epoch != e.sealed.number || discardedCount == 0 && len(e.losses) == 0 && len(e.resetSeedIDs) == 0 {
 		return engine.RejectionError{Reason: fmt.Errorf("epoch %d is not stalled by unrecoverable updates", epoch)}
 	}
 	e.addEvents(engine.Event{Type: api.EventDiscard, ByOperator: true, Evidence: fmt.Appendf(nil, `{"discarded_update_count":%d}`, discardedCount)})

@@ -77,14 +77,19 @@ func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty
 	return &samplepb.RecordList{Records: r.Samples.ListRecords()}, nil
 }
 
+func (d *driver) fetchStoredSamples(ctx context.Context, node uint64) ([]*samplepb.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	var reply samplepb.RecordList
+	err := transport.CallProto(ctx, d.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
+	return reply.Records, err
+}
+
 // restoreSamples gives a new leader's reviewer the stored samples of every voter, as each becomes reachable.
 func (d *driver) restoreSamples(ctx context.Context) {
 	fetchRecords := func(node uint64) (_ []*samplepb.Record, isFinal bool) {
-		callContext, cancel := context.WithTimeout(ctx, restoreTimeout)
-		defer cancel()
-		var reply samplepb.RecordList
-		err := transport.CallProto(callContext, d.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
-		return reply.Records, err == nil || !slices.Contains(d.Ledger.GetView().Control.Voters, node)
+		records, err := d.fetchStoredSamples(ctx, node)
+		return records, err == nil || !slices.Contains(d.Ledger.GetView().Control.Voters, node)
 	}
 	collectRecords(ctx, d.Ledger.GetView().Control.Voters, fetchRecords, func(records []*samplepb.Record) error {
 		err := d.observeRecords(ctx, records)

@@ -58,11 +58,3 @@ func TestResetReplacesCentroidOfMergeCheckpoint(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
 	})
 }
-
-func TestResetByRejectedRetirementHasEvent(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.restartWithoutCentroid()
-		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 1000}), string(api.CodeOperationRejected))
-		c.expectDiscardEvidence(`{"centroid_reset":true}`)
-	})
-}

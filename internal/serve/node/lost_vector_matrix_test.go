@@ -90,7 +90,12 @@ var lossScenarios = map[string]lossScenario{
 		isPrivate: true, kinds: "centroid working served candidate velocity served_velocity row_energies open_window checkpoint_model_",
 		buildGroup: func(c *testCluster) uint64 {
 			for _, firstMarker := range []int{0, 10} {
-				c.contributeUpdates(0, firstMarker, 10)
+				for marker := range 10 {
+					// Only the signatures of the cohort locate a centroid.
+					request := c.prepareUpload(1, 0, firstMarker+marker)
+					request.IsCohortMember = marker < 5
+					c.sendUpload(1, request)
+				}
 				c.closeWindows(1)
 				c.flushEpoch(1)
 				c.applyOperation(api.Operation{Type: api.EventPause})

@@ -10,8 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/learn/engine"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
@@ -30,18 +28,4 @@ func isResetRequested(view *ledger.View, id uint64) bool {
 		var request api.Operation
 		return json.Unmarshal(operation.Request, &request) == nil && request.Type == api.EventRetire && request.Group == id
 	})
-}
-
-// resetCentroid decodes the seed of record without its centroid. It also replaces that blob in the checkpoints of group, which was decoded from record.
-func resetCentroid(record *ledgerpb.Seed, group *engine.Group, signatureSize int) (*grouping.Seed, error) {
-	for index, checkpoint := range record.Checkpoints {
-		if saved := checkpoint.Successor; bytes.Equal(saved.GetCentroid(), record.Centroid) {
-			seed, err := grouping.UnmarshalSeedWithoutCentroid(saved.Id, saved.State, signatureSize)
-			if err != nil {
-				return nil, err
-			}
-			group.Checkpoints[index].Fold.Successor = new(engine.SaveSeed(seed))
-		}
-	}
-	return grouping.UnmarshalSeedWithoutCentroid(record.Id, record.State, signatureSize)
 }

@@ -64,7 +64,7 @@ func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signa
 			if seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx); err != nil && s.canResetCentroid(ctx, record, err) {
 				s.logger.Error("resetting a lost centroid", "seed", record.Id, "error", err)
 				resetSeedIDs[index] = record.Id
-				seeds[index], err = resetCentroid(record, groups[record.Id], signatureSize)
+				seeds[index], err = grouping.UnmarshalSeedWithoutCentroid(record.Id, record.State, signatureSize)
 			}
 			if err != nil {
 				return fmt.Errorf("decode seed %d: %w", record.Id, err)
