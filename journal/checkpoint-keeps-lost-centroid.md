@@ -6,18 +6,6 @@
 
 **Cause.** The checkpoint of a merge holds the successor's former centroid, which is the same blob if it has not changed since.
 
-**Fix.** The reset replaces that copy too.
+**Fix.** The discard replaces that copy too (lost-checkpoint-centroid-fails-backups.md).
 
 **Test.** `TestResetReplacesCentroidOfMergeCheckpoint`.
-
-## Open: a centroid that only a checkpoint holds
-
-**Found by** the independent tester `discard` (a model).
-
-**Symptom.** If every copy of a merged group's centroid is lost, backups fail and a discard is rejected.
-
-**Cause.** Only the lost centroid of a live seed starts a reset.
-
-**Not fixed.** A discard would have to check the checkpoints' centroids too.
-
-**Test.** `TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid`, an expected failure.

@@ -24,19 +24,7 @@ While a voter is down, each update of the group still needs a discard. A lost su
 `TestLostBufferWithoutCheckpointStallsOnlyOneEpoch`, `TestLostBufferIsKeptUntilEveryVoterAnswers`, `TestPrivateWindowsEndAfterDiscardOfLostSum`.
 
 **A lost centroid.** An operation needed the decoded catalog, and so did its epoch. Now an operation is queued from the ledger alone. While a discard or that group's retirement is pending, and every voter answers without the blob,
-a node decodes the seed with the random centroid of a new seed, and the epoch stores that. A rejected retirement leaves the centroid reset too. The tester `recovery` found that no event showed this, so each reset of a group now has one (`TestResetByRejectedRetirementHasEvent`). No update is dropped.
+a node decodes the seed with the random centroid of a new seed, and the epoch stores that. The tester `recovery` found that no event showed this, so each reset of a group now has one. No update is dropped.
 The tests are `TestRetirementEndsStallOfLostCentroid` and `TestDiscardResetsLostCentroidOnceEveryVoterAnswers`.
 
-**Not covered.** A node also needs the task's definition and each coverage vector to decode the catalog, and a private group's row energies to plan its updates. No operation replaces those.
-Nor does one replace a private group's velocity, without which its windows stay unreleased (`TestDiscardReleasesWindowAfterLossOfVelocity`).
-
-## Open bugs of the recovery
-
-**Found by** the independent tester `recovery` (a model). None is fixed, and each test is an expected failure.
-
-| Symptom | Cause | Test |
-|---|---|---|
-| With a lost buffer or centroid, `member remove` of a dead voter hangs. `member replace`, or an empty node with its ID, works | The voter's removal waits for the blob, and the blob's removal waits for every voter | `TestDeadVoterCanBeRemovedAfterDiscardOfLostBuffer` |
-| If the first epoch after an upgrade needs the discard, a second epoch stalls and loses the group's updates | The first is sealed in format 3, in which a step marks no buffer | `TestLostBufferStallsOnlyOneEpochAfterUpgrade` |
-| A rejected retirement resets a lost centroid | The catalog is decoded with the new centroid before the operation is validated | `TestRejectedRetirementDoesNotResetLostCentroid` |
-| After a reset, the group's clients moved to another group, and got the initial model in 4 of 5 runs | The new centroid is random | `TestClientKeepsTrainedModelAfterCentroidReset` |
+discard-replaces-any-lost-vector.md describes the design that replaced this one.

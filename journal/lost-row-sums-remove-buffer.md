@@ -9,5 +9,3 @@
 **Fix.** The discard replaces `squares` with its value for equal deltas, and keeps the stalled epoch's updates too. The optimizer's next step underestimates the clients' variance.
 
 **Test.** `TestLostSquareSumsDropNoUpdate`.
-
-**Open.** The loss of `slots`, `parallel` or `sketches` still removes the buffer (`TestLostSlotSumsDropNoUpdate`). An estimate of `slots` was rejected, since it could let one client dominate a row of a release.

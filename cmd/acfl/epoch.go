@@ -15,7 +15,7 @@ func newEpochCommand() *cobra.Command {
 		Use:   "discard EPOCH",
 		Short: "Declare the unrecoverable updates of a stalled epoch lost",
 		Long: `Declare the unrecoverable updates of a stalled epoch lost, so that publication resumes.
-This drops acknowledged updates. It is needed only if a payload or a group's buffer is permanently lost, or a sum is not finite;
+This drops acknowledged updates. It is needed only if a payload or a group's blob is permanently lost, or a sum is not finite;
 the alarm in "acfl status" names the epoch.`,
 	}, func(call operatorCall) (api.Operation, error) {
 		epoch, err := parseID("EPOCH", call.arguments[0])

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -61,6 +62,11 @@ func (c *testTask) planEpoch(updates []testUpdate, reports ...check.Report) *Epo
 }
 
 func (c *testTask) runEpoch(updates []testUpdate, reports ...check.Report) {
+	c.runEpochWithLoss(updates, nil, reports...)
+}
+
+// runEpochWithLoss replaces the vectors in lostNames, which is keyed by group, as a discard does.
+func (c *testTask) runEpochWithLoss(updates []testUpdate, lostNames map[uint64][]string, reports ...check.Report) {
 	epoch, groups := c.planEpoch(updates, reports...), map[uint64]*Group{}
 	var seeds []*grouping.Seed
 	for id := range c.Groups {
@@ -70,7 +76,13 @@ func (c *testTask) runEpoch(updates []testUpdate, reports ...check.Report) {
 				epoch.AddDelta(sums, index, update.delta)
 			}
 		}
-		seed, group, err := epoch.StepSeed(c.t.Context(), id, sums)
+		stepSeed := epoch.StepSeed
+		if len(lostNames[id]) > 0 {
+			stepSeed = func(ctx context.Context, id uint64, sums Sums) (*grouping.Seed, *Group, error) {
+				return epoch.BufferSeed(ctx, id, sums, lostNames[id])
+			}
+		}
+		seed, group, err := stepSeed(c.t.Context(), id, sums)
 		require.NoError(c.t, err)
 		seeds, groups[id] = append(seeds, seed), group
 	}

@@ -19,33 +19,38 @@ import (
 func TestRandomOperationsDuringTrialsKeepTheStateConsistent(t *testing.T) {
 	for randomSeed := range uint64(6) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
-			c := newCheckedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{-10, 0})
-			c.random = rand.New(rand.NewPCG(randomSeed, 0))
-			var delayed []testUpdate
-			var appliedCount uint64
-			for epoch := 0; epoch < 120 && !t.Failed(); epoch++ {
-				if epoch%15 == 0 {
-					c.evaluatorShare, c.clientRate = drawChoice(c.random, 0, 0.3, 1, 1), drawChoice[float32](c.random, 1e-9, 0.3, 0.3, -0.3, 3)
-					c.falsifyReport = falsifications[drawChoice(c.random, slices.Sorted(maps.Keys(falsifications))...)]
-				}
-				for _, seed := range c.Pool.ListGroups() {
-					c.optima[seed.ID] = c.optima[1]
-					delayed = append(delayed, c.runRounds(c.random.IntN(9), seed.ID)...)
-				}
-				c.random.Shuffle(len(delayed), func(left, right int) { delayed[left], delayed[right] = delayed[right], delayed[left] })
-				updates := slices.Clone(delayed[len(delayed)/3:])
-				for index := range updates {
-					if c.Groups[updates[index].Group] == nil {
-						updates[index].Group = c.Pool.ListGroups()[0].ID
-					}
-				}
-				delayed, appliedCount = delayed[:len(delayed)/3], appliedCount+uint64(len(updates))
-				c.TaskTime += drawChoice[float64](c.random, 2, 300, 300, 4000)
-				c.runEpoch(updates, c.reports[c.Version]...)
-				c.applyRandomOperations(drawChoice(c.random, 0, 0, 0, 0, 1, 4), updates)
-				c.expectConsistentState(appliedCount)
-			}
+			runRandomHistory(t, randomSeed, func(*checkedTraining) map[uint64][]string { return nil })
 		})
+	}
+}
+
+// runRandomHistory passes the result of drawLostNames to each runEpochWithLoss.
+func runRandomHistory(t *testing.T, randomSeed uint64, drawLostNames func(*checkedTraining) map[uint64][]string) {
+	c := newCheckedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{-10, 0})
+	c.random = rand.New(rand.NewPCG(randomSeed, 0))
+	var delayed []testUpdate
+	var appliedCount uint64
+	for epoch := 0; epoch < 120 && !t.Failed(); epoch++ {
+		if epoch%15 == 0 {
+			c.evaluatorShare, c.clientRate = drawChoice(c.random, 0, 0.3, 1, 1), drawChoice[float32](c.random, 1e-9, 0.3, 0.3, -0.3, 3)
+			c.falsifyReport = falsifications[drawChoice(c.random, slices.Sorted(maps.Keys(falsifications))...)]
+		}
+		for _, seed := range c.Pool.ListGroups() {
+			c.optima[seed.ID] = c.optima[1]
+			delayed = append(delayed, c.runRounds(c.random.IntN(9), seed.ID)...)
+		}
+		c.random.Shuffle(len(delayed), func(left, right int) { delayed[left], delayed[right] = delayed[right], delayed[left] })
+		updates := slices.Clone(delayed[len(delayed)/3:])
+		for index := range updates {
+			if c.Groups[updates[index].Group] == nil {
+				updates[index].Group = c.Pool.ListGroups()[0].ID
+			}
+		}
+		delayed, appliedCount = delayed[:len(delayed)/3], appliedCount+uint64(len(updates))
+		c.TaskTime += drawChoice[float64](c.random, 2, 300, 300, 4000)
+		c.runEpochWithLoss(updates, drawLostNames(c), c.reports[c.Version]...)
+		c.applyRandomOperations(drawChoice(c.random, 0, 0, 0, 0, 1, 4), updates)
+		c.expectConsistentState(appliedCount)
 	}
 }
 
