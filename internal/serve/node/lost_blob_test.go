@@ -189,6 +189,10 @@ func (c *testCluster) tryOperation(operation api.Operation) error {
 	return err
 }
 
+func (c *testCluster) discardNextEpoch() error {
+	return c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+}
+
 func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
 	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1}, func(c *testCluster) {
 		_, epoch, _ := c.stallByLostBuffer()

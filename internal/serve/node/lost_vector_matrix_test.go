@@ -1,3 +1,7 @@
+// Under the race detector these clusters take many minutes. The other tests of lost blobs run the same concurrent code.
+
+//go:build !race
+
 package node
 
 import (
@@ -38,10 +42,6 @@ func (c *testCluster) contributeUpdates(community, firstMarker, count int) (grou
 		group = c.contributeUpdate(1, community, firstMarker+marker).Group
 	}
 	return group
-}
-
-func (c *testCluster) discardNextEpoch() error {
-	return c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 }
 
 // lossScenario builds a group that has the vectors kinds. It uses only markers below firstUnusedMarker.
