@@ -155,9 +155,14 @@ func (f *failStopFS) Lock(name string) (io.Closer, error) {
 	return lock, f.recordError(err)
 }
 
+// List returns no names after an I/O error. pebble.Open lists the directory after it may have started a compaction,
+// and on an error it closes the file cache without waiting for that compaction, so that one of them panics.
 func (f *failStopFS) List(name string) ([]string, error) {
 	names, err := f.FS.List(name)
-	return names, f.recordError(err)
+	if f.recordError(err) != nil && f.isStopped.Load() {
+		return nil, nil
+	}
+	return names, err
 }
 
 func (f *failStopFS) Stat(name string) (vfs.FileInfo, error) {
