@@ -14,6 +14,6 @@ Now the manifest's lowest unflushed WAL number decides, by which Pebble itself d
 
 **Cost.** One more fsync for each new WAL.
 
-**What remains.** A WAL of 0.3.0, and one that is lost together with the marker, look like [an old image](bad-checksum-at-end-of-log.md).
+**What remains.** A WAL of 0.3.0, and one that is lost together with the marker, [can](missing-log-file-without-marker.md) look like [an old image](bad-checksum-at-end-of-log.md).
 
 **Tests.** `TestMissingFileIsDamageOrLosesNoRecord`, and `TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone` for the failed attempts.

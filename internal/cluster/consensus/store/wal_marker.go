@@ -21,6 +21,8 @@ import (
 // Pebble opens a store whose newest WAL is missing without an error, and without that WAL's records.
 const walMarkerPrefix = "NEWEST-WAL-"
 
+const optionsPrefix = "OPTIONS-"
+
 // moveWALMarker runs after the WAL's directory entry is durable, and before its first record.
 func (s *Store) moveWALMarker(info pebble.WALCreateInfo) error {
 	if info.Err != nil {
@@ -39,39 +41,54 @@ func (s *Store) moveWALMarker(info pebble.WALCreateInfo) error {
 	return errors.Join(err, syncAndClose(s.fs.OpenDir(s.directory)))
 }
 
-// verifyWALMarker returns an error if the marker's WAL is missing, unflushed and not followed by another.
-// Release 0.3.0 creates WALs without moving the marker. pebble.Open deletes the WALs that it has flushed before it creates the next.
+// verifyWALMarker returns an error if an unflushed WAL that is known to have been created is missing, and not followed by another.
+// Release 0.3.0 creates WALs without moving the marker, so Pebble's own files are evidence too.
+//
+// An intact store lacks an unflushed WAL only after an interrupted pebble.Open. That call flushes into
+// a new manifest, deletes the flushed WALs, creates the next, and then writes a new options file.
 func verifyWALMarker(fileSystem vfs.FS, directory string) (isExistingStore bool, _ error) {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	var markedNumber, newestNumber uint64
+	if len(names) == 0 {
+		return false, nil
+	}
+	var createdNumber, optionsNumber, newestNumber uint64
 	for _, name := range names {
-		markedNumber = max(markedNumber, parseFileNumber(name, walMarkerPrefix))
+		createdNumber = max(createdNumber, parseFileNumber(name, walMarkerPrefix))
+		optionsNumber = max(optionsNumber, parseFileNumber(name, optionsPrefix))
 	}
 	for _, file := range findNewestLogFiles(names) {
 		if file.isWAL {
 			newestNumber = file.number
 		}
 	}
-	if markedNumber <= newestNumber {
-		return newestNumber > 0, nil
+	description, err := pebble.Peek(directory, fileSystem)
+	if err != nil {
+		return false, err
 	}
-	unflushedNumber, err := readMinUnflushedWALNumber(fileSystem, directory)
-	if err == nil && markedNumber >= unflushedNumber {
-		err = fmt.Errorf("the write-ahead log %06d.log is missing", markedNumber)
+	unflushedNumber, err := readMinUnflushedWALNumber(fileSystem, description)
+	if err != nil {
+		return false, err
 	}
-	return true, err
+	manifestNumber := parseFileNumber(fileSystem.PathBase(description.ManifestFilename), manifestPrefix)
+	// All files are numbered from one counter.
+	if optionsNumber > unflushedNumber || manifestNumber < unflushedNumber {
+		createdNumber = max(createdNumber, unflushedNumber, 1)
+	}
+	if createdNumber > newestNumber && createdNumber >= unflushedNumber {
+		return true, fmt.Errorf("the write-ahead log %06d.log or a later one is missing", createdNumber)
+	}
+	return max(createdNumber, newestNumber) > 0, nil
 }
 
 // readMinUnflushedWALNumber reads the current manifest, whose decoder Pebble does not export.
 // A record starts with the optional comparer's name, and then the optional number, each after its tag.
-func readMinUnflushedWALNumber(fileSystem vfs.FS, directory string) (number uint64, _ error) {
+func readMinUnflushedWALNumber(fileSystem vfs.FS, description *pebble.DBDesc) (number uint64, _ error) {
 	const comparerTag, numberTag = "\x01", "\x02"
-	description, err := pebble.Peek(directory, fileSystem)
-	if err != nil || !description.Exists {
-		return 0, err
+	if !description.Exists {
+		return 0, nil
 	}
 	manifest, err := readFile(fileSystem, description.ManifestFilename)
 	if err != nil {

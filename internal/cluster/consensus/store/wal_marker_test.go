@@ -12,6 +12,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const savedFenceCount = 4
@@ -36,6 +37,55 @@ func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
 	disk := vfs.NewMem()
 	saveFencesInSeparateWALs(t, disk)
 	checkRemovalOfEachFile(t, disk, "", savedFenceCount)
+}
+
+// cloneWithoutWALMarker returns the store on disk as release 0.3.0 would have written it.
+func cloneWithoutWALMarker(t *testing.T, disk vfs.FS) vfs.FS {
+	clone := vfs.NewMem()
+	require.Value(vfs.Clone(disk, clone, testDirectory, testDirectory))
+	for _, name := range require.Value(clone.List(testDirectory)) {
+		if strings.HasPrefix(name, walMarkerPrefix) {
+			require.NoError(t, clone.Remove(clone.PathJoin(testDirectory, name)))
+		}
+	}
+	return clone
+}
+
+// tryOpenWithoutNewestWALAndMarker returns the error of Open for a copy of disk without those two files.
+func tryOpenWithoutNewestWALAndMarker(t *testing.T, disk vfs.FS) error {
+	damaged := cloneWithoutWALMarker(t, disk)
+	newestWAL := findNewestLogFiles(require.Value(damaged.List(testDirectory)))[0]
+	require.NoError(t, damaged.Remove(damaged.PathJoin(testDirectory, newestWAL.name)))
+	s, _, err := tryOpenStore(damaged)
+	if err == nil {
+		s.Close()
+	}
+	return err
+}
+
+func TestMissingWALOfStartOrFlushIsDamageWithoutMarker(t *testing.T) {
+	disk := vfs.NewMem()
+	for _, flushCount := range []int{0, 0, 1, 2, 0} {
+		s, _ := openStore(t, disk)
+		require.NoError(t, s.SaveIdentity(&wire.Identity{RaftId: 1}))
+		for range flushCount {
+			require.NoError(t, s.db.Flush())
+			require.NoError(t, s.SaveFence(1, &wire.Incarnation{Number: 1}))
+		}
+		s.Close()
+		require.ErrorIs(t, tryOpenWithoutNewestWALAndMarker(t, disk), ErrDamaged)
+	}
+}
+
+// A full memtable starts a new WAL, but Pebble flushes only several memtables together.
+func TestMissingWALAfterUnflushedWALIsDamageWithoutMarker(t *testing.T) {
+	disk := vfs.NewMem()
+	s, _ := createStore(t, disk)
+	for index, walCount := uint64(2), s.db.Metrics().WAL.Files; s.db.Metrics().WAL.Files == walCount; index++ {
+		require.NoError(t, appendEntries(s, 2, index, index, 16<<10))
+	}
+	s.Close()
+	require.ErrorIs(xfail.Mark(t), tryOpenWithoutNewestWALAndMarker(t, disk), ErrDamaged)
 }
 
 func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string, expectedFenceCount int) {
@@ -77,6 +127,8 @@ func TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone(t *testing.T) {
 			s.Close()
 		}
 		checkRemovalOfEachFile(t, disk, ".log", savedFenceCount)
+		s, _ = openStore(t, cloneWithoutWALMarker(t, disk))
+		s.Close()
 		s, contents := openStore(t, disk)
 		// If this Open had no WAL to replay, the flush creates a manifest with a later number than the new WAL's.
 		require.NoError(t, s.SaveFence(0, &wire.Incarnation{Number: 1}))
