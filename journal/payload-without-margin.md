@@ -25,6 +25,8 @@ This costs one read of those fragments per restart, four payloads at a time, and
 Tests: `TestPayloadRegainsThirdCopyAfterRestartOfIngress`, which now runs whole nodes since the fix needs the ledger, `TestResumedRepairsRestoreMargin` and `TestResumeRepairsRetriesWhileAllHoldersAreDown`.
 
 **Limit.** A payload has two copies while the third node is down or refuses fragments, and only a running ingress repairs it.
+`TestPayloadSurvivesLostDiskAndFlippedBitWhileThirdNodeIsDown` is an expected failure; it needs a fault on each of the three nodes. Two fixes were rejected without an implementation.
+Refusing uploads breaks the promise that a majority serves. A second copy on each running node doubles their payload writes and space while they carry the whole load.
 
 **Cost.** Payload bytes on disk rise by a half on 3 nodes and a quarter on 5, and those between peers double on 3. Even counts are unchanged.
 A slow or returning node also receives the fragments that it missed, about 2 MiB of payloads at a time from each ingress. `acfl cluster status` fails while that takes over 1 s.

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/storetest"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
@@ -123,5 +125,20 @@ func TestResumeRepairsRetriesWhileAllHoldersAreDown(t *testing.T) {
 		c.StartNodes(2, 3)
 		time.Sleep(time.Minute)
 		c.expectSurvivalOfLosses(2)
+	})
+}
+
+func TestPayloadSurvivesLostDiskAndFlippedBitWhileThirdNodeIsDown(t *testing.T) {
+	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
+		c.CrashNodes(3)
+		c.replicatePayloads(1, 1)
+		time.Sleep(time.Minute)
+		c.CrashNodes(1, 2)
+		c.Nodes[1].Disk = storetest.NewDisk()
+		c.Nodes[2].Disk.FlipBit(t, generatePayload(0), 0)
+		c.StartNodes(c.Voters...)
+		time.Sleep(time.Second)
+		missing := c.readPayloads(3)
+		require.True(xfail.Mark(t), len(missing) == 0, "the acknowledged payloads %v are unreadable", missing)
 	})
 }
