@@ -11,7 +11,7 @@ Requiring that of every task, as the finder suggested, would have left the outag
 
 **Cost.** The command also fails while a task is suspended on every node, or the load fills the disks, until space is added, the task is deleted or the load falls.
 
-**Limit.** A node of 0.3.0 does not answer the probe, so only its alarm shows a full disk. `TestProbeReportsEarlierVoterWithFullDisk` is an expected failure.
+A node of 0.3.0 does not answer the probe, and needed [another fix](status-ignores-full-disk-of-earlier-release.md).
 
 **Test.** `TestProbeReportsMemberThatStoresNoPayloads` fails without the fix.
 

@@ -160,6 +160,14 @@ func countFreeFragments(space segment.Space) float64 {
 	return float64(freeBytes) / space.MeanRecordBytes
 }
 
+// IsReportedFull reports whether the last report of node leaves no room for the fragment of another update.
+func (m *Monitor) IsReportedFull(node uint64) bool {
+	unpublishedCount := countUnpublishedUpdates(m.Ledger.GetView())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reports[node] != nil && m.reports[node].UpdateCapacity < float64(unpublishedCount+1)
+}
+
 // SelectWorkers returns the candidates that can sum the updates of an epoch.
 func (m *Monitor) SelectWorkers(candidates []uint64) []uint64 {
 	return m.selectNodes(candidates, (*capacitypb.Report).GetIsCurrent)

@@ -44,7 +44,10 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 	leaderID, _ := binary.Uvarint(reply)
 	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
 	case isUnknownMethod(err):
-		// The node runs release 0.3.0, so only its role is known.
+		// The node runs release 0.3.0, so only its role and its capacity are known.
+		if err := n.checkReportedCapacity(ctx, nodeID); err != nil {
+			return err
+		}
 	case isRemote:
 		return errors.New(remote.Message)
 	case errors.Is(err, transport.ErrUnreachable):
@@ -61,6 +64,16 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 		return errors.New("it does not vote yet")
 	}
 	return nil
+}
+
+// checkReportedCapacity replaces checkPayloadStores for a node that lacks methodCheckServing.
+func (n *Node) checkReportedCapacity(ctx context.Context, nodeID uint64) error {
+	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, _ context.Context) error {
+		if t.ledger.GetView().HasTask() && t.coordinator.Capacity.IsReportedFull(nodeID) {
+			return errors.New("it stores no payloads: its disk has no space beyond the reserve")
+		}
+		return nil
+	})
 }
 
 func isUnknownMethod(err error) bool {

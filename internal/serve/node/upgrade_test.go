@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,11 +149,21 @@ func TestTaskCreationWaitsForAbsentVoterDuringUpgrade(t *testing.T) {
 
 func TestProbeReportsEarlierVoterWithFullDisk(t *testing.T) {
 	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		var updateCapacity atomic.Uint64
 		transport.HandleProto(outdated, transport.Method{Name: "capacity.v1.GetReport"}, func(context.Context, uint64, *emptypb.Empty) (*capacitypb.Report, error) {
-			return &capacitypb.Report{IsCurrent: true, UpdateCapacity: 0}, nil
+			return &capacitypb.Report{IsCurrent: true, UpdateCapacity: float64(updateCapacity.Load())}, nil
 		})
-		time.Sleep(5 * time.Second)
-		require.ErrorContains(xfail.Mark(c.T), c.nodes[1].probeMember(c.ctx, fixtureNodeCount), "stores no payloads")
+		probeWithCapacity := func(updateCount uint64) error {
+			updateCapacity.Store(updateCount)
+			time.Sleep(5 * time.Second)
+			return c.nodes[1].probeMember(c.ctx, fixtureNodeCount)
+		}
+		require.ErrorContains(c, probeWithCapacity(0), "stores no payloads")
+		counters := c.nodes[1].ledger.GetView().Counters
+		unpublishedCount := counters.Accepted - counters.Applied - counters.Discarded
+		require.True(c, unpublishedCount > 0, "the fixture has no unpublished update")
+		require.ErrorContains(c, probeWithCapacity(unpublishedCount), "stores no payloads")
+		require.NoError(c, probeWithCapacity(unpublishedCount+1))
 	})
 }
 
