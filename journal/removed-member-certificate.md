@@ -9,13 +9,8 @@ removal, and they check the caller themselves: Raft ignores a message from outsi
 
 **Cost.** One map look-up for each peer message. A node that lags refuses a new member until it has learned of it.
 
-**What remains.** The certificate names a node ID and not a machine. So that of a replaced machine, or of an ID that is added again, is a member's.
+**What remains.** The certificate names a node ID and not a machine. That of a replaced machine, or of an ID that is added again, needed [another fix](replaced-machine-certificate.md).
 A holder who forges a membership in a poll is believed by a node without a leader, as an absent node must learn of members that it has never seen; that
-is a malicious node, and outside the fault model. Rotating the authority ends all three. A blocked client's downloads and single tokens are as documented.
+is a malicious node, and outside the fault model. Rotating the authority ends that. A blocked client's downloads and single tokens are as documented.
 
 **Test.** `TestRemovedMemberCanNeitherReadNorChangeData`, which fails without the fix.
-
-**Rejected for a replaced machine** (`TestReplacedMachineCannotReadData`), by reading the code. Comparing the caller's IP address with the member's fails behind a NAT or a service.
-Comparing its certificate with the one at the member's address fails open while the replacement is down, and interrupts calls at each renewal. With either, the holder
-could still request its own replacement, since that open method checks only the node ID. A fix must record the certificate's issue time in the membership when a node
-is replaced or added, and check it for the open methods too. That changes the stored membership and the join protocol, and was not attempted.

@@ -53,10 +53,11 @@ var (
 	snapshotMethod = transport.Method{Name: "consensus.v1.snapshot", Bulk: true}
 )
 
-// ListOpenMethods returns the methods by which a node joins, or learns of its removal. Each checks its caller itself.
-func ListOpenMethods() []transport.Method {
-	return []transport.Method{raftMethod, pollMethod, probeMethod, changeMethod}
-}
+// ListOpenMethods returns the methods that check themselves whether the caller's node ID is a member.
+func ListOpenMethods() []transport.Method { return []transport.Method{raftMethod, changeMethod} }
+
+// ListDiscoveryMethods returns the methods by which nodes learn the members and their addresses. They carry no entry or state.
+func ListDiscoveryMethods() []transport.Method { return []transport.Method{pollMethod, probeMethod} }
 
 // Replica is one node's copy of the replicated state machine. Its methods are
 // safe for concurrent use.

@@ -104,6 +104,7 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, bulk bool) (*socket, 
 	if remote.nodeID != p.id {
 		return nil, fmt.Errorf("address %s belongs to node %d, expected node %d", p.address, remote.nodeID, p.id)
 	}
+	p.certificate.Store(s.getCertificate())
 	return s, s.finishHandshake(bulk)
 }
 
@@ -116,9 +117,7 @@ func (t *Transport) acceptPeer(s *socket) (hello, error) {
 	if err != nil {
 		return hello{}, err
 	}
-	if secured, ok := s.stream.(*tls.Conn); ok {
-		// ClientAuth guarantees a verified certificate; see New.
-		certificate := secured.ConnectionState().PeerCertificates[0]
+	if certificate := s.getCertificate(); certificate != nil {
 		if err := certificate.VerifyHostname(FormatServerName(remote.nodeID)); err != nil {
 			return hello{}, err
 		}

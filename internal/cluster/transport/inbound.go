@@ -2,9 +2,9 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,8 +29,11 @@ const (
 type inbound struct {
 	*connection
 	remote hello
-	// lastPongTime belongs to the read loop.
+	// certificate is nil without TLS.
+	certificate *x509.Certificate
+	// lastPongTime and check belong to the read loop.
 	lastPongTime time.Time
+	check        *certificateCheck
 
 	mutex   sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -75,7 +78,7 @@ func (t *Transport) serveConnection(raw net.Conn) {
 	if p := t.getPeer(in.remote.nodeID); p != nil && !in.remote.bulk {
 		p.retryNow()
 	}
-	s.onRead = in.reportProgress
+	in.certificate, s.onRead = s.getCertificate(), in.reportProgress
 	in.exchangeFrames(s, in.dispatchFrame)
 }
 
@@ -97,7 +100,7 @@ func (in *inbound) dispatchFrame(received frame) error {
 	case kindPing:
 		in.sendPong()
 	case kindMessage:
-		if in.checkCaller(received.method) == nil {
+		if check, err := in.checkCaller(received.method); err == nil && check.hasSucceeded() {
 			in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
 		}
 	case kindCancel:
@@ -110,22 +113,13 @@ func (in *inbound) dispatchFrame(received frame) error {
 	return nil
 }
 
-// checkCaller refuses a node that is no member, whose certificate is still valid after its removal.
-func (in *inbound) checkCaller(method string) error {
-	openMethods := in.transport.options.OpenMethods
-	if openMethods == nil || in.transport.getPeer(in.remote.nodeID) != nil || slices.ContainsFunc(openMethods, func(open Method) bool { return open.Name == method }) {
-		return nil
-	}
-	return fmt.Errorf("node %d is not a member", in.remote.nodeID)
-}
-
 func (in *inbound) startHandler(request frame) error {
 	budget := in.transport.controlHandlerBytes
 	if in.remote.bulk {
 		budget = in.transport.bulkHandlerBytes
 	}
 	weight := int64(max(len(request.body), minHandlerBytes))
-	err := in.checkCaller(request.method)
+	check, err := in.checkCaller(request.method)
 	if err == nil && !budget.TryAcquire(weight) {
 		err = fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
 	}
@@ -143,7 +137,11 @@ func (in *inbound) startHandler(request frame) error {
 	in.transport.goroutines.Go(func() {
 		defer budget.Release(weight)
 		defer in.cancelHandler(request.callID)
-		reply, err := in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
+		var reply []byte
+		err := check.waitForResult()
+		if err == nil {
+			reply, err = in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
+		}
 		for ; err == nil && request.callID&largeReplyCallFlag != 0 && len(reply) > replyPartBytes; reply = reply[replyPartBytes:] {
 			if ctx.Err() != nil || !in.enqueueFrame(ctx, encodeFrame(kindReplyPart, request.callID, "", reply[:replyPartBytes])) {
 				return

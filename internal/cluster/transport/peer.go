@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"runtime"
 	"sync"
@@ -57,6 +58,8 @@ type peer struct {
 
 	silentTicks atomic.Int32
 	redial      chan struct{}
+	// certificate is the one that the latest successful dial found at address.
+	certificate atomic.Pointer[x509.Certificate]
 
 	mutex sync.Mutex
 	state peerState

@@ -3,6 +3,8 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"sync"
@@ -50,6 +52,14 @@ func (s *socket) finishHandshake(bulk bool) error {
 	s.reader = bufio.NewReaderSize(readerFunc(s.readUnbuffered), size)
 	s.writer = bufio.NewWriterSize(s.Conn, size)
 	return s.SetDeadline(time.Time{})
+}
+
+// getCertificate returns the verified certificate of the remote end, or nil without TLS. The TLS handshake must be complete.
+func (s *socket) getCertificate() *x509.Certificate {
+	if secured, ok := s.stream.(*tls.Conn); ok {
+		return secured.ConnectionState().PeerCertificates[0] // ClientAuth guarantees one; see New.
+	}
+	return nil
 }
 
 type readerFunc func([]byte) (int, error)

@@ -54,10 +54,12 @@ type Options struct {
 	// TLS is used in both directions; nil means plaintext. Every node's
 	// certificate must carry the name FormatServerName(nodeID).
 	TLS *tls.Config
-	// OpenMethods, unless nil, are the only methods that serve a node outside the set of SetPeers.
-	OpenMethods []Method
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// OpenMethods, unless nil, are the only methods besides DiscoveryMethods that serve a node outside the set of SetPeers.
+	// A node within that set then needs the certificate that its address presents, except for DiscoveryMethods.
+	OpenMethods, DiscoveryMethods []Method
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Method identifies a handler. A method whose request or reply can exceed a few

@@ -139,7 +139,8 @@ func Start(options Options) (*Node, error) {
 func (n *Node) startComponents(o Options) (err error) {
 	n.transport, err = transport.New(transport.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, ListenAddress: o.PeerListenAddress,
-		Network: o.Network, TLS: o.PeerTLS, OpenMethods: consensus.ListOpenMethods(), Logger: o.Logger, Registerer: o.Registerer,
+		Network: o.Network, TLS: o.PeerTLS, Logger: o.Logger, Registerer: o.Registerer,
+		OpenMethods: consensus.ListOpenMethods(), DiscoveryMethods: consensus.ListDiscoveryMethods(),
 	})
 	if err != nil {
 		return err

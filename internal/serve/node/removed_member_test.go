@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
+	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
 func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
@@ -36,36 +37,67 @@ func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
 		require.NoError(c, transport.CallProto(c.ctx, removed, leaderID, transport.Method{Name: "consensus.v1.change"}, request, reply))
 		require.True(c, reply.Rejection == "node 3 is not a member", "the rejection is %q", reply.Rejection)
 
-		const forgedTerm = 1000
-		probe := &wire.ProbeReply{}
-		require.NoError(c, transport.CallProto(c.ctx, removed, 1, transport.Method{Name: "consensus.v1.probe"}, &wire.ProbeRequest{}, probe))
-		message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3<<40 | 1)), To: &probe.RaftId, Term: new(uint64(forgedTerm))}
-		envelope := &wire.Envelope{IncarnationNumber: math.MaxUint64, Messages: [][]byte{require.Value(proto.Marshal(message))}}
-		removed.Send(1, transport.Method{Name: "consensus.v1.raft"}, require.Value(proto.Marshal(envelope)))
-		time.Sleep(5 * time.Second)
-		term := c.nodes[1].ledger.Replica.GetStatus().Term
-		require.True(c, term < forgedTerm, "the term is %d, expected the removed node's heartbeat to be ignored", term)
+		c.expectHeartbeatOfNode3Ignored(removed)
 	})
+}
+
+func (c *testCluster) expectHeartbeatOfNode3Ignored(removed *transport.Transport) {
+	const forgedTerm = 1000
+	probe := &wire.ProbeReply{}
+	require.NoError(c, transport.CallProto(c.ctx, removed, 1, transport.Method{Name: "consensus.v1.probe"}, &wire.ProbeRequest{}, probe))
+	message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3<<40 | 1)), To: &probe.RaftId, Term: new(uint64(forgedTerm))}
+	envelope := &wire.Envelope{IncarnationNumber: math.MaxUint64, Messages: [][]byte{require.Value(proto.Marshal(message))}}
+	removed.Send(1, transport.Method{Name: "consensus.v1.raft"}, require.Value(proto.Marshal(envelope)))
+	time.Sleep(5 * time.Second)
+	term := c.nodes[1].ledger.Replica.GetStatus().Term
+	require.True(c, term < forgedTerm, "the term is %d, expected the removed node's heartbeat to be ignored", term)
 }
 
 // A certificate names a node ID, which a replacement keeps.
 func TestReplacedMachineCannotReadData(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		former := c.options[3]
-		c.stopNode(3)
-		replacement := former
+	synctest.Test(t, func(t *testing.T) {
+		c, configs := newCluster(t, testNodeCount), storetest.GenerateTLSConfigs(t, testNodeCount)
+		for id, options := range c.options {
+			options.PeerTLS = configs[id]
+			c.options[id] = options
+		}
+		former, replacement := c.options[3], c.options[3]
 		replacement.FS, replacement.Network, replacement.PeerListenAddress = vfs.NewMem(), c.network.GetHost("spare"), "spare:1"
-		c.options[3] = replacement
-		c.startNode(3)
-		time.Sleep(startupDuration)
-		require.NoError(c, c.getCoordinator(1).ReplaceMember(c.ctx, api.Member{NodeID: 3, PeerAddress: replacement.PeerListenAddress}))
-
-		replaced := require.Value(transport.New(transport.Options{ClusterID: former.ClusterID, NodeID: 3, ListenAddress: former.PeerListenAddress, Network: former.Network}))
+		replacement.PeerTLS = storetest.GenerateTLSConfig(t, configs[1].RootCAs, 3)
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.stopNode(3)
+		replaced := require.Value(transport.New(transport.Options{
+			ClusterID: former.ClusterID, NodeID: 3, ListenAddress: former.PeerListenAddress, Network: former.Network, TLS: former.PeerTLS,
+		}))
 		defer replaced.Close()
 		replaced.SetPeers(former.Peers)
 		require.NoError(c, replaced.Start())
+		c.options[3] = replacement
+		c.startNode(3)
 		time.Sleep(startupDuration)
-		_, err := replaced.Call(c.ctx, 1, methodGetTaskList, nil)
-		require.True(xfail.Mark(c), err != nil, "the replaced machine read the task list")
+		require.Value(replaced.Call(c.ctx, 1, methodGetTaskList, nil))
+		require.NoError(c, c.getCoordinator(1).ReplaceMember(c.ctx, api.Member{NodeID: 3, PeerAddress: replacement.PeerListenAddress}))
+
+		expectRefusals := func(expected string) {
+			for _, method := range []transport.Method{methodGetTaskList, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true}} {
+				_, err := replaced.Call(c.ctx, 1, method, nil)
+				require.ErrorContains(c, err, expected)
+			}
+			c.expectHeartbeatOfNode3Ignored(replaced)
+		}
+		expectRefusals("node 3 has another certificate")
+		time.Sleep(startupDuration)
+		require.NoError(c, c.nodes[1].probeMember(c.ctx, 3))
+		c.contributeUpdate(3, 0, 0)
+		expectRefusals("node 3 has another certificate")
+
+		// Node 1 restarts with the former address in its configuration, and has seen no certificate at the new one.
+		c.stopNode(3)
+		c.stopNode(1)
+		c.startNode(1)
+		time.Sleep(startupDuration)
+		expectRefusals("cannot confirm the certificate of node 3")
 	})
 }

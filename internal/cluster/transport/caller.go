@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/acfl/acfl/internal/base/syncutil"
+)
+
+// refusedConnectionLifetime leaves time for the error replies. The next connection is checked anew, and has the caller's current certificate.
+const refusedConnectionLifetime = time.Second
+
+// A certificateCheck compares the certificate of an inbound connection with the one at the address of its node ID.
+// A certificate names only that ID, so it stays valid after its machine is replaced. A nil check has succeeded.
+type certificateCheck struct {
+	peer *peer
+	// err is set before done is closed.
+	err  error
+	done chan struct{}
+}
+
+func (c *certificateCheck) hasSucceeded() bool {
+	if c == nil {
+		return true
+	}
+	select {
+	case <-c.done:
+		return c.err == nil
+	default:
+		return false
+	}
+}
+
+// waitForResult returns within handshakeTimeout.
+func (c *certificateCheck) waitForResult() error {
+	if c == nil {
+		return nil
+	}
+	<-c.done
+	return c.err
+}
+
+func containsMethod(methods []Method, name string) bool {
+	return slices.ContainsFunc(methods, func(method Method) bool { return method.Name == name })
+}
+
+// checkCaller refuses a node that is no member. Otherwise method may run once the returned check has succeeded.
+func (in *inbound) checkCaller(method string) (*certificateCheck, error) {
+	options, p := &in.transport.options, in.transport.getPeer(in.remote.nodeID)
+	switch {
+	case options.OpenMethods == nil || containsMethod(options.DiscoveryMethods, method):
+	case in.remote.nodeID == options.NodeID:
+		return nil, fmt.Errorf("another process runs node %d", options.NodeID)
+	case p == nil && !containsMethod(options.OpenMethods, method):
+		return nil, fmt.Errorf("node %d is not a member", in.remote.nodeID)
+	case p != nil && in.certificate != nil:
+		// SetPeers replaces a peer whose address changes.
+		if in.check == nil || in.check.peer != p {
+			in.check = in.startCertificateCheck(p)
+		}
+		return in.check, nil
+	}
+	return nil, nil
+}
+
+// startCertificateCheck dials p unless the latest dial found the caller's certificate, since p may have started or renewed it since.
+func (in *inbound) startCertificateCheck(p *peer) *certificateCheck {
+	check := &certificateCheck{peer: p, done: make(chan struct{})}
+	if in.certificate.Equal(p.certificate.Load()) {
+		close(check.done)
+		return check
+	}
+	in.transport.goroutines.Go(func() {
+		check.err = in.compareCertificates(p)
+		close(check.done)
+		if check.err != nil && syncutil.Sleep(in.ctx, refusedConnectionLifetime) {
+			in.transport.logRateLimited("refusing a peer connection", "error", check.err)
+			in.fail(check.err)
+		}
+	})
+	return check
+}
+
+func (in *inbound) compareCertificates(p *peer) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	s, err := in.transport.dialPeer(ctx, p, true)
+	if err != nil {
+		return fmt.Errorf("cannot confirm the certificate of node %d at its registered address %s: %w", p.id, p.address, err)
+	}
+	if !in.certificate.Equal(s.getCertificate()) {
+		return fmt.Errorf("node %d has another certificate at its registered address %s", p.id, p.address)
+	}
+	return nil
+}
