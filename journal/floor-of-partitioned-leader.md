@@ -17,8 +17,7 @@ The commit index is not synced, so a leader that has crashed cannot report it, a
 copies the entries up to the floor from their holder, and can be elected itself. The copy only extends its log and acknowledges nothing; `models/recovery` has it as a step.
 With up to three voters no copy is made, since the node's vote elects the holder.
 
-The fix is partial. The election still waits if the node's log is no prefix of the holder's, if the missing entries are compacted, exceed 16 MiB or change the membership,
-if a peer still reported a leader at admission, or if the holder runs 0.3.0.
+If the starting node cannot copy the entries, it [relays them](compacted-log-blocks-election.md).
 
 ## Cost
 
@@ -27,7 +26,7 @@ One more peer method. A start without a leader makes one more call, of at most 2
 ## Tests
 
 Failing without the fixes: `TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection`, `TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection`,
-`TestRolledBackNodeCopiesCommittedEntriesOfRestartedLeader`. Expected failure: `TestRestartedLeaderWithCompactedLogDoesNotBlockElection`.
+`TestRolledBackNodeCopiesCommittedEntriesOfRestartedLeader`.
 
 `TestCommittedEntriesOfPartitionedLeaderSetFloor` required that no leader is elected, but its history now elects one with every acknowledged key. That history is unchanged in
 `TestRolledBackNodeCopiesCommittedEntriesOfPartitionedLeader`. The former test keeps its assertions, with a compacted log that prevents the copy.

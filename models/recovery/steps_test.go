@@ -14,8 +14,8 @@ func (m model) expandState(s state) {
 		m.stepCampaign(s, id)
 		m.stepLeaderLog(s, id)
 		m.stepPoll(s, id)
-		m.stepCopySuffix(s, id)
 		for peer := range uint8(nodeCount) {
+			m.stepCopySuffix(s, id, peer)
 			if peer != id && s.nodes[peer].isRunningRaft() && s.nodes[peer].term <= s.nodes[id].term {
 				m.stepVote(s, id, peer)
 				m.stepReplicate(s, id, peer)
@@ -55,14 +55,14 @@ func (m model) stepCopyDisk(s state) {
 	}
 }
 
-// stepCopySuffix extends the subject's log to a prefix of a peer's. The implementation does that only at admission, and up to the floor.
-func (m model) stepCopySuffix(s state, peerID uint8) {
-	self, peer := s.nodes[subject], s.nodes[peerID]
+// stepCopySuffix extends a follower's log to a prefix of a peer's. The implementation does that only without a leader, and up to the subject's floor.
+func (m model) stepCopySuffix(s state, id, peerID uint8) {
+	self, peer := s.nodes[id], s.nodes[peerID]
 	if self.role != follower || self.log.getRank() >= s.floorRank || peer.log.getPrefix(self.log.getLength()) != self.log {
 		return
 	}
 	for length := self.log.getLength() + 1; length <= peer.log.getLength()-peer.unsyncedCount && peer.log[length-1] <= self.term; length++ {
-		s.nodes[subject].log = peer.log.getPrefix(length)
+		s.nodes[id].log = peer.log.getPrefix(length)
 		m.emit("copy a suffix", s)
 	}
 }

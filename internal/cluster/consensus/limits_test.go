@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -21,9 +22,17 @@ func TestRollbackWithSilentPeerLosesNoEntry(t *testing.T) {
 	})
 }
 
-func TestRestartedLeaderWithCompactedLogDoesNotBlockElection(t *testing.T) {
-	runClusterTest(t, 5, 74, useSmallLog, func(t *testing.T, c *testCluster) {
-		err := c.restartPartitionedLeader(200)
+func TestUncommittedMembershipChangeOfRestartedLeaderDoesNotBlockElection(t *testing.T) {
+	runClusterTest(t, 5, 74, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.crashNodes(followers[0], followers[1])
+		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+		current := c.nodes[leader].view.Load()
+		next := require.Value(planChange(current.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 6, PeerAddress: "node6"}))
+		require.NoError(t, current.session.reconfigurer.proposeChange(t.Context(), current.membership, next))
+		c.crashNodes(leader)
+		c.startNodes(leader, followers[1])
+		err := c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace)
 		require.NoError(xfail.Mark(t), err)
 	})
 }

@@ -115,7 +115,9 @@ func TestCommittedEntriesOfPartitionedLeaderSetFloor(t *testing.T) {
 	runClusterTest(t, 5, 64, useSmallLog, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		image := c.copyDisk(followers[1])
-		// The compaction prevents a copy of the entries, so the election must wait.
+		// The compaction prevents a copy of the entries to any node, so the election must wait.
+		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+		time.Sleep(recoveryGrace)
 		c.writeKeys(leader, 200)
 		c.rollBackBehindPartition(leader, followers, image)
 		require.ErrorIs(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace), context.DeadlineExceeded)

@@ -127,6 +127,7 @@ func (r *recovery) runPolls() {
 	var suffix logSuffix
 	for {
 		var targets []uint64
+		var floor *wire.Position
 		delay, needsSuffix := electionTimeout, false
 		err := r.runOnLoop(r.ctx, func() error {
 			r.suffix = suffix
@@ -134,7 +135,7 @@ func (r *recovery) runPolls() {
 				r.stop(err)
 				return err
 			}
-			needsSuffix = r.isFenced && !r.isAdmitted
+			needsSuffix, floor = r.isFenced && !r.isAdmitted, r.floor
 			request.Membership, request.History = r.membership, r.history.describeHistory()
 			if targets = r.listPollTargets(); !r.isAdmitted || r.membership.Index == 0 {
 				delay = heartbeatInterval
@@ -146,7 +147,10 @@ func (r *recovery) runPolls() {
 		}
 		replies = callPeers[wire.PollReply](r.core, targets, pollMethod, request)
 		if suffix = (logSuffix{}); needsSuffix {
-			suffix = r.fetchSuffix(replies, request.Membership)
+			// The end of the log does not change before admission.
+			suffix = r.fetchSuffix(r.findSuffixSource(replies, request.Membership), r.store.GetLastPosition())
+		} else if r.store.GetLastPosition().IsBehind(floor) && time.Since(r.startTime) > suffixRelayDelay {
+			r.relaySuffix(replies, request.Membership, floor)
 		}
 	}
 }
@@ -352,7 +356,7 @@ func (r *recovery) admitDisk(highestTerm uint64) error {
 			return err
 		}
 	}
-	if err := r.appendSuffix(r.suffix); err != nil {
+	if err := r.appendSuffix(r.suffix.trimToFloor(r.floor)); err != nil {
 		return err
 	}
 	r.buildRaft()

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
@@ -50,6 +51,7 @@ var (
 	probeMethod    = transport.Method{Name: "consensus.v1.probe"}
 	changeMethod   = transport.Method{Name: "consensus.v1.change"}
 	suffixMethod   = transport.Method{Name: "consensus.v1.suffix", Bulk: true}
+	extendMethod   = transport.Method{Name: "consensus.v1.extend", Bulk: true}
 	snapshotMethod = transport.Method{Name: "consensus.v1.snapshot", Bulk: true}
 )
 
@@ -109,6 +111,9 @@ func (r *Replica) registerHandlers() {
 	}))
 	transport.HandleProto(t, suffixMethod, bindHandler(r, func(s *session) handler[wire.Position, raftpb.Message] {
 		return s.recovery.handleSuffix
+	}))
+	transport.HandleProto(t, extendMethod, bindHandler(r, func(s *session) handler[raftpb.Message, emptypb.Empty] {
+		return s.recovery.handleExtend
 	}))
 	transport.HandleProto(t, probeMethod, bindHandler(r, func(s *session) handler[wire.ProbeRequest, wire.ProbeReply] {
 		return s.auditor.handleProbe

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -62,5 +64,50 @@ func TestSuffixFollowsOnlyMatchingEntry(t *testing.T) {
 			_, err := source.handleSuffix(t.Context(), followers[0], position)
 			require.ErrorContains(t, err, "does not continue")
 		}
+	})
+}
+
+func TestRestartedLeaderWithCompactedLogDoesNotBlockElection(t *testing.T) {
+	runClusterTest(t, 5, 74, useSmallLog, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.restartPartitionedLeader(200))
+		c.network.Heal()
+		c.waitForConvergence()
+	})
+}
+
+// Only the former leader has the acknowledged keys, and its compaction keeps the rolled-back node from copying them.
+func TestRolledBackNodeRelaysCommittedEntriesOfPartitionedLeader(t *testing.T) {
+	runClusterTest(t, 5, 64, useSmallLog, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		image := c.copyDisk(followers[1])
+		c.writeKeys(leader, 200)
+		c.rollBackBehindPartition(leader, followers, image)
+		require.NoError(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
+		c.network.Heal()
+		c.waitForConvergence()
+	})
+}
+
+func TestRelayedSuffixNeedsMatchingLogAndTermAndNoLeader(t *testing.T) {
+	runClusterTest(t, 3, 76, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		c.writeKeys(leader, 3)
+		c.waitForConvergence()
+		target := c.nodes[followers[0]].view.Load().session.recovery
+		last := target.store.GetLastPosition()
+		extendLog := func(previousTerm, previousIndex, entryTerm uint64) error {
+			entries := []*raftpb.Entry{{Term: &entryTerm, Index: new(previousIndex + 1)}}
+			request := &raftpb.Message{From: new(composeRaftID(leader, founderSuffix)), LogTerm: &previousTerm, Index: &previousIndex, Entries: entries}
+			_, err := target.handleExtend(t.Context(), followers[1], request)
+			return err
+		}
+		require.ErrorContains(t, extendLog(last.Term, last.Index, last.Term), "has a leader")
+		c.crashNodes(leader, followers[1])
+		time.Sleep(recoveryGrace)
+		require.ErrorContains(t, extendLog(last.Term, last.Index-1, last.Term), "does not end")
+		require.ErrorContains(t, extendLog(last.Term-1, last.Index, last.Term), "does not end")
+		require.ErrorContains(t, extendLog(last.Term, last.Index, last.Term+1), "earlier term")
+		require.NoError(t, extendLog(last.Term, last.Index, last.Term))
+		require.True(t, target.store.GetLastPosition().Index == last.Index+1, "the log ends at %v, expected index %d", target.store.GetLastPosition(), last.Index+1)
 	})
 }
