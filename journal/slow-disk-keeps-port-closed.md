@@ -20,5 +20,4 @@ The tester's script now measures 17.5, 17.9 and 18.1 s, and 1.2 s without the de
 The port cannot open before `node.Start` returns. The independent tester `closing` (a model) measured 23 to 25 s with 8 tasks and syncs of 0.4 s, because the tasks opened in series.
 The named tasks now open concurrently (`TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline`), and that script passes in 4 of 4 restarts. The cost: each of them holds one segment in memory meanwhile.
 
-**Open.** The ledger and the default task still take about 17 serial syncs. With one task and syncs of 1.5 s, the port opens after 21 to 28 s.
-A fix needs a listener that refuses requests until the node exists. Expected failure: `TestStartOnVerySlowDiskPrecedesPortDeadline`.
+Still slower disks needed [another fix](port-waits-for-start.md).

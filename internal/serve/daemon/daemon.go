@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +29,9 @@ const replyTimeout = 2 * time.Second
 // maxHandoverDuration is the end of http.drain_timeout that slow requests leave to the transfer of the leadership.
 const maxHandoverDuration = 2 * time.Second
 
+// maxPortDelay opens the HTTP port within 20 s of the start of the process, even if a slow disk keeps node.Start from returning.
+const maxPortDelay = 18 * time.Second
+
 // Options configure Run.
 type Options struct {
 	Config  config.Config
@@ -38,7 +43,10 @@ type Options struct {
 
 type daemon struct {
 	Options
-	registry *prometheus.Registry
+	// Tests replace listen and startNode.
+	listen    func(network, address string) (net.Listener, error)
+	startNode func(node.Options) (*node.Node, error)
+	registry  *prometheus.Registry
 	// certificates and verifier are nil if their section of the configuration is empty.
 	certificates   *auth.Certificates
 	verifier       *auth.Verifier
@@ -66,9 +74,12 @@ func convertConfig(settings config.Config) node.Options {
 }
 
 // Run serves until ctx ends, and then drains the node. It returns an error if the node cannot start or fails.
-func Run(ctx context.Context, options Options) (err error) {
-	d := &daemon{Options: options, registry: prometheus.NewRegistry()}
-	d.Logger = d.Logger.With("node_id", d.Config.NodeID)
+func Run(ctx context.Context, options Options) error {
+	return (&daemon{Options: options, listen: net.Listen, startNode: node.Start}).runNode(ctx)
+}
+
+func (d *daemon) runNode(ctx context.Context) (err error) {
+	d.registry, d.Logger = prometheus.NewRegistry(), d.Logger.With("node_id", d.Config.NodeID)
 	if err := d.loadCredentials(); err != nil {
 		return err
 	}
@@ -92,23 +103,44 @@ func Run(ctx context.Context, options Options) (err error) {
 	if d.certificates != nil {
 		nodeOptions.PeerTLS, serverOptions.TLS = d.certificates.NewPeerConfig(), d.certificates.NewHTTPConfig(d.ticketKeys)
 	}
-	running, err := node.Start(nodeOptions)
+	var started atomic.Pointer[node.Node]
+	serverOptions.RecordReplyBytes = func(byteCount int) {
+		if running := started.Load(); running != nil {
+			running.RecordReplyBytes(byteCount)
+		}
+	}
+	httpServer, err := server.New(nil, serverOptions)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		replyCtx, cancel := context.WithTimeout(context.Background(), replyTimeout)
+		defer cancel()
+		err = errors.Join(err, httpServer.Shutdown(replyCtx))
+		if running := started.Load(); running != nil {
+			err = errors.Join(err, running.Close())
+		}
+	}()
+	serveFailed := make(chan error, 1)
+	openPort := sync.OnceValues(func() (net.Listener, error) {
+		listener, err := d.openListener()
+		if err == nil {
+			go func() { serveFailed <- httpServer.Serve(listener) }() // Serve closes listener.
+		}
+		return listener, err
+	})
+	// The call below gets the result.
+	defer time.AfterFunc(maxPortDelay, func() { _, _ = openPort() }).Stop()
+	running, err := d.startNode(nodeOptions)
 	if err != nil {
 		return fmt.Errorf("start node: %w", err)
 	}
-	defer func() { err = errors.Join(err, running.Close()) }()
-	serverOptions.RecordReplyBytes = running.RecordReplyBytes
-	httpServer, err := server.New(running, serverOptions)
-	if err != nil {
-		return err
-	}
+	started.Store(running)
+	httpServer.SetTasks(running)
 	running.WaitForCatchUp(ctx)
-	if listener, err = d.openListener(); err != nil {
+	if listener, err = openPort(); err != nil {
 		return err
 	}
-	defer listener.Close()
-	serveFailed := make(chan error, 1)
-	go func() { serveFailed <- httpServer.Serve(listener) }()
 	d.Logger.Info("node started", "version", d.Version, "cluster_id", d.Config.ClusterID, "http_address", listener.Addr().String(),
 		"data_directory", d.Config.DataDirectory, "tls", d.certificates != nil, "authentication", d.verifier != nil)
 
@@ -117,13 +149,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	} else {
 		d.drainNode(running, httpServer)
 	}
-	replyCtx, cancel := context.WithTimeout(context.Background(), replyTimeout)
-	defer cancel()
-	return errors.Join(err, httpServer.Shutdown(replyCtx))
+	return err
 }
 
 func (d *daemon) openListener() (net.Listener, error) {
-	listener, err := net.Listen("tcp", d.Config.HTTP.ListenAddress)
+	listener, err := d.listen("tcp", d.Config.HTTP.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("http.listen_address: %w", err)
 	}

@@ -92,6 +92,9 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 			err = api.NewProblem(api.CodeInternal, "internal error; the outcome is unknown")
 		}
 	}()
+	if !s.hasTasks.Load() && (r.roles != nil || r.name == checkReadyRouteName) {
+		return api.NewProblem(api.CodeUnavailable, "the node is opening its data directory")
+	}
 	if r.roles == nil {
 		return r.handle(e)
 	}

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	checkInRouteName = "check_in"
-	fallbackPattern  = "/"
-	clientPathPrefix = "/v1/clients/"
+	checkInRouteName    = "check_in"
+	checkReadyRouteName = "check_ready"
+	fallbackPattern     = "/"
+	clientPathPrefix    = "/v1/clients/"
 	// slashClientIDName names the path value that overrides {client_id}; see newRouter.
 	slashClientIDName = "slash_client_id"
 	// taskNameKey names the path value that selectTask sets.
@@ -83,7 +84,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"restore_backup", "POST /v1/restore", adminRoles, s.restoreBackup},
 
 		{"check_health", "GET /healthz", nil, s.checkHealth},
-		{"check_ready", "GET /readyz", nil, s.checkReady},
+		{checkReadyRouteName, "GET /readyz", nil, s.checkReady},
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -112,7 +113,9 @@ type Options struct {
 
 // Server serves the API over HTTP/1.1 and HTTP/2.
 type Server struct {
+	// tasks may be read only once hasTasks is true.
 	tasks           TaskSet
+	hasTasks        atomic.Bool
 	options         Options
 	http            *http.Server
 	mux             *http.ServeMux
@@ -127,7 +130,7 @@ type Server struct {
 	failureLog                   rate.Sometimes
 }
 
-// New returns a Server for tasks. options.Limits must be valid.
+// New returns a Server for tasks. options.Limits must be valid. If tasks is nil, the Server is unavailable until SetTasks.
 func New(tasks TaskSet, options Options) (*Server, error) {
 	s := &Server{
 		tasks:           tasks,
@@ -138,6 +141,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		operatorBodies:  newBodyBudget(2*task.MaxTaskBytes, 0),
 		failureLog:      rate.Sometimes{Interval: failureLogInterval},
 	}
+	s.hasTasks.Store(tasks != nil)
 	var err error
 	if s.connections, err = newConnectionTable(options.Limits.MaxConnections); err != nil {
 		return nil, err
@@ -169,6 +173,12 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
 	return s, nil
+}
+
+// SetTasks may be called once, if New got no tasks.
+func (s *Server) SetTasks(tasks TaskSet) {
+	s.tasks = tasks
+	s.hasTasks.Store(true)
 }
 
 // Serve accepts connections from listener. It returns nil after Shutdown.
