@@ -36,6 +36,7 @@ var (
 	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true, HasLargeReply: true}
 	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true, HasLargeReply: true}
 	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true, HasLargeReply: true}
+	methodForgetSteps       = transport.Method{Name: "epoch.v4.ForgetSteps"}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
@@ -68,6 +69,7 @@ type Runner struct {
 	lastProbeTime atomic.Pointer[time.Time]
 	// nextOfferIndex belongs to the driver, of which one runs at a time.
 	nextOfferIndex int
+	diskFence      diskFence
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -108,6 +110,7 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)
+	options.Transport.Handle(methodForgetSteps, runner.handleForgetSteps)
 	options.Transport.Handle(methodEcho, handleEcho)
 	options.Transport.Handle(methodProbe, handleProbe)
 	return runner

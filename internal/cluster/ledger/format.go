@@ -47,7 +47,7 @@ func checkFormatVersion(subject string, version uint32) error {
 func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 	command.FormatVersion = Format1
 	if command.GetCreateTask() != nil || command.GetPublish() != nil || command.GetAddTask() != nil || command.GetPart() != nil || command.GetAbortImport() != nil ||
-		command.GetChangeClient().GetUnixMilliseconds() != 0 {
+		command.GetChangeClient().GetUnixMilliseconds() != 0 || command.GetEndGeneration() != nil {
 		command.FormatVersion = latestFormat
 	}
 	return proto.Marshal(command)

@@ -128,6 +128,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
 		err = l.changeClient(store, kind.ChangeClient, command.FormatVersion)
+	case *ledgerpb.Command_EndGeneration:
+		l.updateControl(store, func(control *ledgerpb.Control) { control.Generation++ })
 	default:
 		err = errors.New("ledger command has an unknown kind; upgrade this node")
 	}

@@ -21,7 +21,7 @@ func (n *Node) prepareToVote(ctx context.Context) error {
 	if err := n.verifyAuthRules(ctx); err != nil {
 		return err
 	}
-	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
+	if err := n.runOnAllTasks(ctx, (*runningTask).publishOrCopyEarlierPayloads); err != nil {
 		return err
 	}
 	return n.ensureBlobs(ctx, blob.GoalOwnShare)

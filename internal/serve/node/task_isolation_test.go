@@ -9,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // addStalledTask adds the task "stalled", and removes every copy of its only payload.
@@ -32,7 +31,7 @@ func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
 		require.NoError(c, c.serveUpload(1, c.prepareUpload(1, 0, 1)))
 		c.flushEpoch(2)
 
-		// A node with an empty disk waits for every task, until the stalled one is deleted.
+		// A node with an empty disk waits for every task, until it has observed the stall itself or the task is deleted.
 		c.stopNode(3)
 		require.NoError(c, c.options[3].FS.RemoveAll(c.options[3].DataDirectory))
 		c.startNode(3)
@@ -53,7 +52,7 @@ func TestStalledTaskDoesNotKeepEmptyNodeFromVoting(t *testing.T) {
 		time.Sleep(2 * startupDuration)
 		tasks := require.Value(c.nodes[1].ListTasks(c.ctx)).Tasks
 		require.True(c, tasks[0].StalledEpoch == 0 && tasks[1].StalledEpoch != 0, "the tasks are %+v, expected a stalled epoch only in the second", tasks)
-		require.NoError(xfail.Mark(c), c.nodes[3].CheckReady())
+		require.NoError(c, c.nodes[3].CheckReady())
 	})
 }
 

@@ -89,6 +89,7 @@ type Command struct {
 	//	*Command_AbortImport
 	//	*Command_Report
 	//	*Command_Part
+	//	*Command_EndGeneration
 	//	*Command_AddTask
 	//	*Command_DeleteTask
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
@@ -232,6 +233,15 @@ func (x *Command) GetPart() *Part {
 	return nil
 }
 
+func (x *Command) GetEndGeneration() *EndGeneration {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndGeneration); ok {
+			return x.EndGeneration
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddTask() *NamedTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddTask); ok {
@@ -301,6 +311,10 @@ type Command_Part struct {
 	Part *Part `protobuf:"bytes,21,opt,name=part,proto3,oneof"`
 }
 
+type Command_EndGeneration struct {
+	EndGeneration *EndGeneration `protobuf:"bytes,22,opt,name=end_generation,json=endGeneration,proto3,oneof"`
+}
+
 type Command_AddTask struct {
 	// The number must follow TaskList.last_number.
 	AddTask *NamedTask `protobuf:"bytes,90,opt,name=add_task,json=addTask,proto3,oneof"`
@@ -329,6 +343,8 @@ func (*Command_AbortImport) isCommand_Kind() {}
 func (*Command_Report) isCommand_Kind() {}
 
 func (*Command_Part) isCommand_Kind() {}
+
+func (*Command_EndGeneration) isCommand_Kind() {}
 
 func (*Command_AddTask) isCommand_Kind() {}
 
@@ -3285,11 +3301,48 @@ func (x *GroupSample) GetReleaseCount() uint64 {
 	return 0
 }
 
+// EndGeneration fences every Accept and Publish that may have counted a lost disk as a storage node. From format 4.
+type EndGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndGeneration) Reset() {
+	*x = EndGeneration{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndGeneration) ProtoMessage() {}
+
+func (x *EndGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndGeneration.ProtoReflect.Descriptor instead.
+func (*EndGeneration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+}
+
 var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xed\x05\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xb2\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -3302,7 +3355,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
 	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImport\x12-\n" +
 	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x12'\n" +
-	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x123\n" +
+	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x12C\n" +
+	"\x0eend_generation\x18\x16 \x01(\v2\x1a.acfl.ledger.EndGenerationH\x00R\rendGeneration\x123\n" +
 	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
 	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
 	"deleteTask\x12\x1f\n" +
@@ -3598,7 +3652,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rrelease_count\x18\v \x01(\x04R\freleaseCountB\x0e\n" +
 	"\f_served_lossB\r\n" +
 	"\v_local_lossB\x19\n" +
-	"\x17_worse_than_local_shareB7Z5github.com/acfl/acfl/internal/cluster/ledger/ledgerpbb\x06proto3"
+	"\x17_worse_than_local_share\"\x0f\n" +
+	"\rEndGenerationB7Z5github.com/acfl/acfl/internal/cluster/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -3613,7 +3668,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -3651,6 +3706,7 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 33: acfl.ledger.Checkpoint
 	(*Event)(nil),            // 34: acfl.ledger.Event
 	(*GroupSample)(nil),      // 35: acfl.ledger.GroupSample
+	(*EndGeneration)(nil),    // 36: acfl.ledger.EndGeneration
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	7,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -3663,46 +3719,47 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	24, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
 	16, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 9: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	5,  // 10: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	6,  // 11: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
-	5,  // 12: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	4,  // 13: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	8,  // 14: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	30, // 15: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	29, // 16: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	34, // 17: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	10, // 18: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	9,  // 19: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	12, // 20: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	14, // 21: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	13, // 22: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	26, // 23: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	14, // 24: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	31, // 25: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	19, // 26: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	34, // 27: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	21, // 28: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	35, // 29: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 30: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	25, // 31: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	34, // 32: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	35, // 33: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	26, // 34: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	8,  // 35: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	17, // 36: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	20, // 37: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	27, // 38: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	20, // 39: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	31, // 40: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	33, // 41: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	32, // 42: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	31, // 43: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	31, // 44: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
+	5,  // 11: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	6,  // 12: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	5,  // 13: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	4,  // 14: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	8,  // 15: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	30, // 16: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	29, // 17: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	34, // 18: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	10, // 19: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	9,  // 20: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	12, // 21: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	14, // 22: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	13, // 23: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	26, // 24: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	14, // 25: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	31, // 26: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	19, // 27: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	34, // 28: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	21, // 29: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	35, // 30: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 31: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	25, // 32: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	34, // 33: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	35, // 34: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	26, // 35: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	8,  // 36: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	17, // 37: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	20, // 38: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	27, // 39: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	20, // 40: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	31, // 41: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	33, // 42: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	32, // 43: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	31, // 44: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	31, // 45: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3721,6 +3778,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_AbortImport)(nil),
 		(*Command_Report)(nil),
 		(*Command_Part)(nil),
+		(*Command_EndGeneration)(nil),
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 	}
@@ -3733,7 +3791,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
