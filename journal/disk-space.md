@@ -109,6 +109,8 @@ The ledger's reserve assumed two write-ahead logs. Pebble has six, of 35 MiB eac
   The epoch and its acknowledged update then stay unpublished until the disk grows.
   Two fixes were rejected without an implementation. A node cannot delete an earlier attempt's blobs, because it cannot tell whether a `Publish` that names them is about to commit.
   Repeating the same noise needs a stored key, whose reader could subtract the noise, and the order of a sum would still change the blobs.
+  A leader could now [fence the earlier attempts](stalled-task-blocks-voting.md) and then have their blobs deleted. That was not built: a later attempt can write the same digest,
+  so a delayed deletion could remove a published blob unless each record named its attempt.
 
 ## Membership changes on full disks
 

@@ -22,3 +22,5 @@ Treating those as a [bad checksum](bad-checksum-at-end-of-log.md) was rejected w
 
 **Tests.** `TestMissingWALOfStartOrFlushIsDamageWithoutMarker` fails without the fix. `TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone` also opens each store without its marker.
 Expected failure: `TestMissingWALAfterUnflushedWALIsDamageWithoutMarker`.
+
+**On processes.** Of 14 stores of 0.3.0 without their WALs, none was detected before the fix and all after it. None of 56 intact ones, most from killed starts, was discarded.

@@ -12,3 +12,4 @@
 
 **Tests.** `TestStartOnVerySlowDiskPrecedesPortDeadline` measured `node.Start` as a substitute for the port. It now runs the daemon, and makes requests at 20 s of a start of 60 s.
 `TestFailureOfSlowStartClosesPort` covers the error path.
+With syncs of 1.5 s, the finder's script now measures 18.1 s in both restarts.

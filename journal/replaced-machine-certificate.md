@@ -21,3 +21,5 @@ A forged poll can still give a false membership to a node without a leader. With
 
 **Tests.** `TestReplacedMachineCannotReadData` fails without the fix. It ran without TLS, and so without certificates; it now has them, and also covers an open connection, a membership change,
 a heartbeat, and a restart while the replacement is down. `TestRenewalOfCertificateInterruptsNoCall` and `TestUncheckedConnectionFromBeforeRenewalIsReplaced` cover renewals.
+
+**On processes.** The former certificate read the task list before the fix, and was refused after it. A rolling upgrade from 0.3.0 with TLS, and every rotation under `acfl verify`, passed.

@@ -13,3 +13,4 @@
 **Limit.** The report does not show a write error on a disk with free space, and only an upgraded node probes.
 
 **Test.** `TestProbeReportsEarlierVoterWithFullDisk` fails without the fix.
+The finder's script and its control pass with the released binary.
