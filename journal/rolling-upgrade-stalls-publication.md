@@ -62,14 +62,4 @@ once its open epoch holds 262,144. If a voter stays down, the first epoch of thi
 
 A last node of 0.3.0 that restarts with an empty disk counts as stopped, since it cannot lead. Three of that tester's seven mutations of the gate passed its tests, so it has two more.
 
-## Open: the gate closes only at a seal
-
-**Found by** the independent tester `final` (a model).
-
-**Symptom.** With epochs of 60 s, the last node of 0.3.0 was paused for 25 s and served for 8 s. A flush during a second pause of 5 s ended the upgrade, and that node exited.
-
-**Cause.** Once its gate has opened, a leader looks for earlier voters only at a seal, and ignores a silent one.
-
-**Not fixed.** Calling `waitForUpgrade` before each publication is the suggested fix.
-
-**Test.** `TestReturnOfEarlierVoterRestartsAbsenceTimeout`, an expected failure.
+[A later fix](upgrade-gate-misses-return.md) makes the leader wait before every attempt.

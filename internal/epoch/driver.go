@@ -50,6 +50,8 @@ type driver struct {
 	lastCandidates []uint64
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
+	// gateOpenTime is the monotonic time at which the upgradeGate last opened.
+	gateOpenTime time.Time
 	// lastDuration is how long the last successful attempt took.
 	lastDuration time.Duration
 	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
@@ -108,12 +110,9 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	monitoring.Go(func() { d.links.runChecks(ctx) })
 	for ctx.Err() == nil {
 		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
-			// A voter of an earlier release can have returned since the gate opened.
-			if d.IsUpgradePending() && len(d.ListOutdatedVoters(ctx)) > 0 {
-				d.waitForUpgrade(ctx)
-				continue
+			if d.waitForUpgrade(ctx) {
+				d.publishEpoch(ctx, seal.Epoch)
 			}
-			d.publishEpoch(ctx, seal.Epoch)
 		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("cannot seal the open epoch", "error", err)
 			syncutil.Sleep(ctx, retryDelay)
@@ -201,7 +200,9 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		if time.Since(attemptTime) >= attempts.stepTimeout {
 			attempts.stepTimeout *= 2
 		}
-		syncutil.Sleep(ctx, delay)
+		if !syncutil.Sleep(ctx, delay) || !d.waitForUpgrade(ctx) {
+			return
+		}
 		delay = min(2*delay, maxRetryDelay)
 	}
 }

@@ -76,8 +76,12 @@ func (r *Runner) matchAnyTask(predicate func(*ledger.View) bool) bool {
 		slices.ContainsFunc(list.GetTasks(), func(task *ledgerpb.NamedTask) bool { return isMatch(task.Number) })
 }
 
-// waitForUpgrade returns once this leader may publish, or ctx has ended.
-func (d *driver) waitForUpgrade(ctx context.Context) {
+// waitForUpgrade returns true once this leader may publish, or false if ctx has ended.
+// It precedes every attempt, because an earlier voter can have answered while the gate did not poll.
+func (d *driver) waitForUpgrade(ctx context.Context) bool {
+	if time.Since(d.gateOpenTime) < upgradePollInterval {
+		return ctx.Err() == nil
+	}
 	upgradeGate{
 		isUpgradePending: d.IsUpgradePending,
 		listVoters:       func() ([]uint64, int) { return d.listAvailableVoters(), len(d.Ledger.GetView().Control.Voters) },
@@ -90,6 +94,8 @@ func (d *driver) waitForUpgrade(ctx context.Context) {
 			}
 		},
 	}.waitUntilOpen(ctx)
+	d.gateOpenTime = time.Now()
+	return ctx.Err() == nil
 }
 
 // ListOutdatedVoters returns the available voters that reply that they do not know this release's methods.

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -24,7 +25,6 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A node of 0.1.x may still compute the epochs of such a ledger, and cannot parse every update that this release accepts.
@@ -123,7 +123,48 @@ func TestReturnOfEarlierVoterRestartsAbsenceTimeout(t *testing.T) {
 		require.NoError(c, err)
 		require.NoError(c, snapshot.Close())
 		time.Sleep(10 * time.Second)
-		require.True(xfail.Mark(c.T), c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 after a voter's absence of 10 s, expected at least 15 s")
+		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 after a voter's absence of 10 s, expected at least 15 s")
+		time.Sleep(6 * time.Second)
+		require.True(c, !c.getCoordinator(1).Epochs.IsUpgradePending(), "no task has format 4 after a voter's absence of 16 s")
+	})
+}
+
+func TestSealedEpochWaitsForOnlyOneAbsenceTimeout(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		require.NoError(c, outdated.Close())
+		startTime := time.Now()
+		c.flushEpoch(1)
+		require.True(c, time.Since(startTime) < 20*time.Second, "the flush took %v of virtual time, expected about 15 s", time.Since(startTime))
+	})
+}
+
+func TestGateClosesAgainIfEarlierVoterReturnsBetweenAttempts(t *testing.T) {
+	runWithOutdatedVoter(t, func(c *testCluster, outdated *transport.Transport) {
+		var isFailing atomic.Bool
+		for id := uint64(1); id < fixtureNodeCount; id++ {
+			c.stopNode(id)
+			options := c.options[id]
+			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, blobDirectory) {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))
+			c.options[id] = options
+			c.startNode(id)
+		}
+		time.Sleep(startupDuration)
+		request := c.prepareUpload(1, 0, 0)
+		request.Sequence = 100
+		c.sendUpload(1, request)
+		isFailing.Store(true)
+		require.NoError(c, outdated.Close())
+		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
+		time.Sleep(20 * time.Second)
+		defer c.startOutdatedPeer(fixtureNodeCount).Close()
+		isFailing.Store(false)
+		time.Sleep(time.Minute)
+		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "a task has format 4 while an earlier voter runs")
 	})
 }
 
