@@ -11,11 +11,13 @@ The `Client` keeps that reference until a round succeeds; without that, a second
 
 **Cost.** A second call of `loadParameters` after such a rejection.
 
-**Left.** A new `Client` has only the new task's frozen tensors, so a failure there still mixes them. Expected failure: `failureInNewClientRestoresFrozenTensorsOfReplacedTask`.
-The independent tester `retest` (a model) showed that one failed round suffices, in a `Client` for another task name or after the application's own `checkIn` has replaced the stored task. Expected failure: `failureAfterCheckInRestoresFrozenTensorsOfReplacedTask`.
+**Left.** A new `Client` has only the new task's frozen tensors, so a failure there still mixed them: `failureInNewClientRestoresFrozenTensorsOfReplacedTask`.
+The independent tester `retest` (a model) showed that one failed round suffices, in a `Client` for another task name or after the application's own `checkIn` has replaced the stored task: `failureAfterCheckInRestoresFrozenTensorsOfReplacedTask`.
 
 **Test.** `failureAfterTaskReplacementRestoresMatchingFrozenTensors`.
 
 **Regression.** `retest` found that the kept reference was also used after the application had loaded the new task's model, which left new parameters with old frozen tensors.
 It is now used only if the learner's export has the checksum of the restored parameters. So a model that the application changes between two failed rounds counts as one of the stored task.
 Test: `failureRestoresFrozenTensorsOfModelLoadedBetweenRounds`.
+
+The kept reference and the checksum have since been [replaced](java-checksum-mixes-models.md), which also fixed both cases that were left.

@@ -38,10 +38,6 @@ public final class Client implements Closeable {
   private final StateDirectory directory;
   private final TaskCache taskCache;
   private final Outbox outbox;
-  // The reference whose frozen tensors a failed round restored. A successful round sets it to null.
-  volatile Reference restoredReference;
-  // The checksum of the parameters that were restored with restoredReference.
-  volatile long restoredChecksum;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.
@@ -154,6 +150,10 @@ public final class Client implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     directory.close();
+  }
+
+  Path getStatePath() {
+    return directory.getPath();
   }
 
   boolean refreshTask() throws IOException {

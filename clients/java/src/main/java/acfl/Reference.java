@@ -1,6 +1,7 @@
 package acfl;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,11 +15,13 @@ public final class Reference {
   // Tensors are decoded on demand, because a mapped file does not count against the heap limit.
   private final TensorFile file;
   private final Map<String, Tensor> frozenTensors;
+  private final Path stateDirectory;
 
-  Reference(Task task, ByteBuffer body, Map<String, Tensor> frozenTensors)
+  Reference(Task task, ByteBuffer body, Map<String, Tensor> frozenTensors, Path stateDirectory)
       throws InvalidDataException {
     this.task = task;
     this.frozenTensors = frozenTensors;
+    this.stateDirectory = stateDirectory;
     file = TensorFile.parseBody(body);
     for (TensorSchema schema : task.listTrainableTensors()) {
       // This reads every tensor once, so that no later call can fail.
@@ -56,8 +59,12 @@ public final class Reference {
     return true;
   }
 
-  /** Returns the frozen tensors, which all models of the task share. */
+  /**
+   * Returns the frozen tensors, which all models of the task share. A failed round assumes that
+   * its learner had loaded the result of the latest call.
+   */
   public Map<String, Tensor> getFrozenTensors() {
+    FrozenTensorLog.recordRead(stateDirectory, this);
     return frozenTensors;
   }
 

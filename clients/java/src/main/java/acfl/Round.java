@@ -9,8 +9,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.zip.CRC32;
 
 /** One execution of {@link Client#runRound}. */
 final class Round {
@@ -21,7 +19,7 @@ final class Round {
   private Map<String, float[]> bestParameters;
   // The learner's model before the round. originalParameters is empty if it had none.
   private Map<String, float[]> originalParameters = Collections.emptyMap();
-  // The references of the tasks that originalParameters can belong to, oldest first.
+  // The references of the tasks that originalParameters can belong to, the likeliest first.
   private final List<Reference> references = new ArrayList<>();
 
   Round(Client client, Learner learner) {
@@ -67,7 +65,6 @@ final class Round {
       }
     }
     loadParameters(Assignment.copyTensors(bestParameters));
-    client.restoredReference = null;
     return new RoundResult(assignment, receipt, Collections.unmodifiableMap(losses), bestSource);
   }
 
@@ -118,7 +115,7 @@ final class Round {
     return client.checkIn(
         signature,
         parameters -> {
-          learner.loadParameters(parameters, reference.getFrozenTensors());
+          loadModel(parameters, reference);
           return learner.evaluateModel();
         });
   }
@@ -130,23 +127,7 @@ final class Round {
       // A learner need not have a model before the first call of loadParameters.
       Client.LOGGER.fine("the learner exports no model to restore after a failure: " + failure);
     }
-    // The application can have loaded another task's model since the failed round.
-    Reference restoredReference = client.restoredReference;
-    if (restoredReference != null && client.restoredChecksum == computeOriginalChecksum()) {
-      references.add(restoredReference);
-    }
-  }
-
-  private long computeOriginalChecksum() {
-    var checksum = new CRC32();
-    for (float[] values : new TreeMap<>(originalParameters).values()) {
-      for (float value : values) {
-        for (int shift = 0; shift < Float.SIZE; shift += Byte.SIZE) {
-          checksum.update(Float.floatToIntBits(value) >>> shift);
-        }
-      }
-    }
-    return checksum.getValue();
+    FrozenTensorLog.findLatestReference(learner, client.getStatePath()).ifPresent(references::add);
   }
 
   /** The model of an updated application can belong to the task that replaced the stored one. */
@@ -154,13 +135,10 @@ final class Round {
     if (originalParameters.isEmpty()) {
       return;
     }
-    // The learner owns the arrays after loadParameters.
-    client.restoredChecksum = computeOriginalChecksum();
     references.sort(Comparator.comparing(reference -> !reference.hasSizesOf(originalParameters)));
     for (Reference reference : references) {
       try {
-        learner.loadParameters(originalParameters, reference.getFrozenTensors());
-        client.restoredReference = reference;
+        loadModel(originalParameters, reference);
         return;
       } catch (RuntimeException secondFailure) {
         addSuppressedFailure(failure, secondFailure);
@@ -209,9 +187,14 @@ final class Round {
   }
 
   private void loadParameters(Map<String, float[]> parameters) throws IOException {
-    learner.loadParameters(parameters, client.getReference().getFrozenTensors());
+    loadModel(parameters, client.getReference());
     // Training or a gradient follows, which a stopped job must not start.
     Exchange.throwIfInterrupted();
+  }
+
+  private void loadModel(Map<String, float[]> parameters, Reference reference) {
+    learner.loadParameters(parameters, reference.getFrozenTensors());
+    FrozenTensorLog.recordLoad(learner, reference);
   }
 
   private Map<String, float[]> exportCopy() {

@@ -40,6 +40,10 @@ final class StateDirectory implements Closeable {
     }
   }
 
+  Path getPath() {
+    return path;
+  }
+
   StoredFile getFile(String name) {
     if (isClosed) {
       throw new IllegalStateException("the Client is closed");

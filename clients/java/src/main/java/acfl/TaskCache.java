@@ -134,15 +134,15 @@ final class TaskCache {
 
   private void loadReference(Task source, boolean mayDownload) throws IOException {
     Map<String, Tensor> frozen = loadFrozenTensors(source, mayDownload);
+    Download.Decoder<Reference> decoder =
+        body -> new Reference(source, body, frozen, directory.getPath());
     try {
-      reference =
-          loadBody(
-              REFERENCE_FILE, formatCacheKey(source), body -> new Reference(source, body, frozen));
+      reference = loadBody(REFERENCE_FILE, formatCacheKey(source), decoder);
     } catch (InvalidDataException cacheMiss) {
       if (!mayDownload) {
         throw cacheMiss;
       }
-      reference = new Reference(source, downloadReference(source), frozen);
+      reference = decoder.decodeBody(downloadReference(source));
     }
     task = source;
   }
@@ -152,7 +152,8 @@ final class TaskCache {
     Download.Decoder<byte[]> decoder =
         body -> {
           byte[] expanded = CompressedReference.expandBody(source, body);
-          new Reference(source, ByteBuffer.wrap(expanded), Collections.emptyMap());
+          new Reference(
+              source, ByteBuffer.wrap(expanded), Collections.emptyMap(), directory.getPath());
           return expanded;
         };
     StoredFile file = directory.getFile(REFERENCE_FILE);

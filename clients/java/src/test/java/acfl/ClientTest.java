@@ -18,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.After;
 import org.junit.BeforeClass;
 import org.junit.Rule;
 import org.junit.Test;
@@ -41,6 +43,7 @@ public final class ClientTest {
   @Rule public final TemporaryFolder temporary = new TemporaryFolder();
   @Rule public final TestName testName = new TestName();
 
+  private final Set<String> taskNames = new HashSet<>();
   private int requestCount;
   private boolean isOffline;
 
@@ -249,7 +252,7 @@ public final class ClientTest {
   }
 
   /** Rejects another base model if requiredBase is not 0. Every gradient fails. */
-  private static final class FailingLearner extends Bf16Learner {
+  private static class FailingLearner extends Bf16Learner {
     int requiredBase;
     int loadedBase;
 
@@ -267,7 +270,16 @@ public final class ClientTest {
     }
   }
 
-  private static void createNamedTask(String name, int size, int base) throws IOException {
+  /** A cluster limits its number of tasks. */
+  @After
+  public void deleteNamedTasks() throws IOException {
+    for (String name : taskNames) {
+      sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/" + name, null);
+    }
+  }
+
+  private void createNamedTask(String name, int size, int base) throws IOException {
+    taskNames.add(name);
     var builder = new TensorFileBuilder();
     builder.addF32("w", List.of((long) size), new float[size]);
     builder.addTensor("base", "U8", List.of(1L), new byte[] {(byte) base});
@@ -318,7 +330,7 @@ public final class ClientTest {
         assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
       }
     }
-    expectFailure(() -> assertEquals(1, learner.loadedBase));
+    assertEquals(1, learner.loadedBase);
   }
 
   @Test
@@ -326,7 +338,8 @@ public final class ClientTest {
     createNamedTask("reloaded", 2, 1);
     Options options = new Options(NODE_URL).setTask("reloaded");
     var learner = new FailingLearner();
-    learner.parameters = Map.of("w", new float[] {5, 6});
+    // These are the parameters of both tasks, so an export does not identify the task.
+    learner.parameters = Map.of("w", new float[2]);
     try (var client = new Client("device", getStateDirectory(), options)) {
       assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
       Assignment assignment = replaceTaskAndCheckIn(client, "reloaded");
@@ -347,10 +360,62 @@ public final class ClientTest {
       replaceTaskAndCheckIn(client, "checked-in");
       assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
     }
+    assertEquals(1, learner.loadedBase);
+  }
+
+  @Test
+  public void failureRestoresFrozenTensorsOfLearnerWithInexactLoad() throws IOException {
+    createNamedTask("inexact", 2, 1);
+    var learner =
+        new FailingLearner() {
+          @Override
+          public void loadParameters(Map<String, float[]> loaded, Map<String, Tensor> frozen) {
+            loaded.get("w")[0] = Math.nextUp(loaded.get("w")[0]);
+            super.loadParameters(loaded, frozen);
+          }
+        };
+    runFailingRound("inexact", "state", learner);
+    sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/inexact", null);
+    createNamedTask("inexact", 2, 2);
+    for (int round = 0; round < 3; round++) {
+      runFailingRound("inexact", "state", learner);
+      assertEquals(1, learner.loadedBase);
+    }
+  }
+
+  @Test
+  public void failureInOtherTaskRestoresFrozenTensorsOfLearnerOrDirectory() throws IOException {
+    createNamedTask("first", 2, 1);
+    createNamedTask("second", 2, 2);
+    var learner = new FailingLearner();
+    runFailingRound("first", "state", learner);
+    runFailingRound("second", "other-state", learner);
+    assertEquals(1, learner.loadedBase);
+    var newLearner = new FailingLearner();
+    newLearner.parameters = learner.parameters;
+    runFailingRound("second", "state", newLearner);
+    assertEquals(1, newLearner.loadedBase);
+  }
+
+  @Test
+  public void failureRestoresFrozenTensorsFromStorageOfApplication() throws IOException {
+    createNamedTask("restarted", 2, 2);
+    var learner = new FailingLearner();
+    learner.parameters = Map.of("w", new float[] {5, 6});
+    learner.loadedBase = 1;
+    runFailingRound("restarted", "state", learner);
     expectFailure(() -> assertEquals(1, learner.loadedBase));
   }
 
-  private static Assignment replaceTaskAndCheckIn(Client client, String name) throws IOException {
+  private void runFailingRound(String taskName, String directoryName, Learner learner)
+      throws IOException {
+    Options options = new Options(NODE_URL).setTask(taskName);
+    try (var client = new Client("device", getStateDirectory().resolve(directoryName), options)) {
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+    }
+  }
+
+  private Assignment replaceTaskAndCheckIn(Client client, String name) throws IOException {
     sendOperatorRequest(NODE_URL, "DELETE", "/v1/tasks/" + name, null);
     createNamedTask(name, 2, 2);
     assertFails(RefusedException.class, Problem.TASK_MISMATCH, () -> client.checkIn(null));

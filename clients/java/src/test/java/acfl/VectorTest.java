@@ -25,7 +25,7 @@ public final class VectorTest {
 
   private final Task task = Task.parseBody(readVector("task.json"));
   private final ByteBuffer referenceBody = readVector("reference-compact.safetensors");
-  private final Reference reference = new Reference(task, referenceBody, Map.of());
+  private final Reference reference = new Reference(task, referenceBody, Map.of(), null);
 
   public VectorTest() throws IOException {}
 
@@ -40,7 +40,7 @@ public final class VectorTest {
     assertArrayEquals(expected, reference.computeSignature(gradient), 1e-5f);
     ByteBuffer compressed = readVector("reference-compressed.safetensors");
     byte[] body = CompressedReference.expandBody(task, compressed);
-    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of());
+    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of(), null);
     assertArrayEquals(reference.computeSignature(gradient), expanded.computeSignature(gradient), 0);
     for (TensorSchema schema : task.listTrainableTensors()) {
       assertArrayEquals(reference.decodeValues(schema), expanded.decodeValues(schema), 0);
@@ -84,7 +84,8 @@ public final class VectorTest {
   public void everyTruncatedReferenceIsRejected() throws IOException {
     for (int length = 0; length < referenceBody.limit(); length++) {
       ByteBuffer truncated = Bytes.sliceBuffer(referenceBody, 0, length);
-      assertThrows(InvalidDataException.class, () -> new Reference(task, truncated, Map.of()));
+      assertThrows(
+          InvalidDataException.class, () -> new Reference(task, truncated, Map.of(), null));
     }
   }
 }
