@@ -89,8 +89,11 @@ type Cluster struct {
 	sketches    map[string]sketch
 	models      *modelCache
 	latestBase  atomic.Pointer[baseModel]
-	// taskRefreshCount counts the finished refreshes whose outcome applies to every Client.
+	// taskRefreshCount counts the started refreshes.
 	taskRefreshCount atomic.Uint64
+	// sharedRefreshNumber is the taskRefreshCount of the latest refresh whose outcome applies to every Client.
+	// taskRefresh guards it.
+	sharedRefreshNumber uint64
 }
 
 // Connect downloads the task, and its reference model unless options.CacheDirectory has it.
@@ -219,7 +222,7 @@ func (c *Cluster) downloadTask(ctx context.Context, r request) (schema api.Task,
 }
 
 // refreshTask downloads the task again if settingsVersion is newer. Concurrent callers share one request.
-// With r.isSinglePass, it also returns nil after a concurrent refresh that failed or found no newer version.
+// With r.isSinglePass, it also returns nil if a refresh that started after this call failed or found no newer version.
 func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, r request) error {
 	if c.task.Load().SettingsVersion >= settingsVersion {
 		return nil
@@ -230,13 +233,14 @@ func (c *Cluster) refreshTask(ctx context.Context, settingsVersion uint64, r req
 	}
 	defer c.taskRefresh.Release(1)
 	current := c.task.Load()
-	if current.SettingsVersion >= settingsVersion || r.isSinglePass && c.taskRefreshCount.Load() != refreshCount {
+	if current.SettingsVersion >= settingsVersion || r.isSinglePass && c.sharedRefreshNumber > refreshCount {
 		return nil
 	}
+	refreshNumber := c.taskRefreshCount.Add(1)
 	next, err := c.downloadSameTask(ctx, r)
-	// A cancellation or a permanent failure can be specific to ctx or r.token.
-	if err == nil || ctx.Err() == nil && !classifyFailure(err).isPermanent {
-		c.taskRefreshCount.Add(1)
+	// Each Client has its own ctx and r.token.
+	if err == nil || ctx.Err() == nil && !canBeTokenFailure(err) {
+		c.sharedRefreshNumber = refreshNumber
 	}
 	if err != nil {
 		return err

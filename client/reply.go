@@ -79,6 +79,13 @@ func classifyFailure(err error) failureClass {
 	return failureClass{isPermanent: true}
 }
 
+// canBeTokenFailure reports whether err can be specific to the request's TokenFunc or its result.
+func canBeTokenFailure(err error) bool {
+	_, isLocal := errors.AsType[permanentError](err)
+	reply, isReply := errors.AsType[*statusError](err)
+	return isLocal || isReply && (reply.status == http.StatusUnauthorized || reply.status == http.StatusForbidden)
+}
+
 // isDefiniteRefusal reports whether the cluster permanently refused an update. A refusal of the token or the URL
 // is not definite, nor is one from a cluster that awaits its restore. Of a proxy's refusals only 413 is,
 // because it applies to these bytes, which would otherwise block the outbox.

@@ -34,27 +34,58 @@ func delayFault(handle fault) fault {
 	}
 }
 
+// The first round starts a refresh. The others fail during it, and share a second one.
 func TestFailingRoundsShareTaskRefresh(t *testing.T) {
-	for _, isOnline := range []bool{true, false} {
+	for _, name := range []string{"online", "offline", "deleted", "replaced"} {
 		runWithHarness(t, Options{}, func(h *harness) {
-			handle, expectedCount := resetConnection, len(h.options.Endpoints)
-			if isOnline {
-				handle, expectedCount = h.serve, 1
+			handle, expectedCount := h.serve, 2
+			switch name {
+			case "offline":
+				handle, expectedCount = resetConnection, 2*len(h.options.Endpoints)
+			case "deleted":
+				handle = replyWithProblem(api.CodeTaskNotFound, "")
+			case "replaced":
+				handle = func(w http.ResponseWriter, _ *http.Request) error {
+					schema := h.cluster.GetTask()
+					schema.TaskID = "other"
+					return json.NewEncoder(w).Encode(schema)
+				}
 			}
 			h.setFault("", -1, delayFault(handle))
 			var rounds sync.WaitGroup
 			for range 10 {
 				rounds.Go(func() { h.runFailingRound(h.Context()) })
+				synctest.Wait()
 			}
 			rounds.Wait()
 			requestCount := len(h.findRequests(taskPath))
-			require.True(h, requestCount == expectedCount, "%d task requests, expected %d", requestCount, expectedCount)
+			require.True(h, requestCount == expectedCount, "%s: %d task requests, expected %d", name, requestCount, expectedCount)
 		})
 	}
 }
 
+func TestRoundDoesNotShareEarlierTaskRefresh(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		schema := h.cluster.GetTask()
+		h.setFault(taskPath, -1, func(w http.ResponseWriter, _ *http.Request) error {
+			defer time.Sleep(probeDelay / 2)
+			return json.NewEncoder(w).Encode(schema)
+		})
+		var firstRound sync.WaitGroup
+		firstRound.Go(func() { h.runFailingRound(h.Context()) })
+		synctest.Wait()
+		schema.SettingsVersion++
+		h.runFailingRound(h.Context())
+		firstRound.Wait()
+		version := h.cluster.GetTask().SettingsVersion
+		require.True(h, version == schema.SettingsVersion, "settings version %d, expected %d", version, schema.SettingsVersion)
+	})
+}
+
 func TestCancelledOrRefusedTaskRefreshIsNotShared(t *testing.T) {
-	for _, handle := range []fault{blockUntilCancelled, delayFault(replyWithProblem(api.CodeUnauthenticated, ""))} {
+	for _, handle := range []fault{
+		blockUntilCancelled, delayFault(replyWithProblem(api.CodeUnauthenticated, "")), delayFault(replyWithProblem(api.CodeForbidden, "")),
+	} {
 		runWithHarness(t, Options{}, func(h *harness) {
 			h.setFault(taskPath, 1, handle)
 			ctx, cancel := context.WithTimeout(h.Context(), time.Second)

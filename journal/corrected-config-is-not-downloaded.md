@@ -17,7 +17,7 @@ It now makes one attempt for each endpoint, so a silent endpoint still costs one
 
 **Regression in Go.** The independent tester `retest` (a model) found that failing clients of one `Cluster` downloaded the task one after another, because a waiter returned early only if the version had risen.
 With three silent endpoints, 10 clients got their errors after 32 s and 30 requests. A waiter now accepts the outcome of the refresh in progress, unless that was cancelled or refused: 3 s and 3 requests.
-A round can thus miss a correction made during the shared request, and it still waits for the refresh of another client's check-in, with its retries.
+Both conditions were since revised, for [earlier refreshes](go-round-shares-earlier-refresh.md) and [refusals](go-serial-refreshes-of-deleted-task.md). A round still waits for the refresh of another client's check-in, with its retries.
 Tests: `TestFailingRoundsShareTaskRefresh`, `TestCancelledOrRefusedTaskRefreshIsNotShared`.
 
 **Omitted endpoint in Go.** `retest` also found that 17 of 40 rounds missed the correction while two of three endpoints answered 429, which marks none down: the sender only counted its attempts.
