@@ -443,13 +443,36 @@ def compress_to_low_rank(delta):
     return (left[:, :2] * singular_values[:2] @ right[:2]).ravel()
 
 
+def compress_first_matrix_by_power_iteration(delta):
+    matrix = delta[: 16 * 12].reshape(16, 12)
+    basis, _ = np.linalg.qr(matrix @ torch.randn(12, 2).numpy())
+    return np.concatenate([basis @ basis.T @ matrix, delta[matrix.size :]], axis=None)
+
+
+@pytest.mark.parametrize("position", ["before", "after", "other_tensors"])
+def test_noise_is_detected_despite_low_rank_compression(reference, position):
+    class NoisyResidualClient(DeltaClient):
+        residual = np.random.default_rng(0).normal(0, NOISE_DEVIATION, 276)
+
+        def transform_delta(self, delta):
+            target = self.residual + (add_noise(delta) if position == "before" else delta)
+            compressed = compress_first_matrix_by_power_iteration(target)
+            self.residual = target - compressed
+            if position == "other_tensors":
+                compressed[16 * 12 :] += 0.01 * add_noise(np.zeros(276 - 16 * 12))
+            return add_noise(compressed) if position == "after" else compressed
+
+    assert_signature_of_result(reference, NoisyResidualClient())
+
+
 @pytest.mark.parametrize(
     ("compress_delta", "adds_noise"),
     [
         (compress_to_sign, None),
         (compress_to_two_bits, None),
         (compress_to_low_rank, False),
-        pytest.param(compress_to_low_rank, None, marks=expect_failure("^the residual counts")),
+        (compress_to_low_rank, None),
+        (compress_first_matrix_by_power_iteration, None),
     ],
 )
 def test_residual_of_error_feedback_is_not_noise(reference, compress_delta, adds_noise):
