@@ -11,6 +11,6 @@ The tester's script now gives 0.97, as its controls do.
 
 **Cost.** A copy of the layer's statistics for each batch. An existing task keeps them frozen, and its devices with data estimate them.
 
-**Left.** InstanceNorm does not count its calls, so a scripted one that runs several times in a forward pass gets too large statistics.
+An InstanceNorm that runs several times in a forward pass has [its own fix](repeated-instance-norm.md).
 
-**Test.** `test_scripted_layer_gets_statistics_of_eager_layer`, with an expected failure for that case.
+**Test.** `test_scripted_layer_gets_statistics_of_eager_layer`.

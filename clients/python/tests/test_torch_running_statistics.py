@@ -80,7 +80,9 @@ def export_parameters(module):
         (nn.BatchNorm1d, None, 2),
         (nn.BatchNorm1d, 0.1, 0),
         (nn.InstanceNorm1d, 0.1, 1),
-        pytest.param(nn.InstanceNorm1d, 0.1, 2, marks=expect_failure("are not close")),
+        (nn.InstanceNorm1d, 0.1, 2),
+        (nn.InstanceNorm1d, 0.5, 3),
+        (nn.InstanceNorm1d, 0.1, 0),
     ],
 )
 def test_scripted_layer_gets_statistics_of_eager_layer(
@@ -101,6 +103,16 @@ def test_scripted_layer_gets_statistics_of_eager_layer(
         TorchLearner(module, compute_repeated_losses, batches).load_model(export_parameters(module))
     torch.testing.assert_close(scripted.state_dict(), eager.state_dict())
     assert task_files[0] == task_files[1]
+
+
+def test_each_call_of_instance_norm_has_equal_weight():
+    module = nn.InstanceNorm1d(1, track_running_stats=True)
+    batches = torch.arange(24.0).square().reshape(3, 2, 1, 1, 4)
+    learner = TorchLearner(module, lambda module, pair: sum(map(module, pair)).flatten(), batches)
+    learner.load_model(export_parameters(module))
+    assert module.running_mean.item() == pytest.approx(batches.mean().item())
+    module(batches[0, 0])
+    assert module.momentum == 0.1
 
 
 def test_local_statistics_are_frozen(cluster):

@@ -45,16 +45,21 @@ def estimate_statistics(
         layer: layer.momentum for layer in layers if not isinstance(layer, torch.jit.ScriptModule)
     }
     averages = [_ScriptedLayerAverage(layer) for layer in layers if layer not in momenta]
-    with torch.no_grad(), use_evaluation_mode(module):
+    with torch.no_grad(), use_evaluation_mode(module), ExitStack() as hooks:
         try:
+            for layer in momenta:
+                # None makes BatchNorm average its passes, but makes InstanceNorm ignore them.
+                layer.momentum = None if isinstance(layer, _BatchNorm) else 1.0
+                if layer.momentum:
+                    hooks.enter_context(layer.register_forward_hook(_advance_momentum))
             for layer in layers:
                 layer.train()
                 if layer.num_batches_tracked is not None:
                     layer.num_batches_tracked.zero_()
             for batch_count, batch in enumerate(batches, 1):
                 for layer in momenta:
-                    # None makes BatchNorm average its passes, but makes InstanceNorm ignore them.
-                    layer.momentum = None if isinstance(layer, _BatchNorm) else 1 / batch_count
+                    # A direct call of forward, or a replica of DataParallel, bypasses the hook.
+                    layer.momentum = layer.momentum and min(layer.momentum, 1 / batch_count)
                 with ExitStack() as stack:
                     for average in averages:
                         stack.enter_context(average.record_batch())
@@ -62,6 +67,11 @@ def estimate_statistics(
         finally:
             for layer, momentum in momenta.items():
                 layer.momentum = momentum
+
+
+def _advance_momentum(layer: Any, inputs: Any, output: Any) -> None:
+    """Change a momentum of 1/n to 1/(n+1), which makes the moving average a mean over calls."""
+    layer.momentum /= 1 + layer.momentum
 
 
 class _ScriptedLayerAverage:
@@ -78,10 +88,14 @@ class _ScriptedLayerAverage:
         averages = {buffer: buffer.clone() for buffer in (layer.running_mean, layer.running_var)}
         for buffer in averages:
             buffer.zero_()
+        initial_version = layer.running_mean._version
         try:
             yield
-            # InstanceNorm does not count its calls.
-            call_count = max(1, int(layer.num_batches_tracked) - self._total_call_count)
+            if layer.num_batches_tracked:
+                call_count = max(1, int(layer.num_batches_tracked) - self._total_call_count)
+            else:
+                # InstanceNorm does not count its calls, but each one writes running_mean once.
+                call_count = max(1, layer.running_mean._version - initial_version)
             if any(buffer.any() for buffer in averages):
                 self._total_call_count += call_count
                 fraction = call_count / self._total_call_count
