@@ -13,6 +13,6 @@ Discarding them after any increase was not built: a small held-out set could the
 
 **Cost.** One more evaluation in such a round.
 
-**Left.** A device without held-out data still stores them. Tensors that are already ruined recover only by training.
+**Left.** A device without held-out data still stores them, unless it [uses `TorchLearner`](local-tensors-without-held-out-data.md). Tensors that are already ruined recover only by training.
 
 **Tests.** `test_local_tensor_that_multiplies_held_out_loss_is_not_stored`. `test_diverged_local_tensor_is_not_stored_without_held_out_data` is the expected failure.

@@ -41,6 +41,10 @@ class Learner(ABC):
         """
         return None
 
+    def _compute_training_loss(self, parameters: Parameters) -> float | None:
+        """Return the mean loss on the training data, or None if the learner cannot measure it."""
+        return None
+
     def preserve_model(self) -> AbstractContextManager[None]:
         """Return a context manager that restores the deployed model if its block raises.
 

@@ -13,6 +13,7 @@ from acfl._autocast import disable_autocast_cache
 from acfl._client import Client, Receipt
 from acfl._encoding import Parameters
 from acfl._errors import AcflError, RefusedError
+from acfl._evaluation import compute_loss
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
 from acfl._parameters import copy_parameters
@@ -171,18 +172,31 @@ def _have_local_tensors_diverged(
     models: Mapping[ModelSource, Parameters],
     losses: Mapping[ModelSource, float],
 ) -> bool:
-    """Report whether training raised the loss, and its local tensors double the served model's."""
-    served_loss = losses.get("served", math.nan)
-    if not (names and math.isfinite(served_loss)):
+    """Report whether training raised the loss, and its local tensors double the served model's.
+
+    Without held-out losses it compares training losses, if the learner can measure them.
+    """
+    if not names:
         return False
-    if losses.get("fine_tuned", served_loss) <= served_loss:
+
+    def measure_loss(model: Parameters) -> float | None:
+        if losses:
+            return evaluate_copy(learner, model, _copy_config(client))
+        return compute_loss(learner._compute_training_loss, model)
+
+    served_loss = losses["served"] if losses else measure_loss(models["served"])
+    if served_loss is None or not math.isfinite(served_loss):
         return False
-    model = {**models["served"], **{name: models["fine_tuned"][name] for name in names}}
-    loss = evaluate_copy(learner, model, _copy_config(client))
+    trained_loss = losses.get("fine_tuned") if losses else measure_loss(models["fine_tuned"])
+    if trained_loss is None or trained_loss <= served_loss:
+        return False
+    local_tensors = {name: models["fine_tuned"][name] for name in names}
+    loss = measure_loss({**models["served"], **local_tensors})
     if loss is None or loss <= served_loss + abs(served_loss):
         return False
     _logger.warning(
-        "discarding the trained local tensors, which raise the held-out loss from %g to %g",
+        "discarding the trained local tensors, which raise the %s loss from %g to %g",
+        "held-out" if losses else "training",
         served_loss,
         loss,
     )

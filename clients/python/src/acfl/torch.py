@@ -203,16 +203,22 @@ class TorchLearner(acfl.Learner):
         estimate_statistics(self._module, self._loss_function, self._training_batches)
         return export_trained_parameters(self._module, parameters), total_count
 
-    @disable_autocast_cache()
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
+        return self._compute_mean_loss(parameters, self._held_out_batches)
+
+    def _compute_training_loss(self, parameters: acfl.Parameters) -> float | None:
+        return self._compute_mean_loss(parameters, self._training_batches)
+
+    @disable_autocast_cache()
+    def _compute_mean_loss(
+        self, parameters: acfl.Parameters, batches: Iterable[Any]
+    ) -> float | None:
         total_loss, total_count = 0.0, 0
         with torch.no_grad(), torch.random.fork_rng(devices=[]):
             # Every model gets the same shuffling and random masks, so losses are comparable.
             torch.default_generator.manual_seed(0)
             self.load_model(parameters)
-            for losses, example_count in compute_losses(
-                self._module, self._loss_function, self._held_out_batches
-            ):
+            for losses, example_count in compute_losses(self._module, self._loss_function, batches):
                 total_loss += losses.float().sum().item()
                 total_count += example_count
         return total_loss / total_count if total_count else None
