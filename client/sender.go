@@ -146,7 +146,8 @@ func (s *sender) send(ctx context.Context, r request) error {
 func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
+	firstProbeTime := time.Now().Add(firstProbeDelay)
+	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node, firstProbeTime) }, cancel)
 	defer watchdog.stopTimers()
 	outgoing, err := buildRequest(withCoalescing(ctx), node, r, nil)
 	if err != nil {
