@@ -13,7 +13,7 @@ It reads the `Retry-After` of a reply to the header, whose loss the independent 
 
 **Cost.** Behind a proxy that ignores the header, that attempt waits for the request timeout. A stall within its body is detected only after the timeout plus the body's time at 8 KiB/s.
 The independent tester `libraries` (a model) measured 105 s instead of 45 s for 732 KB. A lower bound would abort a slow link's upload that is making progress, so none was tried.
-Expected failure: `stalledAttemptAfterResetEndsAtRequestTimeout`.
+The single write has since [moved to the third attempt](java-stall-after-reset.md).
 
 **Left.** A platform that ignores the header. Android was not run, and is likely such a platform.
 

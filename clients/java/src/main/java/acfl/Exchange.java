@@ -34,6 +34,18 @@ import java.util.concurrent.TimeoutException;
  * progress. The total time has no limit, because on a slow link every retry would exceed it too.
  */
 final class Exchange implements Closeable {
+  /** How to send a body. HttpURLConnection reads no reply after a write that it reports failed. */
+  enum WriteMode {
+    PLAIN,
+    /** Awaits status 100, so that a refusal before the body is read. */
+    EXPECT_CONTINUE,
+    /**
+     * Also writes the body in one call, so that a refusal within it is read: the JDK reports a
+     * failed write only at the next one. That call shows no progress.
+     */
+    SINGLE_WRITE
+  }
+
   static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
   // The default of a node's limits.min_bytes_per_second.
@@ -46,6 +58,8 @@ final class Exchange implements Closeable {
   // The System.nanoTime by which the written bytes have left the socket's buffer on a slow link.
   private volatile long drainTime = System.nanoTime();
   private volatile boolean isWriteIncomplete;
+  private volatile boolean isBodyStarted;
+  private boolean hasTimedOut;
   private int status;
 
   Exchange(HttpURLConnection connection, Duration timeout) {
@@ -66,17 +80,25 @@ final class Exchange implements Closeable {
   }
 
   /** Returns once the reply's headers have arrived. token may be null. */
-  void sendRequest(Request request, String token, boolean expectsContinue) throws IOException {
+  void sendRequest(Request request, String token, WriteMode mode) throws IOException {
     configureConnection(request, token);
-    if (expectsContinue) {
+    if (mode != WriteMode.PLAIN) {
       connection.setRequestProperty("Expect", "100-continue");
     }
-    status = runOnWorker(() -> transferRequest(request.body(), expectsContinue));
+    status = runOnWorker(() -> transferRequest(request.body(), mode));
   }
 
-  /** Reports whether the request's body was begun and not finished. */
-  boolean isWriteIncomplete() {
-    return isWriteIncomplete;
+  /** Returns the mode of the attempt after this one, which had mode. */
+  WriteMode selectNextMode(WriteMode mode) {
+    if (!isWriteIncomplete) {
+      return WriteMode.PLAIN;
+    }
+    if (mode == WriteMode.PLAIN) {
+      return WriteMode.EXPECT_CONTINUE;
+    }
+    // The JDK discards the body of a reply to "Expect", so a plain attempt follows such a reply.
+    boolean wasReset = isBodyStarted && !hasTimedOut;
+    return mode == WriteMode.EXPECT_CONTINUE && wasReset ? WriteMode.SINGLE_WRITE : WriteMode.PLAIN;
   }
 
   int getStatus() {
@@ -151,6 +173,7 @@ final class Exchange implements Closeable {
           return result.get(computeRemainingNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException timeout) {
           if (computeRemainingNanos() <= 0) {
+            hasTimedOut = true;
             throw new SocketTimeoutException(
                 "no progress within requestTimeout " + Duration.ofNanos(timeoutNanos));
           }
@@ -188,7 +211,7 @@ final class Exchange implements Closeable {
     connection.setReadTimeout((int) TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos));
   }
 
-  private int transferRequest(byte[] body, boolean expectsContinue) throws IOException {
+  private int transferRequest(byte[] body, WriteMode mode) throws IOException {
     connection.connect();
     // disconnect has no effect while the connection is being opened.
     throwIfInterrupted();
@@ -197,10 +220,9 @@ final class Exchange implements Closeable {
     if (body != null) {
       isWriteIncomplete = true;
       try (OutputStream output = connection.getOutputStream()) {
+        isBodyStarted = true;
         int chunkLength = Bytes.CHUNK_LENGTH;
-        if (expectsContinue) {
-          // The JDK reports a failed write only at the next one, so it reads the reply after a
-          // single write. That write shows no progress, and gets the time of a slow link.
+        if (mode == WriteMode.SINGLE_WRITE) {
           chunkLength = body.length;
           drainTime = startTime + computeDrainNanos(body.length);
         }
@@ -212,7 +234,7 @@ final class Exchange implements Closeable {
           drainTime = startTime + Math.max(elapsedNanos, computeDrainNanos(offset));
         }
       } catch (ProtocolException refusal) {
-        if (!expectsContinue) {
+        if (mode == WriteMode.PLAIN) {
           throw refusal;
         }
         // The JDK throws this for a status other than 100, and discards the reply's body.

@@ -88,9 +88,9 @@ final class Sender {
     HttpURLConnection connection = endpoints.get(0).createConnection(request.path());
     try (var exchange = new Exchange(connection, requestTimeout)) {
       try {
-        exchange.sendRequest(request, token, retries.expectsContinue);
+        exchange.sendRequest(request, token, retries.writeMode);
       } finally {
-        retries.expectsContinue = !retries.expectsContinue && exchange.isWriteIncomplete();
+        retries.writeMode = exchange.selectNextMode(retries.writeMode);
       }
       int status = exchange.getStatus();
       boolean hasRange = request.headers().containsKey("Range");
@@ -147,9 +147,7 @@ final class Sender {
     private int consecutiveCertificateFailureCount;
     private long firstFailureTime;
     private boolean isOutcomeUnknown;
-    // HttpURLConnection reads no reply after a failed write, so the next attempt awaits status 100
-    // before its body. The one after that does not, since the JDK then discards a refusal's body.
-    private boolean expectsContinue;
+    private Exchange.WriteMode writeMode = Exchange.WriteMode.PLAIN;
 
     Retries(Request request) {
       description = request.method() + " " + request.path();

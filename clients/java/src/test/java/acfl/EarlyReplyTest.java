@@ -67,7 +67,7 @@ public final class EarlyReplyTest {
   public void refusalAfterContinueIsFinal() throws IOException {
     IOException error =
         sendFailingUpload(
-            Duration.ofMillis(500),
+            Duration.ofSeconds(30),
             (connection, expectsContinue) -> {
               if (expectsContinue) {
                 writeHead(connection, "100 Continue");
@@ -76,6 +76,7 @@ public final class EarlyReplyTest {
               writeHead(connection, "413 Content Too Large\r\nContent-Length: 0");
             });
     assertEquals(RefusedException.class, error.getClass());
+    assertEquals(List.of(false, true, true), expectations);
   }
 
   @Test(timeout = 60_000)

@@ -4,6 +4,7 @@ import static acfl.KnownIssue.expectFailure;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
+import acfl.Exchange.WriteMode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -15,6 +16,7 @@ import org.junit.Test;
 /** The request timeout of an upload whose connection accepts no byte. */
 public final class ExchangeTest {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(50);
+  private static final Request UPLOAD = new Request("PUT", "/", Map.of(), new byte[1 << 20]);
 
   /** Its first write blocks for stallDuration, and then fails. */
   private static final class StalledConnection extends HttpURLConnection {
@@ -52,23 +54,39 @@ public final class ExchangeTest {
     }
   }
 
-  private static IOException sendStalledUpload(Duration stallDuration, boolean expectsContinue) {
-    var request = new Request("PUT", "/", Map.of(), new byte[1 << 20]);
+  private static IOException sendStalledUpload(Duration stallDuration, WriteMode mode) {
     try (var exchange = new Exchange(new StalledConnection(stallDuration), REQUEST_TIMEOUT)) {
-      return assertThrows(
-          IOException.class, () -> exchange.sendRequest(request, null, expectsContinue));
+      return assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode));
     }
+  }
+
+  private static WriteMode selectModeAfterResets(int resetCount) {
+    WriteMode nextMode = WriteMode.PLAIN;
+    for (int index = 0; index < resetCount; index++) {
+      WriteMode mode = nextMode;
+      try (var exchange = new Exchange(new StalledConnection(Duration.ZERO), Duration.ofHours(1))) {
+        assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode));
+        nextMode = exchange.selectNextMode(mode);
+      }
+    }
+    return nextMode;
   }
 
   @Test
   public void stalledFirstAttemptEndsAtRequestTimeout() {
-    IOException error = sendStalledUpload(Duration.ofMinutes(1), false);
+    IOException error = sendStalledUpload(Duration.ofMinutes(1), WriteMode.PLAIN);
     assertEquals(SocketTimeoutException.class, error.getClass());
   }
 
   @Test
   public void stalledAttemptAfterResetEndsAtRequestTimeout() {
-    IOException error = sendStalledUpload(Duration.ofSeconds(3), true);
+    IOException error = sendStalledUpload(Duration.ofMinutes(1), selectModeAfterResets(1));
+    assertEquals(SocketTimeoutException.class, error.getClass());
+  }
+
+  @Test
+  public void stalledAttemptAfterTwoResetsEndsAtRequestTimeout() {
+    IOException error = sendStalledUpload(Duration.ofSeconds(3), selectModeAfterResets(2));
     expectFailure(() -> assertEquals(SocketTimeoutException.class, error.getClass()));
   }
 }
