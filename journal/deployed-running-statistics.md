@@ -13,7 +13,7 @@ would move by only 10% for each batch. InstanceNorm is estimated too, and a laye
 
 **Left.** In a task whose statistics are frozen, as in those of 0.3.0 and private ones, nothing tells a device without data what they are.
 
-**Tests.** `test_torch_running_statistics.py`, with an expected failure for what is left.
+**Tests.** `test_torch_running_statistics.py`, with the expected failure `test_device_without_data_gets_usable_frozen_statistics` for what is left.
 
 Revised for [private and existing tasks](statistics-broke-task-creation.md) and [large variances](large-running-variance.md).
 
