@@ -10,4 +10,5 @@
 
 **Test.** `TestPrivateModelCacheDoesNotRevealRequestedGroup`, which fails without the fix.
 
-**Limit.** Whole models beyond those two limits, and earlier ones, are cached on request. [Packed differences](private-difference-cache.md) are not cached.
+**Still open.** Models beyond those two limits, earlier models, and packed differences are cached on request (`TestPrivateModelCacheDoesNotRevealRequestedDifference`).
+A difference exists for each pair of models, and without a cache each download would pay for its encoding.

@@ -39,7 +39,9 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 		return whole, err
 	}
 	s.bodies.bases.addBody(served.name, whole.Body)
-	difference, err := s.cacheUnchangedModel(ctx, state, served)
+	difference, err := s.bodies.getModel(ctx, bodyKey{served.name, served.name}, func(ctx context.Context) ([]byte, error) {
+		return s.encodeModel(ctx, state, served, served.name, whole.Body)
+	})
 	// The second request saves about half of the packed tensors, and repeats the others.
 	// The body is empty if this call shared the encoding of a GetNamedModel that was over its budget.
 	if repeatedBytes := len(difference.Body); repeatedBytes == 0 || (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
@@ -67,27 +69,17 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	if source.encoding != api.EncodingPacked || isWithheld {
 		return api.Model{Location: whole.formatLocation()}, nil
 	}
-	model, err := s.getDifference(ctx, state, source, base)
-	if err == nil && model.Body == nil {
-		model = api.Model{Location: whole.formatLocation()}
-	}
-	return model, err
-}
-
-// getDifference returns a model without a body if this node lacks base, or has exceeded its budget for differences.
-func (s *Store) getDifference(ctx context.Context, state *State, source, base modelSource) (api.Model, error) {
-	key := bodyKey{source.name, base.name}
-	if state.Privacy != nil && source.name != base.name {
-		body, err := s.encodePrivateDifference(ctx, state, source, base)
-		return key.describeBody(body), err
-	}
-	return s.bodies.getModel(ctx, key, func(ctx context.Context) ([]byte, error) {
+	model, err := s.bodies.getModel(ctx, key, func(ctx context.Context) ([]byte, error) {
 		baseBody, err := s.getBaseBody(ctx, state, base)
 		if baseBody == nil || !s.bodies.admitDifference(state.Task.ParameterCount) {
 			return nil, err
 		}
-		return s.encodeModel(ctx, state, source, base.name, baseBody)
+		return s.encodeModel(ctx, state, source, baseName, baseBody)
 	})
+	if err == nil && model.Body == nil {
+		model = api.Model{Location: whole.formatLocation()}
+	}
+	return model, err
 }
 
 // KnowsRecentModels is false after a restart or a gap, while a model of a version that this node never decoded can still be downloaded.
@@ -215,13 +207,6 @@ func (s *Store) getWholeModel(ctx context.Context, state *State, source modelSou
 func (s *Store) cacheWholeModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
 	return s.bodies.getModel(ctx, bodyKey{name: source.name}, func(ctx context.Context) ([]byte, error) {
 		return s.encodeModel(ctx, state, source, "", nil)
-	})
-}
-
-// cacheUnchangedModel returns the difference of the packed model source from itself.
-func (s *Store) cacheUnchangedModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
-	return s.bodies.getModel(ctx, bodyKey{source.name, source.name}, func(ctx context.Context) ([]byte, error) {
-		return s.encodeModel(ctx, state, source, source.name, nil)
 	})
 }
 
