@@ -52,6 +52,11 @@ func (b *Buffer) hasLostSketches(vectors Sums) bool {
 	return len(b.Slots) > 0 && vectors[SlotSketches] == nil
 }
 
+// ZeroSketches gives every slot a sketch of zeros in vectors, even if it had none, so that the sketches of a buffer that b is folded into stay complete.
+func (b *Buffer) ZeroSketches(vectors Sums, modelLength int) {
+	vectors[SlotSketches], b.SketchedUpdateCount = make([]float32, len(b.Slots)*getSketchLength(modelLength)), b.UpdateCount
+}
+
 // HasSlot reports whether a segment of SlotSketches can hold the contribution of client alone.
 func (b *Buffer) HasSlot(client uint64) bool { return b.findSlot(client) >= 0 }
 

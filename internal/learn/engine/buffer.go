@@ -137,7 +137,7 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 		folded.RecentUpdates = nil // They would count toward the successor's typical norm.
 		// Their contributions are negligible by design, but can still exceed a thousandth of a stale one of the successor.
 		folded.Buffer.RemoveContributors()
-		clear(foldedBuffer[aggregator.SlotSketches]) // An erasure could not find them without their clients.
+		folded.Buffer.ZeroSketches(foldedBuffer, e.state.Layout.Geometry.Length) // An erasure could not find them without their clients.
 	}
 	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)

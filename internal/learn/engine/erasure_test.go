@@ -80,3 +80,18 @@ func TestRetirementPassesNoSketchToTheSuccessor(t *testing.T) {
 	sketches = c.readVector(2, aggregator.SlotSketches)
 	require.True(t, tensor.Dot(sketches, sketches) > 0, "the successor no longer sketches its own updates")
 }
+
+func TestRetirementWithoutSketchesKeepsThoseOfTheSuccessor(t *testing.T) {
+	for _, hasLostSketches := range []bool{false, true} {
+		c := newTraining(t, []float32{1}, []float32{-1})
+		c.runEpoch(c.trainClients(3, 1))
+		delete(c.Groups[1].Vectors, aggregator.SlotSketches)
+		if !hasLostSketches {
+			c.Pool.GetSeed(1).GetState().Aggregator.Buffer.SketchedUpdateCount = 0 // As in a buffer of release 0.3.0.
+		}
+		c.applyOperation(api.Operation{Type: api.EventRetire, Group: 1, Successor: 2})
+		c.runEpoch(c.trainClients(1, 2))
+		sketches := c.readVector(2, aggregator.SlotSketches)
+		require.True(t, tensor.Dot(sketches, sketches) > 0, "hasLostSketches %v: the successor does not sketch its own updates", hasLostSketches)
+	}
+}
