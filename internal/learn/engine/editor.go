@@ -216,6 +216,9 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		successor.addCheckpoint(successor.Vectors[ServedModel], e.state.Version, e.state.TaskTime, &Fold{
 			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
 		}).setServedMass(successor.Check.Lag)
+		formerState := e.state
+		formerState.Pool = previous
+		formerState.foldPins(successor, change)
 	}
 	if successor.Vectors, err = foldVectors(ctx, successor, folded, weight); err != nil {
 		return err
