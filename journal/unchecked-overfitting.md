@@ -21,3 +21,13 @@ Tests: `TestUncheckedGroupsDoNotOverfit`, `TestNoisySignaturesDoNotHoldModelNear
 **Cost.** An unchecked release reads the initial model and makes three more passes over it. The neural benchmark was not rerun.
 
 **What remains.** With 40 clients of 60 tokens the excess falls from 0.29 to 0.09, which is still above 0.05. That part of the first test is an expected failure.
+
+**Failed attempts.** A limit of 100 clients instead of 20 leaves that excess at 0.09. A stronger pull removes it, but also most of what a task with noisy clients can learn:
+
+| Multiple of the pull | 1 | 2 | 3 |
+|---|---|---|---|
+| Excess in the test | 0.089 | 0.012 | Not run |
+| Excess in a similar mixture, with seed 2 | 0.193 | 0.067 | 0.043 |
+| Error of 40 devices whose fixed optima scatter by twice the distance from the initial model | 0.33 | 0.64 | 0.72 |
+
+The pull also [held back clients with new data](initial-pull-stops-learning-from-new-data.md), which is fixed.

@@ -122,6 +122,7 @@ func clampLoss(loss float32) float32 {
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.removeMember(client)
+	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(tracked *TrackedClient) bool { return tracked.Client == client })
 	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	for _, pin := range s.Pins {

@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -137,8 +137,10 @@ type State struct {
 	Pins []*Pin `protobuf:"bytes,47,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Before the group's first release: its updates that were trained from another model than its own, less the others.
 	RoutedUpdateExcess int64 `protobuf:"zigzag64,46,opt,name=routed_update_excess,json=routedUpdateExcess,proto3" json:"routed_update_excess,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A sample of the group's clients. Without trials, only it shows whether the group can overfit.
+	TrackedClients []*TrackedClient `protobuf:"bytes,48,rep,name=tracked_clients,json=trackedClients,proto3" json:"tracked_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -423,6 +425,92 @@ func (x *State) GetRoutedUpdateExcess() int64 {
 	return 0
 }
 
+func (x *State) GetTrackedClients() []*TrackedClient {
+	if x != nil {
+		return x.TrackedClients
+	}
+	return nil
+}
+
+// TrackedClient shows whether a client's data changes between its updates.
+type TrackedClient struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	SignatureNorm float32                `protobuf:"fixed32,2,opt,name=signature_norm,json=signatureNorm,proto3" json:"signature_norm,omitempty"`
+	// The times of the first and the last update with that norm.
+	UnchangedSince float64 `protobuf:"fixed64,3,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	UpdatedAt      float64 `protobuf:"fixed64,4,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
+	// Set if an earlier update had another norm.
+	HasChanged    bool `protobuf:"varint,5,opt,name=has_changed,json=hasChanged,proto3" json:"has_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrackedClient) Reset() {
+	*x = TrackedClient{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrackedClient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrackedClient) ProtoMessage() {}
+
+func (x *TrackedClient) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrackedClient.ProtoReflect.Descriptor instead.
+func (*TrackedClient) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TrackedClient) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *TrackedClient) GetSignatureNorm() float32 {
+	if x != nil {
+		return x.SignatureNorm
+	}
+	return 0
+}
+
+func (x *TrackedClient) GetUnchangedSince() float64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
+}
+
+func (x *TrackedClient) GetUpdatedAt() float64 {
+	if x != nil {
+		return x.UpdatedAt
+	}
+	return 0
+}
+
+func (x *TrackedClient) GetHasChanged() bool {
+	if x != nil {
+		return x.HasChanged
+	}
+	return false
+}
+
 // Pin describes the version of a substitute that the group's clients get, until they have accepted a later one.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +537,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +549,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +562,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pin) GetGroup() uint64 {
@@ -558,7 +646,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +658,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +671,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetClient() uint64 {
@@ -619,7 +707,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +719,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +732,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Gain) GetClient() uint64 {
@@ -709,7 +797,7 @@ type RetainedModel struct {
 
 func (x *RetainedModel) Reset() {
 	*x = RetainedModel{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +809,7 @@ func (x *RetainedModel) String() string {
 func (*RetainedModel) ProtoMessage() {}
 
 func (x *RetainedModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +822,7 @@ func (x *RetainedModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
 func (*RetainedModel) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetainedModel) GetGroup() uint64 {
@@ -777,7 +865,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +877,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +890,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -846,7 +934,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +946,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +959,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -935,7 +1023,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1035,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1048,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -1026,7 +1114,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1126,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1139,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Comparison) GetNeighbor() uint64 {
@@ -1128,7 +1216,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1228,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1241,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1222,7 +1310,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1322,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1335,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1318,7 +1406,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\x9e\r\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xe2\r\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1363,11 +1451,20 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12#\n" +
 	"\x04pins\x18/ \x03(\v2\x0f.acfl.check.PinR\x04pins\x120\n" +
-	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcessB\x0e\n" +
+	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcess\x12B\n" +
+	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClientsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceB\x11\n" +
 	"\x0f_represented_atB\r\n" +
-	"\v_drifted_atJ\x04\b-\x10.\"\xdc\x02\n" +
+	"\v_drifted_atJ\x04\b-\x10.\"\xb7\x01\n" +
+	"\rTrackedClient\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
+	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +
+	"\x0funchanged_since\x18\x03 \x01(\x01R\x0eunchangedSince\x12\x1d\n" +
+	"\n" +
+	"updated_at\x18\x04 \x01(\x01R\tupdatedAt\x12\x1f\n" +
+	"\vhas_changed\x18\x05 \x01(\bR\n" +
+	"hasChanged\"\xdc\x02\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1471,43 +1568,45 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Pin)(nil),                // 2: acfl.check.Pin
-	(*Member)(nil),             // 3: acfl.check.Member
-	(*Gain)(nil),               // 4: acfl.check.Gain
-	(*RetainedModel)(nil),      // 5: acfl.check.RetainedModel
-	(*Reporter)(nil),           // 6: acfl.check.Reporter
-	(*Lag)(nil),                // 7: acfl.check.Lag
-	(*Trial)(nil),              // 8: acfl.check.Trial
-	(*Comparison)(nil),         // 9: acfl.check.Comparison
-	(*Vote)(nil),               // 10: acfl.check.Vote
-	(*Result)(nil),             // 11: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 12: acfl.optimizer.Snapshot
+	(*TrackedClient)(nil),      // 2: acfl.check.TrackedClient
+	(*Pin)(nil),                // 3: acfl.check.Pin
+	(*Member)(nil),             // 4: acfl.check.Member
+	(*Gain)(nil),               // 5: acfl.check.Gain
+	(*RetainedModel)(nil),      // 6: acfl.check.RetainedModel
+	(*Reporter)(nil),           // 7: acfl.check.Reporter
+	(*Lag)(nil),                // 8: acfl.check.Lag
+	(*Trial)(nil),              // 9: acfl.check.Trial
+	(*Comparison)(nil),         // 10: acfl.check.Comparison
+	(*Vote)(nil),               // 11: acfl.check.Vote
+	(*Result)(nil),             // 12: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 13: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	7,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	12, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	8,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	11, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	6,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	9,  // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	4,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
-	4,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
-	5,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
-	3,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
-	2,  // 10: acfl.check.State.pins:type_name -> acfl.check.Pin
-	10, // 11: acfl.check.Pin.votes:type_name -> acfl.check.Vote
-	10, // 12: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	10, // 13: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0,  // 14: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	13, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	9,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	12, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	7,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	10, // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
+	5,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
+	5,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
+	6,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
+	4,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
+	3,  // 10: acfl.check.State.pins:type_name -> acfl.check.Pin
+	2,  // 11: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
+	11, // 12: acfl.check.Pin.votes:type_name -> acfl.check.Vote
+	11, // 13: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	11, // 14: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
+	0,  // 15: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1516,14 +1615,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,6 +77,9 @@ func (e *Epoch) AddSignature(getSums func(seed uint64) Sums, updateIndex int, si
 	if step.Rival != 0 {
 		grouping.AddToCentroidSum(getSums(step.Rival).AllocateVector(centroidSum, len(signature)+1), step.Push, signature)
 	}
+	if step.Winner != 0 && e.previous.Privacy == nil {
+		e.addSignatureNorm(getSums(step.Group), updateIndex, signature)
+	}
 }
 
 // EstimateChangedBytes returns, for each seed, the size of the vectors that StepSeed computes. Owners batch seeds by it.

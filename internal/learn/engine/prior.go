@@ -21,7 +21,8 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 	// Trials stop overfitting without slowing the group.
 	if !e.previous.isChecked(group) {
 		prior.InitialModel, prior.ClientCount = reader.readVector(e.previous.InitialModel), max(float64(e.previous.ClientCount), aggregate.Mass)
-		prior.NoiseRatio = measureNoiseRatio(seed)
+		// The noise of new data averages out over the rounds.
+		prior.NoiseRatio = measureNoiseRatio(seed) * group.Check.EstimateRepeatingShare()
 	}
 	if 1-fit.OwnShare < minPriorShare {
 		prior.Prediction = prior.Model

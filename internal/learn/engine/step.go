@@ -17,6 +17,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err != nil {
 		return nil, nil, err
 	}
+	e.recordSignatureNorms(id, group, sums)
 	isAdopted, err := e.adoptSubstitute(ctx, seed, group)
 	if err != nil {
 		return nil, nil, err

@@ -38,7 +38,7 @@ type Prior struct {
 	// InitialModel is set in a group without trials, which is pulled toward it as well. ClientCount is that of the task.
 	InitialModel []float32
 	ClientCount  float64
-	// NoiseRatio is the variance of the clients' gradients at InitialModel over the squared norm of their mean.
+	// NoiseRatio is the variance of the clients' gradients at InitialModel that recurs in each round, over the squared norm of their mean.
 	NoiseRatio float64
 }
 
