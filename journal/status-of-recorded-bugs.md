@@ -58,7 +58,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K48 | A new base model restarts every group, and some clients change their group | Restart: no bug. Changes: not examined | acfl cannot tell whether a parameter has kept its meaning. [A staged rollout](staged-rollout-mixes-groups.md) is fixed |
 | K49 | A reset drops acknowledged updates | Now reported; impossible to avoid | [The honest part cannot be taken out of a diverged sum](reset-drops-updates.md) |
 | K50 | Some check-ins get a model that nothing checked for them | Not examined | From reading only; no harm is recorded |
-| K51 | Tied losses reach no quorum | Reduced; open, no test | [trial-quorums.md](trial-quorums.md) |
+| K51 | Tied losses reach no quorum | Reduced; open | [The remaining reports lack the evidence for a release](trial-quorums.md). `TestErrorRateOfFewExamplesReleasesTrainedModel` |
 | K52 | Small logistic regressions are worse than under 0.1.1 | Not reproduced as harm | With 6, 16 and 40 devices the test loss was within 0.002 of centralized training, and 0.07 to 0.10 below local-only. 0.1.1 was not run |
 | K53 | A flattened model has no spectral trust region | Not reproduced | The largest rise of a transformer of 46,000 parameters was 0.08 nats, and it ended 0.4 to 0.5 below local-only. Larger models were not tried |
 | K54 | A private task without a cohort keeps its initial groups | Limit | Grouping needs signatures, which only the cohort gives |

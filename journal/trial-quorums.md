@@ -24,4 +24,17 @@ In `TestTiedReportsDoNotPreventReleases` a tenth of the clients reports a gain a
 The exception stays, since K51 needs only plain use, and a bad release needs colluding clients too. Such a group still needs two standard errors over all reports, and the quorum among the untied ones.
 
 **What remains.** The script of K51, which draws new data in each run, still shows the bug in 2 of 30 runs, both with and without this change.
-In the run that was examined, 100 reports of 2 examples each left a trial inconclusive. No test shows that.
+`TestErrorRateOfFewExamplesReleasesTrainedModel` is an expected failure for one such data set.
+
+In process, 12 of 300 data sets end worse than local-only training. In each of them, all 200 held-out examples together favor the candidate by at most 1.4 standard errors.
+In the test it corrects 11 of them and breaks 12, although its true error rate is 0.13 against 0.22. So the reports lack the evidence that L20 requires for its release.
+
+| Attempt, for a poll with mostly ties | Data sets of 300 |
+|---|---|
+| None | 12 |
+| The trial continues beyond 24 untied reports | 13 |
+| A finished poll passes a gain of one standard error, without a quorum | 2 |
+| It passes any mean gain | 1 |
+| It passes any point that is not significantly worse | 0 |
+
+The last three were not kept: they give up L20, and a false fifth could pass a bad model. Without any change, no data set fails with the log loss of the same examples, or with the error rate of 5.
