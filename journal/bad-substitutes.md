@@ -34,4 +34,17 @@ Nobody may ever vote on such a pin, and it must not keep a hardly trained model.
 **What remains.** Without reports, the protection lasts only for as many updates as the substitute had before, in which an operator must roll it back. A delta does not say which of two models is better, since the client's learning rate is unknown.
 `TestBadSubstituteWithDoubledMassDoesNotReachGroupWithoutReports` is an expected failure. A third substitute and a foreign client have no pin.
 
+**Failed attempts.** The pin outlasted the doubling if the latest release differed too much from the pinned model, both taken relative to the initial one. The follower's error after 60 epochs:
+
+| The pin stays | Early pin | Fault of the test | Milder fault | Both communities drift like that fault |
+|---|---|---|---|---|
+| Never (current) | 0.02 | 4.30 | 1.29 | 0.02 |
+| Always | 0.70 | 0.03 | 0.03 | 4.30 |
+| If the model has moved further than before the pin | 0.70 | 0.03 | 0.03 | 4.30 |
+| Below a cosine of 0.5 | 0.02 | 0.03 | 1.29 | 4.30 |
+| Below a cosine of 0.9 | 0.02 | 0.03 | 0.03 | 4.30 |
+
+The fault and the drift send the coordinator identical requests, so no rule serves both. The cosine also keeps [early pins](idle-group-keeps-early-pin.md) of a text model:
+on a generated mixture without faults, 17 of 21 later releases were below 0.9 against their group's first, and 11 below 0.5.
+
 **Rejected without a trial.** The substitute's own group could hold back its former model from others after a sudden large gain. Its recovery from a fault looks the same, and would hold the bad model.

@@ -33,5 +33,17 @@ Test: `TestReviewerFoldsNoSplitChildIntoPausedEarlyRelease`. The cost is that a 
 
 ## Open: competition during a pause
 
-Two groups that both compete can still exchange clients: `TestCompetitionDuringPauseKeepsTrainedModel` is an expected failure. Two designs were rejected without a trial.
-Frozen centroids would end all grouping in a task whose operator approves each release. Routing to another group's unchecked model has no evidence that it suits the client, and [such routing was undone](foreign-clients.md#routing-in-unchecked-groups-was-undone).
+Two groups that both compete can still exchange clients: `TestCompetitionDuringPauseKeepsTrainedModel` is an expected failure.
+
+**Failed attempts.** Two prototypes routed a paused group's client to a more trained unchecked model. In process, 6 fleets of a language (60 devices) and a dialect (12) ran 80 rounds in a pause.
+A cell counts the devices, of 432, whose error rose by over 0.05:
+
+| The client gets | Pause after 2 rounds | Pause after the split |
+|---|---|---|
+| Its group's model (current) | 86 | 0 |
+| The nearest more trained model whose centroid is nearer than the origin, once its group's lacks half of its training | 135 | 24, since the dialect gets the language's model |
+| The model of its group at the start of the pause, if that is more trained | 86 | 0 |
+| The same, however trained | 60 | 0 |
+
+Only the last removes the 26 cases of the competition; the other 60 follow a merge, and rise by at most 0.15. It is not implemented: it needs a stored copy of all centroids and boundaries for each pause and approval,
+which erasures, backups, discards and the disk reserve must cover. Frozen centroids need no copy, but would end all grouping in a task whose operator approves each release.
