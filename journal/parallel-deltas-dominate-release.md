@@ -17,4 +17,5 @@ The independent tester `learning` (a model) noted that a retirement passed sketc
 **Rejected.** Taking one client as parallel and the others as orthogonal needs no sketch. But 5 clients with 3 orthogonal deltas each would never release, since further updates raise that bound.
 
 **What stays approximate.** Above 1,024 parameters a measured squared norm has a standard error of up to 4.4%. A first version let a share of 0.436 pass, so the tested client's now has a margin of 15%. The limit on amplified rows still has only the two cases.
-So has a buffer without complete sketches: one of 0.3.0, one after a restore or the erasure of a contributor, one whose planned release was deferred after such an epoch, and one with `min_release_clients` of 2 or over 64 slots.
+So have the updates that were never sketched: those of 0.3.0, of such an epoch whose planned release was deferred, and of a buffer with `min_release_clients` of 2 or over 64 slots.
+The bound [outlasts a restore or an erasure](lost-sketch-exceeds-share.md).

@@ -49,7 +49,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Not examined | Suspected causes were fixed before 0.3.0, and the soak was not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md). `TestParallelDeltasAfterSketchLossDoNotDominateRelease` |
+| K42 | The dominance bound is approximate | Fixed within the error of a sketch | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md) |
 | K43 | An erased signature stays in a checkpoint | Fixed, except in one kind of checkpoint of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md). `TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Partly fixed; open | [Fixed for a removed member](removed-member-certificate.md). `TestReplacedMachineCannotReadData`. Tokens and a blocked client's downloads are as documented |

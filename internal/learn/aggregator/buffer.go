@@ -228,5 +228,6 @@ func (b *Buffer) scaleSlots(factor float64) {
 		slot.Norm, slot.OtherSquaredNorms = factor*slot.Norm, factor*factor*slot.OtherSquaredNorms
 		slot.ParallelSquaredNorm *= factor * factor
 		slot.OverstatedSquaredNorm *= factor * factor
+		slot.UnsketchedNorm, slot.UnsketchedSquaredNorm = factor*slot.UnsketchedNorm, factor*factor*slot.UnsketchedSquaredNorm
 	}
 }

@@ -65,7 +65,8 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	m.buffer.CoefficientSum += weight * added.CoefficientSum
 	m.buffer.UpdateCount += added.UpdateCount
 	m.buffer.IsLost, m.buffer.HasEstimatedSlots = m.buffer.IsLost || added.IsLost, m.buffer.HasEstimatedSlots || added.HasEstimatedSlots
-	if !added.hasLostSketches(vectors) {
+	if m.usesSketches(added) {
+		added.restartInvalidSketches(vectors, m.Geometry.Length)
 		m.buffer.SketchedUpdateCount += added.SketchedUpdateCount
 	}
 	m.buffer.MaxNorm = max(m.buffer.MaxNorm, weight*added.MaxNorm)
@@ -86,6 +87,8 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 		m.buffer.Slots[target].markErasure(slot.Client, slot.WasErased)
 		m.buffer.Slots[target].OtherSquaredNorms += others
 		m.buffer.Slots[target].ParallelSquaredNorm += weight * weight * slot.ParallelSquaredNorm
+		m.buffer.Slots[target].UnsketchedNorm += weight * slot.UnsketchedNorm
+		m.buffer.Slots[target].UnsketchedSquaredNorm += weight * weight * slot.UnsketchedSquaredNorm
 		if sketches := vectors[SlotSketches]; len(sketches) > index*sketchLength {
 			m.vectors.addValues(SlotSketches, target%maxSegmentCount*sketchLength, weight*scale, sketches[index*sketchLength:][:sketchLength])
 		}

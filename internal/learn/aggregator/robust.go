@@ -114,7 +114,7 @@ func (r Robust) PlanBatch(previous *State, freshDivisor float64, updates []Updat
 		state.ExcludedShare = updateShare(state.ExcludedShare, !update.isContributor())
 	}
 	batch.isReleasable = r.IsReleasable(committed)
-	batch.needsSketches = state.Buffer.hasCompleteSketches() && r.needsSketches(committed)
+	batch.needsSketches = r.needsSketches(committed)
 	batch.needsPrediction = len(updates) > 0 && r.LacksClients(committed) &&
 		(state.isRepresentedBy(committed.Buffer) || r.hasWaitTimedOut(committed.Buffer, len(state.RecentUpdates)))
 	return batch
@@ -204,6 +204,9 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 
 func (b *robustBatch) Commit(vectors, sums Sums) *State {
 	state := proto.CloneOf(b.state)
+	if b.needsSketches {
+		state.Buffer.restartInvalidSketches(vectors, b.geometry.Length)
+	}
 	for index, update := range b.updates {
 		if sums.HasUpdate(index) {
 			state.Buffer.addUpdate(update)
@@ -218,17 +221,13 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 		}
 	}
 	state.Buffer.measureSum(b.geometry, vectors[DeltaSum])
-	if b.needsSketches && !b.state.Buffer.hasLostSketches(vectors) {
+	if b.needsSketches {
 		b.commitSketches(state.Buffer, vectors, sums)
 	}
 	return state
 }
 
 func (b *robustBatch) commitSketches(buffer *Buffer, vectors, sums Sums) {
-	// A node of release 0.3.0 keeps the vector when it empties the buffer.
-	if buffer.SketchedUpdateCount == 0 {
-		clear(vectors[SlotSketches])
-	}
 	for index := range buffer.Slots {
 		vectors.addValues(SlotSketches, index*getSketchLength(b.geometry.Length), 1, sums[formatSegmentName(SlotSketches, index)])
 	}

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -32,11 +33,15 @@ func addToSketch(sketch []float32, modelLength, offset int, coefficient float32,
 	}
 }
 
+func (r Robust) usesSketches(buffer *Buffer) bool {
+	// Of two clients, one can exceed the limit as measured whenever the other does not as parallel, which would block every release.
+	return r.MinReleaseClients > 2 && len(buffer.Slots) <= maxSegmentCount
+}
+
 // needsSketches reports whether the release of the planned state can depend on them: it is
 // not releasable yet, or a client would dominate it if only that client's deltas were parallel.
 func (r Robust) needsSketches(planned *State) bool {
-	// Of two clients, one can exceed the limit as measured whenever the other does not as parallel, which would block every release.
-	if r.MinReleaseClients <= 2 || len(planned.Buffer.Slots) > maxSegmentCount {
+	if !r.usesSketches(planned.Buffer) {
 		return false
 	}
 	_, total := planned.Buffer.summarizeSlots((*Slot).getOrthogonalSquaredNorm)
@@ -47,36 +52,54 @@ func (r Robust) needsSketches(planned *State) bool {
 
 func (b *Buffer) hasCompleteSketches() bool { return b.SketchedUpdateCount == b.UpdateCount }
 
-// hasLostSketches reports whether an erasure or a restore has removed SlotSketches from the buffer's vectors.
-func (b *Buffer) hasLostSketches(vectors Sums) bool {
-	return len(b.Slots) > 0 && vectors[SlotSketches] == nil
+// restartInvalidSketches calls ZeroSketches if SlotSketches lacks an update, or an erasure or a restore has removed it from vectors.
+func (b *Buffer) restartInvalidSketches(vectors Sums, modelLength int) {
+	// A node of release 0.3.0 keeps the vector when it empties the buffer.
+	if b.UpdateCount == 0 || !b.hasCompleteSketches() || vectors[SlotSketches] == nil {
+		b.ZeroSketches(vectors, modelLength)
+	}
 }
 
-// ZeroSketches gives every slot a sketch of zeros in vectors, even if it had none, so that the sketches of a buffer that b is folded into stay complete.
+// ZeroSketches gives every slot a sketch of zeros in vectors, even if it had none. Each slot keeps the norm of its contributions so far.
 func (b *Buffer) ZeroSketches(vectors Sums, modelLength int) {
-	vectors[SlotSketches], b.SketchedUpdateCount = make([]float32, len(b.Slots)*getSketchLength(modelLength)), b.UpdateCount
+	for _, slot := range b.Slots {
+		slot.UnsketchedNorm, slot.UnsketchedSquaredNorm = math.Sqrt(slot.getMeasuredSquaredNorm()), b.estimateSquaredNorm(slot)
+	}
+	clear(vectors.AllocateVector(SlotSketches, min(len(b.Slots), maxSegmentCount)*getSketchLength(modelLength)))
+	b.SketchedUpdateCount = b.UpdateCount
 }
 
 // HasSlot reports whether a segment of SlotSketches can hold the contribution of client alone.
 func (b *Buffer) HasSlot(client uint64) bool { return b.findSlot(client) >= 0 }
 
-// measureSlots sets each slot's OverstatedSquaredNorm from sketches, if those hold all updates.
+// measureSlots sets each slot's OverstatedSquaredNorm from sketches, if those are complete.
+// It counts the sketched and the unsketched contributions as parallel.
 func (b *Buffer) measureSlots(sketches []float32, modelLength int) {
 	if !b.hasCompleteSketches() || len(b.Slots) > maxSegmentCount {
 		return
 	}
 	length := getSketchLength(modelLength)
 	for index, slot := range b.Slots[:min(len(b.Slots), len(sketches)/length)] {
-		norm := cmp.Or(b.Scale, 1) * computeExactNorm(sketches[index*length:][:length])
+		norm := slot.UnsketchedNorm + cmp.Or(b.Scale, 1)*computeExactNorm(sketches[index*length:][:length])
 		slot.OverstatedSquaredNorm = min(max(slot.getSquaredNorm()-norm*norm, 0), slot.ParallelSquaredNorm)
 	}
 }
 
 func (s *Slot) getMeasuredSquaredNorm() float64 { return s.getSquaredNorm() - s.OverstatedSquaredNorm }
 
+// estimateSquaredNorm counts the sketched and the unsketched contributions of slot as orthogonal, so that slot hides no dominant client.
+func (b *Buffer) estimateSquaredNorm(slot *Slot) float64 {
+	measured := slot.getMeasuredSquaredNorm()
+	if slot.UnsketchedNorm == 0 || !b.hasCompleteSketches() {
+		return measured
+	}
+	sketchedNorm := math.Sqrt(measured) - slot.UnsketchedNorm
+	return min(max(slot.UnsketchedSquaredNorm+sketchedNorm*sketchedNorm, slot.getOrthogonalSquaredNorm()), measured)
+}
+
 // isDominantAsMeasured reports whether slot may exceed the limit, within the error of its sketch.
 func (r Robust) isDominantAsMeasured(buffer *Buffer, slot *Slot) bool {
-	_, total := buffer.summarizeSlots((*Slot).getMeasuredSquaredNorm)
+	_, total := buffer.summarizeSlots(buffer.estimateSquaredNorm)
 	return min(sketchMargin*slot.getMeasuredSquaredNorm(), slot.getSquaredNorm()) > r.getMaxShare()*max(total, buffer.SquaredNorm)
 }
 
@@ -87,5 +110,9 @@ func (r Robust) isDominantOnlyAsMeasured(buffer *Buffer, client uint64) bool {
 		return false
 	}
 	slot := buffer.Slots[index]
+	// With unsketched contributions, every client can exceed the limit. The smaller ones must then still grow.
+	if _, total := buffer.summarizeSlots(buffer.estimateSquaredNorm); float64(r.MinReleaseClients)*buffer.estimateSquaredNorm(slot) <= sketchMargin*total {
+		return false
+	}
 	return r.isDominantAsMeasured(buffer, slot) && slot.getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()
 }

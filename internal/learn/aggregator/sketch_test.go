@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 type denseDelta []float32
@@ -32,45 +32,68 @@ func (g *testGroup) addRandomRounds(random *rand.Rand, contributions []Sums, rou
 	g.state = batch.Commit(g.vectors, sums)
 }
 
+func newContributions(clientCount int) (contributions []Sums) {
+	for range clientCount {
+		contributions = append(contributions, Sums{})
+	}
+	return contributions
+}
+
+// mergeIntoEmptyGroup returns the successor, and scales contributions by the weight of g in it.
+func (g *testGroup) mergeIntoEmptyGroup(contributions []Sums) *testGroup {
+	successor := newTestGroup(g.MinReleaseClients)
+	successor.FoldBuffer(successor.state, successor.vectors, g.state, g.vectors, 0.5)
+	for _, contribution := range contributions {
+		tensor.Scale(0.5, contribution[DeltaSum])
+	}
+	return successor
+}
+
+// requireBoundedRelease adds rounds until the buffer is releasable, and checks the share of the first client.
+func (g *testGroup) requireBoundedRelease(t *testing.T, random *rand.Rand, contributions []Sums, parallelCount, maxEpochCount int) {
+	t.Helper()
+	for epoch := 0; !g.isReleasable(); epoch++ {
+		require.True(t, epoch < maxEpochCount, "the buffer is not releasable after %d epochs", epoch)
+		g.addRandomRounds(random, contributions, 1, parallelCount)
+	}
+	first, sum := contributions[0][DeltaSum], g.vectors[DeltaSum]
+	share := tensor.Dot(first, first) / tensor.Dot(sum, sum)
+	require.True(t, share <= 0.41, "one client has %.3f of the sum's squared norm, expected at most 0.4", share)
+}
+
 // The model is longer than a sketch, and the dominant client keeps sending.
 func TestParallelDeltasDelayAReleaseUntilTheirShareIsWithinTheLimit(t *testing.T) {
 	for _, test := range []struct {
 		clientCount, parallelCount int
 		isMerged                   bool
 	}{{5, 0, false}, {5, 1, false}, {9, 1, false}, {9, 1, true}, {5, 2, false}, {5, 5, true}} {
-		g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), make([]Sums, test.clientCount)
-		for client := range contributions {
-			contributions[client] = Sums{}
-		}
+		g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(test.clientCount)
 		if g.addRandomRounds(random, contributions, 12, test.parallelCount); test.isMerged {
-			folded := g
-			g = newTestGroup(5)
-			g.FoldBuffer(g.state, g.vectors, folded.state, folded.vectors, 0.5)
-			for _, contribution := range contributions {
-				tensor.Scale(0.5, contribution[DeltaSum])
-			}
+			g = g.mergeIntoEmptyGroup(contributions)
 		}
-		for epoch := 0; !g.isReleasable(); epoch++ {
-			require.True(t, epoch < 60, "%+v: the buffer is not releasable after %d epochs", test, epoch)
-			g.addRandomRounds(random, contributions, 1, test.parallelCount)
-		}
-		first, sum := contributions[0][DeltaSum], g.vectors[DeltaSum]
-		share := tensor.Dot(first, first) / tensor.Dot(sum, sum)
-		require.True(t, share <= 0.41, "%+v: one client has %.3f of the sum's squared norm, expected at most 0.4", test, share)
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) { g.requireBoundedRelease(t, random, contributions, test.parallelCount, 60) })
 	}
 }
 
 func TestParallelDeltasAfterSketchLossDoNotDominateRelease(t *testing.T) {
-	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), []Sums{{}, {}, {}, {}, {}, {}, {}, {}, {}}
-	g.addRandomRounds(random, contributions[:4], 1, 1)
-	// A contributor's erasure and a restore both remove this vector.
-	delete(g.vectors, SlotSketches)
-	g.addRandomRounds(random, contributions, 11, 1)
-	for epoch := 0; !g.isReleasable(); epoch++ {
-		require.True(t, epoch < 60, "the buffer is not releasable after %d epochs", epoch)
-		g.addRandomRounds(random, contributions, 1, 1)
+	// A loss of the sketches separates the elements of roundCounts.
+	for _, roundCounts := range [][]int{{1, 11}, {6, 6}, {11, 1}, {4, 4, 4}, {3, 3, 3, 3}} {
+		for _, test := range []struct {
+			clientCount, parallelCount int
+			isMerged                   bool
+		}{{5, 0, false}, {7, 0, false}, {9, 0, false}, {9, 1, false}, {9, 1, true}, {9, 9, false}} {
+			t.Run(fmt.Sprintf("%v %+v", roundCounts, test), func(t *testing.T) {
+				g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(test.clientCount)
+				for _, roundCount := range roundCounts {
+					// A contributor's erasure and a restore both remove this vector.
+					if delete(g.vectors, SlotSketches); test.isMerged {
+						g = g.mergeIntoEmptyGroup(contributions)
+					}
+					g.addRandomRounds(random, contributions, roundCount, test.parallelCount)
+				}
+				lossCount := len(roundCounts) - 1
+				g.requireBoundedRelease(t, random, contributions, test.parallelCount, 60*lossCount*lossCount)
+			})
+		}
 	}
-	first, sum := contributions[0][DeltaSum], g.vectors[DeltaSum]
-	share := tensor.Dot(first, first) / tensor.Dot(sum, sum)
-	require.True(xfail.Mark(t), share <= 0.41, "one client has %.3f of the sum's squared norm, expected at most 0.4", share)
 }

@@ -377,7 +377,7 @@ type Buffer struct {
 	Scale float64 `protobuf:"fixed64,8,opt,name=scale,proto3" json:"scale,omitempty"`
 	// The squared norm of the sum times scale, or 0 if it is not known yet.
 	SquaredNorm float64 `protobuf:"fixed64,9,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
-	// The number of updates that SlotSketches holds.
+	// The number of updates that SlotSketches or the slots' unsketched norms hold.
 	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
 	// The time for which the group has had updates while the buffer lacked clients.
 	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
@@ -523,6 +523,9 @@ type Slot struct {
 	WasErased bool `protobuf:"varint,5,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
 	// The part of parallel_squared_norm that the slot's sketch shows not to exist.
 	OverstatedSquaredNorm float64 `protobuf:"fixed64,6,opt,name=overstated_squared_norm,json=overstatedSquaredNorm,proto3" json:"overstated_squared_norm,omitempty"`
+	// Of the contributions that precede the slot's sketch: an upper bound of their sum's norm, and an estimate of its square.
+	UnsketchedNorm        float64 `protobuf:"fixed64,7,opt,name=unsketched_norm,json=unsketchedNorm,proto3" json:"unsketched_norm,omitempty"`
+	UnsketchedSquaredNorm float64 `protobuf:"fixed64,8,opt,name=unsketched_squared_norm,json=unsketchedSquaredNorm,proto3" json:"unsketched_squared_norm,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -595,6 +598,20 @@ func (x *Slot) GetWasErased() bool {
 func (x *Slot) GetOverstatedSquaredNorm() float64 {
 	if x != nil {
 		return x.OverstatedSquaredNorm
+	}
+	return 0
+}
+
+func (x *Slot) GetUnsketchedNorm() float64 {
+	if x != nil {
+		return x.UnsketchedNorm
+	}
+	return 0
+}
+
+func (x *Slot) GetUnsketchedSquaredNorm() float64 {
+	if x != nil {
+		return x.UnsketchedSquaredNorm
 	}
 	return 0
 }
@@ -871,7 +888,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	" \x01(\x04R\x13sketchedUpdateCount\x12%\n" +
 	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\x12\x17\n" +
 	"\ais_lost\x18\f \x01(\bR\x06isLost\x12.\n" +
-	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlots\"\xed\x01\n" +
+	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlots\"\xce\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
@@ -879,7 +896,9 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\x15parallel_squared_norm\x18\x04 \x01(\x01R\x13parallelSquaredNorm\x12\x1d\n" +
 	"\n" +
 	"was_erased\x18\x05 \x01(\bR\twasErased\x126\n" +
-	"\x17overstated_squared_norm\x18\x06 \x01(\x01R\x15overstatedSquaredNorm\"r\n" +
+	"\x17overstated_squared_norm\x18\x06 \x01(\x01R\x15overstatedSquaredNorm\x12'\n" +
+	"\x0funsketched_norm\x18\a \x01(\x01R\x0eunsketchedNorm\x126\n" +
+	"\x17unsketched_squared_norm\x18\b \x01(\x01R\x15unsketchedSquaredNorm\"r\n" +
 	"\x04Base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x18\n" +

@@ -62,8 +62,11 @@ func TestErasureRemovesTheSketchOfABufferedUpdate(t *testing.T) {
 	editor := NewEditor(c.State)
 	editor.EraseClient(updates[0].Client)
 	c.State = editor.GetState()
-	c.runEpoch(updates[1:2])
 	require.True(t, c.readVector(1, aggregator.SlotSketches) == nil, "the buffer has sketches after the erasure")
+	c.runEpoch(updates[1:2])
+	sketches := c.readVector(1, aggregator.SlotSketches)
+	erasedSketch := sketches[:len(sketches)/len(updates)]
+	require.True(t, tensor.Dot(erasedSketch, erasedSketch) == 0 && tensor.Dot(sketches, sketches) > 0, "the sketches are %v, expected only that of the later update", sketches)
 	c.runEpoch(c.trainClients(8, 1))
 	require.True(t, c.Groups[1].ReleasedVersion > 0, "the buffer was not released without its sketches")
 }
