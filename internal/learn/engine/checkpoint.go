@@ -22,6 +22,7 @@ type Checkpoint struct {
 	ServedModel Vector
 	// ServedMass is the released mass that ServedModel holds. It is nil if that was also the candidate, or if release 0.3.0 stored the checkpoint.
 	ServedMass *float64
+	Coverage   SavedCoverage
 	// Fold is nil in a periodic checkpoint.
 	Fold *Fold
 }
@@ -30,6 +31,7 @@ type Checkpoint struct {
 type Fold struct {
 	Seed        SavedSeed
 	ServedModel Vector
+	Coverage    SavedCoverage
 	// Successor is the seed of the checkpoint's group before the fold. It is nil if release 0.1.x stored the checkpoint.
 	Successor *SavedSeed
 }
@@ -90,9 +92,9 @@ func (c *Checkpoint) setServedMass(lag *check.Lag) {
 	}
 }
 
-// addCheckpoint saves a served model, and drops the checkpoints that are no longer kept. It returns the new one.
+// addCheckpoint saves a served model with the group's coverage, and drops the checkpoints that are no longer kept. It returns the new one.
 func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fold *Fold) *Checkpoint {
-	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: model, Fold: fold})
+	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: model, Coverage: g.saveCoverage(), Fold: fold})
 	var folds, hourly, daily []*Checkpoint
 	for _, checkpoint := range g.Checkpoints {
 		if checkpoint.Fold != nil {

@@ -30,6 +30,10 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {
 			delete(group.Vectors, servedCoverage)
 			group.Check.SquaredCentroidNorm = 0
+			for index, checkpoint := range group.Checkpoints {
+				group.Checkpoints[index] = new(*checkpoint)
+				group.Checkpoints[index].Coverage = SavedCoverage{}
+			}
 		}
 		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize, minReleaseClients)
 	}
@@ -39,7 +43,7 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 }
 
 func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize, minReleaseClients int) {
-	eraseFromSeed := func(saved SavedSeed) SavedSeed {
+	eraseFromSeed := func(saved SavedSeed, savedCoverage *SavedCoverage) SavedSeed {
 		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
 		if err != nil {
 			return saved // A rollback reports the error.
@@ -50,7 +54,7 @@ func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize
 			saved.State = seed.MarshalState()
 		}
 		if isCentroidErased {
-			saved.Centroid = Values(grouping.NewRandomCentroid(saved.ID, signatureSize))
+			saved.Centroid, *savedCoverage = Values(grouping.NewRandomCentroid(saved.ID, signatureSize)), SavedCoverage{}
 			g.dropRetainedModels(func(retained *check.RetainedModel) bool { return retained.Group == saved.ID })
 		}
 		return saved
@@ -60,8 +64,8 @@ func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize
 			continue
 		}
 		next, fold := *checkpoint, *checkpoint.Fold
-		if fold.Seed = eraseFromSeed(fold.Seed); fold.Successor != nil {
-			fold.Successor = new(eraseFromSeed(*fold.Successor))
+		if fold.Seed = eraseFromSeed(fold.Seed, &fold.Coverage); fold.Successor != nil {
+			fold.Successor = new(eraseFromSeed(*fold.Successor, &next.Coverage))
 		}
 		next.Fold, g.Checkpoints[index] = &fold, &next
 	}

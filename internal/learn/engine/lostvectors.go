@@ -15,9 +15,10 @@ import (
 
 // These start the names that ListStoredVectors gives the vectors of a checkpoint. Its index follows.
 const (
-	checkpointPrefix                              = "checkpoint_"
-	checkpointModelPrefix, foldedModelPrefix      = checkpointPrefix + "model_", checkpointPrefix + "folded_model_"
-	foldedCentroidPrefix, successorCentroidPrefix = checkpointPrefix + "folded_centroid_", checkpointPrefix + "centroid_"
+	checkpointPrefix                               = "checkpoint_"
+	checkpointModelPrefix, foldedModelPrefix       = checkpointPrefix + "model_", checkpointPrefix + "folded_model_"
+	foldedCentroidPrefix, successorCentroidPrefix  = checkpointPrefix + "folded_centroid_", checkpointPrefix + "centroid_"
+	checkpointCoveragePrefix, foldedCoveragePrefix = checkpointPrefix + "coverage_", checkpointPrefix + "folded_coverage_"
 )
 
 // ListStoredVectors returns every vector that the group or one of its checkpoints refers to, by name.
@@ -25,13 +26,16 @@ func (g *Group) ListStoredVectors() map[string]Vector {
 	vectors := maps.Clone(g.Vectors)
 	for index, checkpoint := range g.Checkpoints {
 		vectors[fmt.Sprint(checkpointModelPrefix, index)] = checkpoint.ServedModel
+		vectors[fmt.Sprint(checkpointCoveragePrefix, index)] = checkpoint.Coverage.Vector
 		if fold := checkpoint.Fold; fold != nil {
+			vectors[fmt.Sprint(foldedCoveragePrefix, index)] = fold.Coverage.Vector
 			vectors[fmt.Sprint(foldedModelPrefix, index)], vectors[fmt.Sprint(foldedCentroidPrefix, index)] = fold.ServedModel, fold.Seed.Centroid
 			if fold.Successor != nil {
 				vectors[fmt.Sprint(successorCentroidPrefix, index)] = fold.Successor.Centroid
 			}
 		}
 	}
+	maps.DeleteFunc(vectors, func(_ string, vector Vector) bool { return vector == nil })
 	return vectors
 }
 
@@ -129,7 +133,7 @@ func (g *Group) dropIncompleteRetainedModels() {
 	})
 }
 
-// replaceLostCheckpoints drops each checkpoint that has a lost model, and resets the lost centroids of the others.
+// replaceLostCheckpoints drops each checkpoint that has a lost model, and resets the lost centroids and coverages of the others.
 func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) error {
 	var kept []*Checkpoint
 	for index, checkpoint := range g.Checkpoints {
@@ -138,11 +142,17 @@ func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) er
 			continue
 		}
 		next := *checkpoint
+		if isLost(checkpointCoveragePrefix) {
+			next.Coverage = SavedCoverage{}
+		}
 		if kept = append(kept, &next); next.Fold == nil {
 			continue
 		}
 		if next.Fold = new(*next.Fold); next.Fold.Successor != nil {
 			next.Fold.Successor = new(*next.Fold.Successor)
+		}
+		if isLost(foldedCoveragePrefix) {
+			next.Fold.Coverage = SavedCoverage{}
 		}
 		for prefix, saved := range map[string]*SavedSeed{foldedCentroidPrefix: &next.Fold.Seed, successorCentroidPrefix: next.Fold.Successor} {
 			if isLost(prefix) {
@@ -163,14 +173,16 @@ func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) er
 func (e *Epoch) replaceLostModels(seed *grouping.Seed, group *Group) {
 	if group.Vectors[ServedModel] == nil {
 		if group.Vectors[ServedModel] = e.previous.InitialModel; group.ReleasedVersion > 0 {
+			var saved SavedCoverage
 			if count := len(group.Checkpoints); count > 0 {
-				group.Vectors[ServedModel] = group.Checkpoints[count-1].ServedModel
+				group.Vectors[ServedModel], saved = group.Checkpoints[count-1].ServedModel, group.Checkpoints[count-1].Coverage
 			}
 			group.closeTrial()
 			group.closeComparison()
 			group.Check.ClearGains()
 			group.beginLag(e.version, seed.GetReleasedMass())
 			group.serveModel(group.Vectors[ServedModel], e.version, e.taskTime)
+			group.restoreCoverage(saved)
 		}
 	}
 	if group.Vectors[CandidateModel] == nil {

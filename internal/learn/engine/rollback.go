@@ -46,7 +46,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if r.target.Fold == nil {
 		keptCount, firstDiscardedVersion = index+1, version+1
 	}
-	r.resetModel(id, r.target.ServedModel, firstDiscardedVersion, r.target.ServedMass, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
+	r.resetModel(id, r.target.ServedModel, r.target.Coverage, firstDiscardedVersion, r.target.ServedMass, fmt.Appendf(nil, `{"checkpoint_version":%d}`, version))
 	r.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	for _, checkpoint := range checkpoints[index:] {
 		if checkpoint.Fold != nil {
@@ -67,9 +67,10 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	return r.events, e.addCoverages(ctx, nil)
 }
 
-func (r *rollback) resetModel(id uint64, model Vector, firstDiscardedVersion uint64, restoredMass *float64, evidence []byte) {
+func (r *rollback) resetModel(id uint64, model Vector, modelCoverage SavedCoverage, firstDiscardedVersion uint64, restoredMass *float64, evidence []byte) {
 	former, group := r.state.Groups[id], r.state.Groups[id].clone()
 	group.Vectors, group.ReleasedVersion, group.Check = newVectors(model), r.state.Version, group.Check.Restart(r.state.Version)
+	group.restoreCoverage(modelCoverage)
 	// The clients of a fold that is not undone stay in the group, and still need their model.
 	for _, retained := range former.Check.RetainedModels {
 		modelName, coverageName := formatRetainedNames(retained.Group)
@@ -97,7 +98,7 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 	}
 	foldedGroup := r.previous.Pool.FindCoincidentGroup(folded, successor)
 	if r.previous.Lineage.IsDescendant(foldedGroup, r.group, version) {
-		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)
+		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, fold.Coverage, version)
 		return nil
 	}
 	if successor != nil && !r.isCentroidFinal {
@@ -106,8 +107,8 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 		case !r.previous.Lineage.IsDescendant(successorGroup, r.group, version):
 			r.replacePool(r.state.Pool.RevertSuccessor(successor, folded))
 		case foldedGroup != nil && foldedGroup.ID == r.group:
-			r.restoreModel(successorGroup.ID, successor, r.target.ServedModel, version)
-			r.restoreModel(r.group, folded, fold.ServedModel, version)
+			r.restoreModel(successorGroup.ID, successor, r.target.ServedModel, r.target.Coverage, version)
+			r.restoreModel(r.group, folded, fold.ServedModel, fold.Coverage, version)
 			return nil
 		}
 	}
@@ -116,18 +117,18 @@ func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) err
 	}
 	// The folded clients can have left for a third group, from which the reviewer has split them.
 	if foldedGroup != nil && foldedGroup.ID != r.group && r.previous.Groups[foldedGroup.ID].CreatedVersion >= version && r.previous.Pool.IsSameCommunity(folded, foldedGroup) {
-		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, version)
+		r.restoreModel(foldedGroup.ID, folded, fold.ServedModel, fold.Coverage, version)
 	} else {
-		r.restoreGroup(folded, fold.ServedModel)
+		r.restoreGroup(folded, fold.ServedModel, fold.Coverage)
 	}
 	return nil
 }
 
 // restoreModel gives the live group id the model that saved had before the fold at version.
-func (r *rollback) restoreModel(id uint64, saved *grouping.Seed, model Vector, version uint64) {
+func (r *rollback) restoreModel(id uint64, saved *grouping.Seed, model Vector, modelCoverage SavedCoverage, version uint64) {
 	if support, found := r.restoredSupports[id]; !found || saved.GetState().Support > support {
 		r.restoredSupports[id] = saved.GetState().Support
-		r.resetModel(id, model, version, nil, encodeRestoredGroup(saved.ID))
+		r.resetModel(id, model, modelCoverage, version, nil, encodeRestoredGroup(saved.ID))
 		r.events[len(r.events)-1].RestoredGroup = saved.ID
 		if saved.ID != r.group {
 			r.state.Lineage = r.state.Lineage.RemoveSplit(id)
@@ -135,13 +136,14 @@ func (r *rollback) restoreModel(id uint64, saved *grouping.Seed, model Vector, v
 	}
 }
 
-func (r *rollback) restoreGroup(seed *grouping.Seed, model Vector) {
+func (r *rollback) restoreGroup(seed *grouping.Seed, model Vector, modelCoverage SavedCoverage) {
 	savedID := seed.ID
 	seed.ID, seed.Pinned = r.state.NextSeedID, true
 	r.replacePool(r.state.Pool.AddGroup(seed))
 	r.state.Groups[seed.ID] = &Group{
 		Vectors: newVectors(model), CreatedVersion: r.state.Version, ReleasedVersion: r.state.Version, Check: r.state.Groups[r.group].Check.Restart(r.state.Version),
 	}
+	r.state.Groups[seed.ID].restoreCoverage(modelCoverage)
 	r.events = append(r.events, Event{Type: api.EventSplit, ByOperator: true, Group: r.group, Child: seed.ID, Evidence: encodeRestoredGroup(savedID), RestoredGroup: savedID})
 }
 

@@ -99,7 +99,11 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	}
 	group.submitCandidate(isChecked, seed.GetReleasedMass(), e.version, e.taskTime)
 	if group.ReleasedVersion == e.version {
-		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].Vectors[ServedModel], e.previous.Version, e.previous.TaskTime).setServedMass(e.previous.Groups[seed.ID].Check.Lag)
+		former := e.previous.Groups[seed.ID]
+		if checkpoint := group.addPeriodicCheckpoint(former.Vectors[ServedModel], e.previous.Version, e.previous.TaskTime); checkpoint != nil {
+			checkpoint.setServedMass(former.Check.Lag)
+			checkpoint.Coverage = former.saveCoverage()
+		}
 	}
 	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }

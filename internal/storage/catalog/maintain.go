@@ -204,6 +204,9 @@ func listDigests(view *ledger.View) (common, dispersed []blob.Digest) {
 		}
 		for _, checkpoint := range seed.Checkpoints {
 			common = appendDigests(common, checkpoint.Merged.GetCentroid(), checkpoint.Merged.GetWorkingModel(), checkpoint.Successor.GetCentroid())
+			for _, coverage := range slices.Concat(checkpoint.Merged.GetVectors(), checkpoint.Successor.GetVectors()) {
+				common = appendDigests(common, coverage.Digest)
+			}
 			if checkpoint.OriginalModel == nil {
 				common = appendDigests(common, checkpoint.ServedModel, checkpoint.Merged.GetServedModel())
 			} else {

@@ -98,10 +98,11 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
 			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
-			ServedModel: blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel},
+			ServedModel: blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel}, Coverage: s.decodeCoverage(stored.Successor),
 		}
 		if stored.Merged != nil {
 			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), ServedModel: blobVector{store: s, digest: stored.Merged.ServedModel}}
+			checkpoint.Fold.Coverage = s.decodeCoverage(stored.Merged)
 			if stored.Successor != nil {
 				checkpoint.Fold.Successor = new(s.decodeSavedSeed(stored.Successor))
 			}
@@ -186,12 +187,13 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 			stored.OriginalModel = model.originalDigest
 		}
 		if fold := checkpoint.Fold; fold != nil {
-			stored.Merged = e.encodeSavedSeed(fold.Seed)
+			stored.Merged = e.encodeCoverage(e.encodeSavedSeed(fold.Seed), fold.Coverage)
 			stored.Merged.ServedModel = e.addCommonVector("checkpoint", fold.ServedModel)
 			if fold.Successor != nil {
 				stored.Successor = e.encodeSavedSeed(*fold.Successor)
 			}
 		}
+		stored.Successor = e.encodeCoverage(stored.Successor, checkpoint.Coverage)
 		record.Checkpoints = append(record.Checkpoints, stored)
 	}
 }
