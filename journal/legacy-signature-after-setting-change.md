@@ -8,6 +8,6 @@
 
 **Fix.** It counts only if no event has ever set `min_release_clients`. The events of 0.3.0 record each change, though not the first value.
 
-**Cost.** In a task with such an event, any erasure resets the centroids in checkpoints of 0.3.0 whose group the reviewer never confirmed. A rollback restores those groups at random centroids.
+**Cost.** In a task with such an event, any erasure resets the centroids in checkpoints of 0.3.0 whose group the reviewer never confirmed. [A later fix](erasure-destroys-legacy-centroids.md) estimates them again.
 
 **Tests.** `TestErasureRemovesLegacySignatureAfterIncreaseOfMinReleaseClients`, which was an expected failure, and `TestChangeOfMinReleaseClientsIsKnownAfterRestart`.

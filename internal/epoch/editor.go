@@ -70,9 +70,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	e.addCentroidEvents()
 	d.estimateCentroids(ctx, sealed.state, decoded.Seeds, e.resetSeedIDs)
 	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
-	eraser := engine.NewEditor(stepped)
-	eraser.EraseClient(sealed.erasedClients...)
-	e.state = eraser.GetState()
+	e.state = d.eraseClients(ctx, sealed, stepped)
 	for _, operation := range operations {
 		if err := e.applyOperation(ctx, operation); err != nil {
 			return err

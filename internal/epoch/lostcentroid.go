@@ -3,6 +3,7 @@ package epoch
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -30,6 +31,38 @@ func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, se
 	if len(resetSeedIDs) == 0 {
 		return
 	}
+	signatures := d.fetchSignatures(ctx, state, nil)
+	for _, seed := range seeds {
+		if err := state.Pool.ReplaceLostCentroid(seed, review.EstimateLostCentroid(signatures[seed.ID])); err != nil {
+			d.Logger.Warn("cannot estimate a lost centroid", "group", seed.ID, "error", err)
+		}
+	}
+}
+
+// eraseClients returns stepped without the clients that sealed erases.
+func (d *driver) eraseClients(ctx context.Context, sealed *sealedEpoch, stepped *engine.State) *engine.State {
+	eraser := engine.NewEditor(stepped)
+	eraser.EraseClient(sealed.erasedClients...)
+	getSignatures := sync.OnceValue(func() map[uint64][][]float32 { return d.fetchSignatures(ctx, sealed.state, sealed.erasedClients) })
+	err := eraser.EstimateErasedCentroids(ctx, stepped, func(isSelected func(uint64, []float32) bool) *grouping.Estimate {
+		var selected [][]float32
+		for group, signatures := range getSignatures() {
+			for _, signature := range signatures {
+				if isSelected(group, signature) {
+					selected = append(selected, signature)
+				}
+			}
+		}
+		return review.EstimateLostCentroid(selected)
+	})
+	if err != nil {
+		d.Logger.Warn("cannot estimate a centroid that an erasure has removed from a checkpoint", "error", err)
+	}
+	return eraser.GetState()
+}
+
+// fetchSignatures returns the latest stored signature of each sampled client but excludedClients, by its live group.
+func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State, excludedClients []grouping.ClientKey) map[uint64][][]float32 {
 	latestRecords := map[string]*samplepb.Record{}
 	for _, node := range d.listReachableVoters() {
 		records, err := d.fetchStoredSamples(ctx, node)
@@ -42,19 +75,18 @@ func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, se
 			}
 		}
 	}
+	for _, client := range excludedClients {
+		delete(latestRecords, string(client[:]))
+	}
 	signatures := map[uint64][][]float32{}
 	for _, record := range latestRecords {
-		if id := state.View.ResolveGroup(record.Group).GetId(); slices.Contains(resetSeedIDs, id) && d.findSampledClient(state, record) != nil {
+		if id := state.View.ResolveGroup(record.Group).GetId(); d.findSampledClient(state, record) != nil {
 			if signature, err := decodeSignature(record.Signature, state.Task.SignatureSize); err == nil {
 				signatures[id] = append(signatures[id], signature)
 			}
 		}
 	}
-	for _, seed := range seeds {
-		if err := state.Pool.ReplaceLostCentroid(seed, review.EstimateLostCentroid(signatures[seed.ID])); err != nil {
-			d.Logger.Warn("cannot estimate a lost centroid", "group", seed.ID, "error", err)
-		}
-	}
+	return signatures
 }
 
 // revertCentroidResets gives the seeds e.resetSeedIDs their stored centroids again, and reports true, if the epoch has rejected every operation.

@@ -142,3 +142,12 @@ func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 	}
 	return NewPool(p.config, seeds)
 }
+
+// IsErasedWithoutOwner reports whether an erasure, which changed the encoded state formerData to data, has removed a centroid
+// of several signatures only because release 0.3.0 did not record their clients.
+func IsErasedWithoutOwner(id uint64, data, formerData []byte) bool {
+	seed, err := UnmarshalSeed(id, data, nil)
+	former, formerErr := UnmarshalSeed(id, formerData, nil)
+	return err == nil && formerErr == nil && seed.state.CentroidMass < former.state.CentroidMass &&
+		former.state.CentroidClient == nil && former.state.SquaredRadius.GetCount() > 1
+}

@@ -66,10 +66,16 @@ func (p *Pool) AddGroup(seed *Seed) *Pool {
 // of the support that it had before it took over folded. Both seeds are those just before the fold.
 func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next, saved := p.GetSeed(successor.ID).clone(), successor.state
+	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
+	// An erased or lost centroid is random. The live one keeps the group's clients, unless it would also compete for those of folded.
+	if saved.CentroidMass == 0 && saved.Optimizer.GetReleasedMass() > 0 && !p.IsAnchored(successor) &&
+		estimateSquaredDistance(next, folded) > folded.state.SquaredRadius.GetValue() {
+		next.state.Composite = saved.Composite
+		return p.replaceSeeds(0, next)
+	}
 	next.setCentroid(successor.GetCentroid())
 	next.state.CentroidMass, next.state.CentroidNoise, next.state.CentroidClient = saved.CentroidMass, saved.CentroidNoise, saved.CentroidClient
 	next.state.SquaredRadius, next.state.Composite = saved.SquaredRadius, saved.Composite
-	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
 	return p.replaceSeeds(0, next)
 }
 
