@@ -82,18 +82,24 @@ func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPer
 type quotaBucket struct {
 	bucket
 	settingsVersion uint64
+	// confirmed is the bucket at the last linearizable read.
+	confirmed bucket
 }
 
 func (q *quotaBucket) computeQuotaPressure(now time.Time, acceptedCount, settingsVersion uint64, updatesPerSecond float64) float64 {
 	maxExcessCount := math.Inf(1)
 	// The updates since the last call may have been accepted under another quota.
 	if settingsVersion != q.settingsVersion {
-		maxExcessCount = 0
+		maxExcessCount, q.confirmed = 0, bucket{}
 	} else if now.Sub(q.drainTime) > maxQuotaPollInterval {
 		maxExcessCount = q.excessCount
 	}
 	if q.settingsVersion = settingsVersion; updatesPerSecond == 0 {
 		return 0
+	}
+	// A replica that catches up counts updates that were accepted at any time since the last linearizable read.
+	if !q.confirmed.drainTime.IsZero() && now.Sub(q.confirmed.drainTime) > maxConfirmationAge {
+		q.bucket, maxExcessCount = q.confirmed, math.Inf(1)
 	}
 	return q.computePressure(now, acceptedCount, updatesPerSecond, quotaBurstDuration, maxExcessCount)
 }

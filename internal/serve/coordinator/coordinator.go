@@ -115,6 +115,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	}
 	running.Go(func() { c.prepareReference(ctx) })
 	running.Go(func() { c.abortAbandonedCreations(ctx) })
+	running.Go(func() { c.Capacity.ConfirmQuotaCounts(ctx) })
 	c.watchQuorum(ctx)
 	running.Wait()
 }
