@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -186,8 +187,24 @@ func (a *Admin) EraseClient(ctx context.Context, clientID string) error {
 // Backup streams a consistent backup to w, and verifies its checksums and its end. After an error, w holds an incomplete one.
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	r := a.newRequest(http.MethodGet, "/v1/backup", "")
-	r.readReply = func(reply *http.Response) error { return backupframe.VerifyStream(io.TeeReader(reply.Body, w)) }
+	r.readReply = func(reply *http.Response) error {
+		output := &errorRecordingWriter{writer: w}
+		err := backupframe.VerifyStream(io.TeeReader(reply.Body, output))
+		return cmp.Or(output.err, err)
+	}
 	return a.sender.sendOnce(ctx, r, nil)
+}
+
+// errorRecordingWriter keeps the first error of writer, which io.TeeReader reports as a read error.
+type errorRecordingWriter struct {
+	writer io.Writer
+	err    error
+}
+
+func (w *errorRecordingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.writer.Write(data)
+	w.err = cmp.Or(w.err, err)
+	return byteCount, err
 }
 
 // Restore streams backup into a task that does not exist yet.

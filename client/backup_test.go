@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/internal/base/backupframe"
@@ -52,5 +53,17 @@ func TestBackupOfEachReleaseIsComplete(t *testing.T) {
 				h.Errorf("the output differs from %s", path)
 			}
 		}
+	})
+}
+
+func TestBackupReturnsWriteErrorUnchanged(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		_, err := h.downloadBackup([]byte("body"))
+		require.ErrorContains(h, err, "invalid backup")
+		reader, writer := io.Pipe()
+		require.NoError(h, reader.Close())
+		err = h.admin.Backup(h.Context(), writer)
+		require.ErrorIs(h, err, io.ErrClosedPipe)
+		require.True(h, !strings.Contains(err.Error(), "invalid backup"), "the write error is reported as %q", err)
 	})
 }
