@@ -24,7 +24,7 @@ func (c *Coordinator) abortAbandonedCreations(ctx context.Context) {
 	for checkCount := 0; syncutil.Sleep(ctx, creationCheckInterval) && !c.Ledger.GetView().HasTask(); {
 		if !c.isCreationAbandoned(ctx) {
 			checkCount = 0
-		} else if checkCount++; checkCount == abandonedCheckCount {
+		} else if checkCount++; checkCount%abandonedCheckCount == 0 {
 			backup.AbortCreations(ctx, c.Ledger)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
@@ -89,5 +90,25 @@ func TestRestoreWhoseNodeIsCutOffLeavesNoBlobs(t *testing.T) {
 			blobBytes += storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
 		}
 		require.True(t, blobBytes < 4*largeBackupParameterCount, "nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
+	})
+}
+
+func TestSecondAbandonedRestoreLeavesNoBlobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		leaderID := c.getCoordinator(1).GetStatus().LeaderID
+		store := c.getCoordinator(leaderID).Catalog
+		for index := range 2 {
+			// A restore stores its blobs in this way before its node stops.
+			var batch catalog.Batch
+			batch.AddArchived([]byte{byte(index)})
+			control := c.getCoordinator(leaderID).Ledger.GetView().Control
+			require.NoError(t, store.Replicate(c.ctx, &batch, control.AbortCount, control.Voters))
+			require.True(t, store.HasBlobs(), "restore %d left no blobs to collect", index)
+			for deadline := time.Now().Add(3 * time.Minute); store.HasBlobs() && time.Now().Before(deadline); {
+				time.Sleep(100 * time.Millisecond)
+			}
+			require.True(t, !store.HasBlobs(), "the leader keeps the blobs of restore %d", index)
+		}
 	})
 }
