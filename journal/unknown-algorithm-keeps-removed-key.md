@@ -12,6 +12,6 @@ or is an unparsable copy of a key in use: the same `kid`, and the same type or v
 **Rejected.** The `kid` alone does not decide: a `KID.pem` keeps it when its key is replaced, and `{"error": "x"}` would revoke every key.
 
 **Cost.** A file whose only key is replaced with a different one of a misspelled type revokes the former key, as it always did beside a usable key. `"crv": "P256"` cannot be told from `"crv": "P-256K"` without a list.
-A start has no key in use, so such an entry is a warning there.
+A start has no key in use, so such an entry is a warning there. [A later fix](start-with-damaged-key.md) lists the supported types.
 
 **Tests.** `TestKeySetOfUnknownCurveRevokesItsKey` and `TestPEMFileOfUnknownAlgorithmRevokesItsKey`. Two older tests took `{"kty": "unknown"}` or an unknown curve for damage. They now use `null` and a damaged copy of the key.

@@ -24,9 +24,13 @@ type clientKey struct {
 	fields keyFields
 }
 
-// keyFields holds a key's type and public value as its file encodes them, which needs no knowledge of the algorithm.
+// keyFields describes an entry whose key may be unparsable.
 // It is zero if the entry is neither a JSON Web Key nor contains a SubjectPublicKeyInfo.
-type keyFields struct{ keyType, value string }
+type keyFields struct {
+	hasUnsupportedType bool
+	// value is the public value as the file encodes it.
+	value string
+}
 
 func selectSigningMethod(public crypto.PublicKey) (jwt.SigningMethod, error) {
 	switch key := public.(type) {

@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"crypto"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,11 +35,11 @@ type keyEntry struct {
 }
 
 // isDamaged reports whether e is malformed, and not a key of an unknown algorithm. An unparsable entry is malformed
-// if its syntax is invalid, or if it is an altered copy of a key in previous: it has that key's kid, and its type or its value.
+// unless it names another type. It also is if it has the kid and the value of a key in previous, whose type was then altered.
 func (e keyEntry) isDamaged(previous clientKeyMap) bool {
 	original, found := previous[e.keyID]
-	isAlteredCopy := found && (e.key.fields.keyType == original.fields.keyType || e.key.fields.value == original.fields.value)
-	return e.key.public == nil && (e.key.fields.keyType == "" || isAlteredCopy)
+	isAlteredCopy := found && e.key.fields.value != "" && e.key.fields.value == original.fields.value
+	return e.key.public == nil && (!e.key.fields.hasUnsupportedType || isAlteredCopy)
 }
 
 // errNoEntry marks a well-formed file from which every credential was removed.
@@ -172,18 +171,18 @@ func parsePEMEntry(keyID string, text []byte) keyEntry {
 	return entry
 }
 
-// parseJWKFields checks only the syntax of RFC 7518: the values are in base64url, and the coordinates of a point have one length.
-func parseJWKFields(encoded []byte) keyFields {
-	var key struct{ Kty, Crv, N, X, Y string }
-	if err := json.Unmarshal(encoded, &key); err != nil || key.Kty == "" || key.Y != "" && len(key.X) != len(key.Y) {
-		return keyFields{}
+// parseJWKFields ignores the case and the hyphens of a type, so that a misspelled supported type is no unsupported one.
+func parseJWKFields(members map[string]any) keyFields {
+	getMember := func(name string) string {
+		value, _ := members[name].(string)
+		return value
 	}
-	for _, value := range []string{key.N, key.X, key.Y} {
-		if _, err := base64.RawURLEncoding.DecodeString(value); err != nil {
-			return keyFields{}
-		}
-	}
-	return keyFields{keyType: key.Kty + key.Crv, value: key.N + key.X}
+	keyType := strings.ToUpper(strings.ReplaceAll(getMember("kty")+"/"+getMember("crv"), "-", ""))
+	isTypeMissing := getMember("kty") == "" || keyType == "EC/" || keyType == "OKP/"
+	// RFC 8037 also names the signatures of Ed448 EdDSA.
+	hasSupportedAlgorithm := slices.Contains([]string{"ES256", "RS256", "EdDSA"}, getMember("alg")) && keyType != "OKP/ED448"
+	hasSupportedType := slices.Contains([]string{"EC/P256", "RSA/", "OKP/ED25519"}, keyType)
+	return keyFields{hasUnsupportedType: !isTypeMissing && !hasSupportedAlgorithm && !hasSupportedType, value: getMember("n") + getMember("x")}
 }
 
 func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
@@ -195,7 +194,7 @@ func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {
 	if members["d"] != nil || members["k"] != nil || members["priv"] != nil {
 		return keyID, key, errSecretKey
 	}
-	key.fields = parseJWKFields(encoded)
+	key.fields = parseJWKFields(members)
 	// The other members define the key, so a certificate or thumbprint that go-jose refuses must not disable it.
 	maps.DeleteFunc(members, func(name string, _ any) bool { return strings.HasPrefix(name, "x5") })
 	var parsed jose.JSONWebKey

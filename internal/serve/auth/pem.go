@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
 	"errors"
@@ -60,6 +61,9 @@ func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
 	}
 }
 
+// These are the object identifiers of the supported key types. That of a curve follows a slash.
+const rsaIdentifier, ecdsaP256Identifier, ed25519Identifier = "1.2.840.113549.1.1.1", "1.2.840.10045.2.1/1.2.840.10045.3.1.7", "1.3.101.112"
+
 // parsePEMKeyFields returns the fields of the SubjectPublicKeyInfo (RFC 5280) in the first block of text, a public key or a certificate.
 func parsePEMKeyFields(text []byte) keyFields {
 	block, _ := pem.Decode(text)
@@ -71,7 +75,7 @@ func parsePEMKeyFields(text []byte) keyFields {
 			Version                                            int `asn1:"optional,explicit,tag:0"`
 			SerialNumber, Signature, Issuer, Validity, Subject asn1.RawValue
 			Key                                                struct {
-				Algorithm asn1.RawValue
+				Algorithm pkix.AlgorithmIdentifier
 				Value     asn1.BitString
 			}
 		}
@@ -84,7 +88,12 @@ func parsePEMKeyFields(text []byte) keyFields {
 	if _, err := asn1.Unmarshal(block.Bytes, target); err != nil {
 		return keyFields{}
 	}
-	return keyFields{keyType: string(key.Algorithm.FullBytes), value: string(key.Value.Bytes)}
+	identifier := key.Algorithm.Algorithm.String()
+	var curve asn1.ObjectIdentifier
+	if _, err := asn1.Unmarshal(key.Algorithm.Parameters.FullBytes, &curve); err == nil {
+		identifier += "/" + curve.String()
+	}
+	return keyFields{hasUnsupportedType: identifier != rsaIdentifier && identifier != ecdsaP256Identifier && identifier != ed25519Identifier, value: string(key.Value.Bytes)}
 }
 
 func encodePrivateKey(key crypto.Signer) ([]byte, error) {

@@ -62,7 +62,7 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 	viewerToken, viewerLine := GenerateOperatorToken(RoleViewer)
 	writeEditedFile(t, settings.OperatorTokensFile, viewerLine+"\nadmin 12ab")
 	misspelledSet := strings.Replace(encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}), "Ed25519", "ED25519", 1)
-	for _, content := range []string{"", misspelledSet, `{"keys": [null]}`, `{"keys": [{"kty": "RSA", "n": "!"}]}`, `{"error": "unavailable"}`, encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
+	for _, content := range []string{"", `{"keys": [{"kty": "EC", "crv": "P256"}]}`, misspelledSet, `{"keys": [null]}`, `{"keys": [{"kty": "RSA", "n": "!"}]}`, `{"error": "unavailable"}`, encodeJWKS(jose.JSONWebKey{Key: signer.key, KeyID: "private"})} {
 		writeEditedFile(t, setPath, content)
 		err := verifier.Reload()
 		require.ErrorContains(t, err, "keys.jwks")
@@ -173,4 +173,33 @@ func TestEmptiedKeyFileRevokesItsKey(t *testing.T) {
 	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "")
 	require.ErrorContains(t, verifier.Reload(), "has no entry")
 	requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), Identity{})
+}
+
+func TestUnsupportedKeyInAnyEncodingRevokesRemovedKey(t *testing.T) {
+	signer := generateP256Signer()
+	before := encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID})
+	for _, entry := range []string{
+		`{"kty": "OKP", "crv": "X25519", "x": "AAA="}`,
+		`{"kty": "EC", "crv": "secp256k1", "x": "AA", "y": "AAAA"}`,
+		`{"kty": "OKP", "crv": "Ed448", "alg": "EdDSA", "x": "AAAA"}`,
+		`{"kty": "unknown", "n": 5}`,
+	} {
+		requireReloadResult(t, signer, "keys.jwks", before, `{"keys": [`+entry+`]}`, Identity{})
+	}
+}
+
+func TestDamagedKeyOfSupportedTypePreventsStart(t *testing.T) {
+	damagedDER := generateP256Signer().publicDER
+	damagedDER[len(damagedDER)-1] ^= 1
+	for name, content := range map[string]string{
+		"curve.jwks":     `{"keys": [{"kty": "EC", "crv": "P256"}]}`,
+		"point.jwks":     `{"keys": [{"kty": "EC", "crv": "P-256", "x": "AAAA"}]}`,
+		"algorithm.jwks": `{"keys": [{"kty": "RAS", "alg": "RS256"}]}`,
+		"point.pem":      string(encodePEM(pemPublicKey, damagedDER)),
+	} {
+		settings, _, _ := createSettings(t)
+		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, name), content)
+		_, err := NewVerifier(settings, discardLogger)
+		require.ErrorContains(t, err, name)
+	}
 }
