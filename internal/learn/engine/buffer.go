@@ -123,7 +123,6 @@ func (s *State) describeMissingClients(id uint64) string {
 // foldBuffers gives successor, the result of change, the mix of the buffers that the two groups had before it.
 // The folded buffer has candidateWeight.
 func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggregator.State, change grouping.Change, candidateWeight float32) error {
-	successor.saveFoldedCoverage(change.Group, e.state.Groups[change.Group])
 	rule, reader := e.state.newAggregator(), &vectorReader{ctx: ctx}
 	buffer, foldedBuffer := e.state.Groups[change.Successor].readBuffer(reader, rule), e.state.Groups[change.Group].readBuffer(reader, rule)
 	if reader.err != nil {

@@ -216,6 +216,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		successor.addCheckpoint(successor.Vectors[ServedModel], e.state.Version, e.state.TaskTime, &Fold{
 			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
 		}).setServedMass(successor.Check.Lag)
+		successor.saveFoldedCoverage(change.Group, folded)
 		formerState := e.state
 		formerState.Pool = previous
 		formerState.foldPins(successor, change)

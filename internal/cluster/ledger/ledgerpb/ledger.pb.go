@@ -2957,6 +2957,7 @@ type Checkpoint struct {
 	// The seed that was merged in just after this checkpoint, if any.
 	Merged *Seed `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
 	// The ID, state and centroid of the checkpoint's own seed before that merge. Release 0.1.x did not store it.
+	// From format 4, both seeds also hold the coverage of their served model, and a checkpoint without a merge has this seed for that alone.
 	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
 	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
