@@ -112,6 +112,52 @@ func TestOutboxWithoutReserveIsEmptiedOnFullDisk(t *testing.T) {
 	})
 }
 
+// failingStore fails its first SaveState of a pending upload.
+type failingStore struct {
+	FileStore
+	writesState, failsNextLoad, hasFailed bool
+}
+
+func (s *failingStore) SaveState(state State) error {
+	if state.Pending == nil || s.hasFailed {
+		return s.FileStore.SaveState(state)
+	}
+	if s.hasFailed = true; s.writesState {
+		return errors.Join(s.FileStore.SaveState(state), syscall.EIO)
+	}
+	return syscall.EIO
+}
+
+func (s *failingStore) LoadState() (State, error) {
+	if s.hasFailed && s.failsNextLoad {
+		s.failsNextLoad = false
+		return State{}, syscall.EIO
+	}
+	return s.FileStore.LoadState()
+}
+
+func TestUpdateIsAppliedOnceAfterFailedSave(t *testing.T) {
+	for name, store := range map[string]*failingStore{
+		"unwritten":                {},
+		"written":                  {writesState: true},
+		"unwritten and unreadable": {failsNextLoad: true},
+		"written and unreadable":   {writesState: true, failsNextLoad: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHarness(t, Options{}, func(h *harness) {
+				store.Path = filepath.Join(h.TempDir(), "state.json")
+				device := h.newClient(store)
+				_, err := device.Upload(h.Context(), h.checkIn(device), h.newUpdate())
+				assignment := h.checkIn(device)
+				if err != nil && !errors.Is(err, ErrUploadPending) {
+					require.Value(device.Upload(h.Context(), assignment, h.newUpdate()))
+				}
+				h.assertAppliedCount(1)
+			})
+		})
+	}
+}
+
 func TestCompletedUploadDoesNotHideAnotherWithSameSequence(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		path := filepath.Join(h.TempDir(), "state.json")

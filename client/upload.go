@@ -58,7 +58,7 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	// The cluster's number is the higher one if this client was reinstalled.
 	next.LastSequence = max(next.LastSequence, assignment.LastSequence) + 1
 	next.Pending = &PendingUpload{assignment.Ticket, uint32(update.ExampleCount), body}
-	if err := c.saveState(next); err != nil {
+	if err := c.savePending(next); err != nil {
 		return api.Receipt{}, err
 	}
 	receipt, err := c.sendPending(ctx)
@@ -67,6 +67,19 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 		_, _ = c.checkInAndEvaluate(ctx, update.Signature, assignment.evaluate)
 	}
 	return receipt, err
+}
+
+// savePending saves next, whose Pending is new. It fails only if the store is known not to hold that upload:
+// SaveState can fail after it has replaced the state, as in the fsync of a directory, and a later call then sends it.
+func (c *Client) savePending(next State) error {
+	if saveErr := c.saveState(next); saveErr != nil {
+		stored, err := c.options.Store.LoadState()
+		if err == nil && (stored.LastSequence != next.LastSequence || stored.Pending == nil) {
+			return saveErr
+		}
+		c.state = next
+	}
+	return nil
 }
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.

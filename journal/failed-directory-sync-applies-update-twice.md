@@ -1,0 +1,17 @@
+# Go applied an update twice after a failed fsync of a directory
+
+**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+
+**Symptom.** `Upload` returned a plain error, the application called it again as documented, and the cluster applied two updates.
+
+**Cause.** The rename had succeeded. Each call now reads the `FileStore` again, so the next `CheckIn` sent the first copy.
+
+**Fix.** After a failed `SaveState`, `Upload` reads the store, and returns the error only if the update is absent. Otherwise, also if the read fails, it sends the update.
+
+**Failed attempt.** Returning `ErrUploadPending` without sending left the only copy in a file that was not durable, or in no file.
+
+**Other libraries.** In Java and Python a check-in never sends the outbox, an upload refuses a full outbox, and a round sends it as its one upload.
+
+**Cost.** That update is sent although a power failure can lose its outbox.
+
+**Test.** `TestUpdateIsAppliedOnceAfterFailedSave`.
