@@ -42,6 +42,13 @@ func (c *Cluster) loadCacheFile(fileName string) (key string, body []byte) {
 	return string(keyBytes), remainder[:bodyLength]
 }
 
+// clearCacheFile frees the disk space of an existing file, and reports whether it did.
+// It leaves an empty file, so that the result is the same after a failed saveCacheFile.
+func (c *Cluster) clearCacheFile(fileName string) bool {
+	path := filepath.Join(c.cacheDirectory, fileName)
+	return c.cacheDirectory != "" && os.Remove(path) == nil && os.WriteFile(path, nil, 0o600) == nil
+}
+
 func (c *Cluster) saveCacheFile(fileName, key string, body []byte) error {
 	if c.cacheDirectory == "" {
 		return nil

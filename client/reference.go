@@ -70,7 +70,8 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 			return err
 		}
 		// The replacement of an older release's file may fail, so that an upgraded device connects on a full disk.
-		if err := c.saveCacheFile(source.fileName, cacheKey, body); err != nil && storedKey == "" {
+		isReplacement := c.clearCacheFile(source.fileName) || storedKey != ""
+		if err := c.saveCacheFile(source.fileName, cacheKey, body); err != nil && !isReplacement {
 			return err
 		}
 		return nil

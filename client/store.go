@@ -145,5 +145,8 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteThrough(temporary, path, write)
+	if err = atomicfile.WriteThrough(temporary, path, write); err != nil {
+		_ = os.Remove(temporary.Name()) // A partial file can occupy all free disk space.
+	}
+	return err
 }

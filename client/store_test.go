@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,4 +25,11 @@ func TestFileStoreFreesDiskSpaceBeforeItEmptiesOutbox(t *testing.T) {
 	require.NoError(t, store.SaveState(State{LastSequence: 1}))
 	stateBytes := require.Value(os.Stat(store.Path)).Size()
 	require.True(t, stateBytes <= reservedBytes, "the state has %d bytes, and the reserve had %d", stateBytes, reservedBytes)
+}
+
+func TestFailedWriteLeavesNoTemporaryFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), frozenFileName)
+	require.ErrorIs(t, replaceFile(path, func(io.Writer) error { return io.ErrShortWrite }), io.ErrShortWrite)
+	_, err := os.Stat(path + ".tmp")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

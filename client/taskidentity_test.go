@@ -36,9 +36,13 @@ func TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced(t *testing.T) {
 		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, referenceBody.path, body))
 		// A directory at the temporary file's path fails each write.
 		require.NoError(h, os.Mkdir(filepath.Join(h.options.CacheDirectory, referenceFileName+".tmp"), 0o700))
-		restarted, err := Connect(h.Context(), h.options)
-		require.NoError(h, err)
-		restarted.Close()
+		for range 2 {
+			restarted, err := Connect(h.Context(), h.options)
+			require.NoError(h, err)
+			restarted.Close()
+		}
+		fileBytes := require.Value(os.Stat(filepath.Join(h.options.CacheDirectory, referenceFileName))).Size()
+		require.True(h, fileBytes == 0, "the unverified file had %d bytes during its replacement, expected 0", fileBytes)
 	})
 }
 

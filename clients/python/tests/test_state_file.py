@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import acfl
+from acfl._cache import Cache
 from acfl._state import State
 
 # The byte of a SQLite header above whose value 2 the database is read-only.
@@ -71,6 +72,18 @@ def test_next_write_stores_postponed_deletion(tmp_path):
         state.set_values({"outbox.sequence": 2})
     with closing(State(tmp_path / "state.db")) as state:
         assert (state.get_value("outbox.body"), state.get_value("outbox.sequence")) == (None, 2)
+
+
+@pytest.mark.parametrize("name", ["frozen", "reference", "base"])
+def test_unverified_body_is_replaced_without_space_for_second_copy(tmp_path, name):
+    body = b"new" * 1_000_000
+    with closing(State(tmp_path / "state.db")) as state:
+        state.set_values({f"{name}.0": b"old" * 1_000_000, f"{name}.key": "task/"})
+        state._database = FullDiskConnection(state._database, tmp_path)
+        state._database.capacity_bytes += 100 << 10
+        cache = Cache(state, "task")
+        cache.save_body(name, body)
+        assert cache.load_body(name) == body
 
 
 def test_damaged_write_version_is_named(tmp_path):

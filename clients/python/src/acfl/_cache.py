@@ -46,6 +46,9 @@ class Cache:
         return buffer.getvalue()
 
     def save_body(self, name: str, body: bytes, fingerprint: str = "") -> None:
+        if self.get_fingerprint(name) is None:
+            # A replacement in one transaction needs the disk space of both bodies.
+            self._state.write_deletions([name])
         parts = {
             f"{name}.{index}": memoryview(body)[offset : offset + _PART_BYTES]
             for index, offset in enumerate(range(0, len(body), _PART_BYTES))

@@ -26,7 +26,7 @@ import logging
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -151,22 +151,24 @@ class State:
         """
         self._pending_deletions.update(keys)
         try:
-            self._write_deletions()
+            if self._reserve_path is not None:
+                with self._convert_write_errors():
+                    self._reserve_path.unlink(missing_ok=True)
+            self.write_deletions()
         except AcflError as error:
             _logger.warning("postponing the deletion of a completed upload: %s", error)
 
-    def _write_deletions(self) -> None:
+    def write_deletions(self, deleted_namespaces: Collection[str] = ()) -> None:
+        """Delete the keys NAMESPACE.* and those of delete_values, even without space for a copy."""
         with self._convert_write_errors():
-            if self._reserve_path is not None:
-                self._reserve_path.unlink(missing_ok=True)
             try:
-                self.set_values({})
+                self.set_values({}, deleted_namespaces)
             except AcflError:
                 # Overwriting the values with zeros first copies them to the journal. FAST leaves
                 # their pages as they are, until later values reuse them.
                 self._database.execute("PRAGMA secure_delete = FAST")
                 try:
-                    self.set_values({})
+                    self.set_values({}, deleted_namespaces)
                 finally:
                     self._database.execute("PRAGMA secure_delete = ON")
 

@@ -95,6 +95,11 @@ final class Download implements AutoCloseable {
     }
   }
 
+  /** Invalidates the decoder's buffer, whose mapping would retain its disk space after close. */
+  void discardBody() {
+    writer.startBody();
+  }
+
   /** Replaces the StoredFile. Without this call, close discards the body. */
   void commitFile() {
     writer.commitFile();

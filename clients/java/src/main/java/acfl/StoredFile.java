@@ -1,9 +1,11 @@
 package acfl;
 
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UTFDataFormatException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -55,6 +57,20 @@ record StoredFile(Path path) {
     return new Content(
         runUnchecked(() -> new DataInputStream(key).readUTF()),
         Bytes.sliceBuffer(bytes, keyEnd, bodyEnd));
+  }
+
+  /** Compares the key without a mapping, which would retain the disk space of a deleted file. */
+  boolean hasKey(String key) {
+    if (Files.notExists(path)) {
+      return false;
+    }
+    try (var input = new DataInputStream(Files.newInputStream(path))) {
+      return input.readInt() == FORMAT_VERSION && input.readUTF().equals(key);
+    } catch (EOFException | UTFDataFormatException corruptHeader) {
+      return false;
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   /** Reads content that can be downloaded again. Returns null if it is absent or corrupt. */

@@ -122,6 +122,8 @@ final class TaskCache {
       if (!mayDownload) {
         throw cacheMiss;
       }
+      // The disk may have no space for both the unusable file and its replacement.
+      directory.getFile(FROZEN_FILE).deleteFile();
       return downloadBody(
           sender,
           FROZEN_FILE,
@@ -157,11 +159,13 @@ final class TaskCache {
           return expanded;
         };
     StoredFile file = directory.getFile(REFERENCE_FILE);
+    file.deleteFile();
     byte[] expanded;
     try (var download = new Download(file, source.id(), StoredFile.MAX_BODY_BYTES)) {
       expanded =
           download.completeBody(
               sender, REFERENCE_PATH, reply -> verifyReplyTask(source, reply), decoder);
+      download.discardBody();
     }
     file.writeContent(formatCacheKey(source), expanded);
     return file.readContent().body();
@@ -170,8 +174,9 @@ final class TaskCache {
   /** Decodes the stored body with this key. A cache miss throws InvalidDataException. */
   private <T> T loadBody(String fileName, String key, Download.Decoder<T> decoder)
       throws IOException {
-    StoredFile.Content content = directory.getFile(fileName).readCachedContent();
-    if (content == null || !content.key().equals(key)) {
+    StoredFile file = directory.getFile(fileName);
+    StoredFile.Content content = file.hasKey(key) ? file.readCachedContent() : null;
+    if (content == null) {
       throw new InvalidDataException("file %s is not cached", fileName);
     }
     return decoder.decodeBody(content.body());

@@ -166,6 +166,24 @@ public final class ClientTest {
   }
 
   @Test
+  public void unverifiedFileIsDeletedBeforeItsReplacement() throws IOException {
+    Files.createDirectories(getStateDirectory());
+    for (String name : List.of("frozen.acfl", "reference.acfl")) {
+      Path path = getStateDirectory().resolve(name);
+      new StoredFile(path).writeContent("unverified", new byte[1]);
+      // A directory at the temporary path fails the download.
+      Path temporaryPath = Files.createDirectory(path.resolveSibling(name + ".tmp"));
+      try (Client client = openClient(NODE_URL)) {
+        assertFails(IOException.class, name + ".tmp", client::getReference);
+        assertFalse(name, Files.exists(path));
+        Files.delete(temporaryPath);
+        client.getReference();
+        assertTrue(name, Files.exists(path));
+      }
+    }
+  }
+
+  @Test
   public void deltaHoldsTrainingAndNoRoundingError() throws IOException {
     float baseVariance = leaveUpdateInOutbox().baseVariance;
     ByteBuffer entry = readStateFile("outbox.acfl").order(ByteOrder.BIG_ENDIAN);
