@@ -120,6 +120,22 @@ def test_local_statistics_are_frozen(cluster):
     assert {schema.name for schema in task.tensors if schema.trainable} == {"weight", "bias"}
 
 
+@pytest.mark.parametrize("is_affine", [False, True])
+@pytest.mark.parametrize(
+    ("requires_grad", "is_training", "is_shared"),
+    [(False, False, False), (False, True, True), (True, False, True)],
+)
+def test_frozen_backbone_in_evaluation_mode_has_frozen_statistics(
+    cluster, is_affine, requires_grad, is_training, is_shared
+):
+    backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4, affine=is_affine))
+    backbone.requires_grad_(requires_grad).train(is_training)
+    task = cluster.create_task(encode_task(nn.Sequential(backbone, nn.BatchNorm1d(4))))
+    trainable = {schema.name for schema in task.tensors if schema.trainable}
+    assert "1.running_mean" in trainable
+    assert ("0.1.running_mean" in trainable) == is_shared
+
+
 def test_task_matches_existing_one_with_frozen_statistics(cluster):
     module = nn.BatchNorm1d(4)
     frozen = ["running_mean", "running_var", "num_batches_tracked"]
