@@ -254,3 +254,14 @@ def test_fine_tuning_leaves_personal_model_in_module(client):
     personal = acfl.fine_tune(learner, result.parameters)
     assert personal.loss < min(result.losses.values()) / 2
     assert compute_losses(module, torch.arange(20)).mean().item() == pytest.approx(personal.loss)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_exported_module_has_task_of_eager_module(is_nested):
+    eager = torch.nn.Linear(4, 2)
+    exported = torch.export.export(eager, (torch.ones(1, 4),)).module()
+    if is_nested:
+        eager, exported = torch.nn.Sequential(eager), torch.nn.Sequential().eval().append(exported)
+    is_training = exported.training
+    assert acfl.torch.encode_task(exported) == acfl.torch.encode_task(eager)
+    assert exported.training == is_training

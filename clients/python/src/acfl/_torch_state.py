@@ -54,7 +54,7 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
 def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
     """Call module.train(), and restore each layer's mode on exit."""
     modes = _get_modes(module)
-    module.train()
+    _set_mode_if_supported(module, True)
     try:
         yield
     finally:
@@ -115,7 +115,13 @@ def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
 def _restore_modes(modes: Mapping[torch.nn.Module, bool]) -> None:
     for layer, is_training in modes.items():
         if layer.training != is_training:
-            layer.train(is_training)
+            _set_mode_if_supported(layer, is_training)
+
+
+def _set_mode_if_supported(module: torch.nn.Module, is_training: bool) -> None:
+    # A module of torch.export has a fixed mode, and its train method raises.
+    with suppress(NotImplementedError):
+        module.train(is_training)
 
 
 def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> Parameters:
