@@ -6,8 +6,11 @@ import pytest
 import torch
 from safetensors.torch import load
 from torch import nn
+from torch.multiprocessing.reductions import StorageWeakRef
+from torch.overrides import TorchFunctionMode
 
 import acfl
+from acfl._torch_adapters import set_mode_without_merging
 from acfl.torch import TorchLearner, encode_task
 
 
@@ -151,3 +154,28 @@ def test_signature_has_gradient_of_cached_weight(cluster):
     cluster.create_task(encode_task(module))
     learner = TorchLearner(module, compute_losses, [torch.randn(32, 4)])
     assert learner.compute_signature(cluster.get_reference(), {}).any()
+
+
+class MemoryTracker(TorchFunctionMode):
+    """Records the peak size of the live storages of the tensors that PyTorch functions return."""
+
+    def __init__(self):
+        self.storage_bytes, self.peak_bytes = {}, 0
+
+    def __torch_function__(self, func, types, args=(), kwargs=None):
+        result = func(*args, **(kwargs or {}))
+        if isinstance(result, torch.Tensor):
+            storage = result.untyped_storage()
+            self.storage_bytes[StorageWeakRef(storage)] = storage.nbytes()
+            live_bytes = sum(size for key, size in self.storage_bytes.items() if not key.expired())
+            self.peak_bytes = max(self.peak_bytes, live_bytes)
+        return result
+
+
+def test_probe_of_mode_override_needs_at_most_one_copy_of_model():
+    backbone = nn.Linear(4096, 2048).requires_grad_(False)
+    module = DropoutNetwork(backbone, nn.Linear(2048, 1))
+    with MemoryTracker() as tracker:
+        set_mode_without_merging(module.train(), False)
+    assert module.rate == 0
+    assert tracker.peak_bytes < 1.2 * backbone.weight.nbytes

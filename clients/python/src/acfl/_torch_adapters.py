@@ -12,6 +12,7 @@ import torch
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
+_CHECKSUM_BLOCK_ELEMENTS = 1 << 18
 _DROPOUT_FUNCTIONS = (
     *(functional.dropout, functional.dropout1d, functional.dropout2d, functional.dropout3d),
     *(functional.alpha_dropout, functional.feature_alpha_dropout),
@@ -93,14 +94,19 @@ def _get_mode_effect(layer: torch.nn.Module) -> _ModeEffect:
 def _create_probe(module: torch.nn.Module, seed: int) -> torch.nn.Module:
     """Return a copy of module whose trainable weights are random, because a new adapter is zero.
 
-    Its frozen weights are ones. It shares the attributes that cannot be copied, such as a lock.
+    Its frozen weights are ones, with one storage for each shape and type. It shares with module
+    the attributes that cannot be copied, such as a lock.
     """
     generator = torch.Generator().manual_seed(seed)
     replacements: dict[int, Any] = {}
+    frozen_values: dict[object, torch.Tensor] = {}
     for weight in module.parameters():
-        values = torch.ones_like(weight, device="cpu")
         if weight.requires_grad:
-            values.normal_(generator=generator)
+            values = torch.ones_like(weight, device="cpu").normal_(generator=generator)
+        elif (key := (weight.shape, weight.dtype, weight.layout, type(weight))) in frozen_values:
+            values = frozen_values[key]
+        else:
+            values = frozen_values[key] = torch.ones_like(weight, device="cpu")
         replacements[id(weight)] = torch.nn.Parameter(values, weight.requires_grad)
     members = (*module.modules(), *module.parameters(), *module.buffers())
     memo = {id(member): member for member in members}
@@ -125,6 +131,8 @@ def _measure_mode_effect(layer: torch.nn.Module) -> _ModeEffect:
             checksums.append(_compute_checksums((*probe.buffers(), *_list_attributes(probe))))
         if is_merging:
             return _ModeEffect.PARAMETERS
+        # This frees its memory before the next probe is allocated.
+        del probe
     # A tensor that is equal in both probes, such as a dropout rate, holds no trainable weight.
     first, second = other_checksums
     return _ModeEffect.NONE if first == second else _ModeEffect.OTHER_TENSORS
@@ -137,7 +145,8 @@ def _list_attributes(module: torch.nn.Module) -> list[object]:
 def _compute_checksums(values: Iterable[object]) -> tuple[str, ...]:
     return tuple(
         # A NaN equals itself as a string. A plain sum is constant for normalized values.
-        repr(value.detach().cpu().to_dense().flatten().cumsum(0, dtype=torch.float64).sum().item())
+        repr(block.cpu().cumsum(0, dtype=torch.float64).sum().item())
         for value in values
         if isinstance(value, torch.Tensor)
+        for block in torch.split(value.detach().to_dense().flatten(), _CHECKSUM_BLOCK_ELEMENTS)
     )
