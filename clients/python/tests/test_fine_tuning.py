@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import acfl
+from acfl._parameters import interpolate_parameters
 from mean_learner import TASK_FILE, MeanLearner
 
 
@@ -40,3 +41,10 @@ def test_personal_model_does_not_affect_uploads(cluster, proxy):
     acfl.run_round(client, learner)
     first_upload, second_upload = (request for request in proxy.requests if request.method == "PUT")
     assert first_upload.content == second_upload.content
+
+
+@pytest.mark.parametrize("initial_size", [0, 1])
+def test_resized_tensor_is_not_interpolated(initial_size):
+    start = {"weight": np.zeros(2), "scale": np.zeros(initial_size)}
+    result = interpolate_parameters(start, {"weight": np.ones(2), "scale": np.ones(2)}, 0.5)
+    assert (result["weight"].tolist(), result["scale"].tolist()) == ([0.5, 0.5], [1, 1])

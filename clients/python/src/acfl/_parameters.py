@@ -36,11 +36,16 @@ def copy_parameters(parameters: Parameters) -> dict[str, Array]:
 
 
 def interpolate_parameters(start: Parameters, end: Parameters, fraction: float) -> Parameters:
-    """Return start + fraction * (end - start). Integer and unchanged tensors are those of end."""
+    """Return start + fraction * (end - start).
+
+    Integer, unchanged and resized tensors, such as a quantization observer's, are those of end.
+    """
     result = dict(end)
     for name, values in end.items():
-        if values.dtype.kind == "f" and not (
-            values is start[name] or np.array_equal(values, start[name])
+        if (
+            values.dtype.kind == "f"
+            and values.shape == start[name].shape
+            and not (values is start[name] or np.array_equal(values, start[name]))
         ):
             result[name] = np.asarray((1 - fraction) * start[name] + fraction * values)
     return result
