@@ -98,12 +98,16 @@ func (s FileStore) LoadState() (State, error) {
 
 // SaveState implements Store.
 func (s FileStore) SaveState(state State) error {
-	if err := s.updateReserve(state); err != nil {
-		return err
+	err := s.updateReserve(state)
+	if err == nil {
+		err = replaceFile(s.Path, func(writer io.Writer) error {
+			return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state.computeChecksum(), state})
+		})
 	}
-	return replaceFile(s.Path, func(writer io.Writer) error {
-		return json.NewEncoder(writer).Encode(stateFile{stateFormatVersion, state.computeChecksum(), state})
-	})
+	if err != nil {
+		_ = s.updateReserve(State{}) // Freeing the reserve returns no error.
+	}
+	return err
 }
 
 // updateReserve holds disk space while an upload is pending, and frees it for the write that empties the outbox.

@@ -33,3 +33,11 @@ func TestFailedWriteLeavesNoTemporaryFile(t *testing.T) {
 	_, err := os.Stat(path + ".tmp")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestFailedSaveLeavesNoReserve(t *testing.T) {
+	store := FileStore{Path: filepath.Join(t.TempDir(), "state.json")}
+	require.NoError(t, os.Mkdir(store.Path+".tmp", 0o700))
+	require.ErrorContains(t, store.SaveState(State{LastSequence: 1, Pending: &PendingUpload{}}), ".tmp")
+	_, err := os.Stat(store.Path + ".reserve")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -1,7 +1,9 @@
 """A state file on a full disk, and one that SQLite cannot write."""
 
+import errno
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -52,6 +54,19 @@ def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
         assert not client.has_pending_upload()
         with pytest.raises(acfl.AcflError, match=f"{state_file}: database or disk is full"):
             client.save_local_tensors({"personal": np.ones(1_000_000)})
+
+
+def test_upload_succeeds_without_space_for_reserve(cluster, tmp_path, monkeypatch):
+    def fail_write(path, content):
+        path.write_text("partial")
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    cluster.create_task(acfl.encode_task({"weight": np.zeros(16)}, signature_size=16))
+    with acfl.Client(cluster, "a", tmp_path / "state.db") as client:
+        monkeypatch.setattr(Path, "write_bytes", fail_write)
+        assert client.upload(client.check_in(np.ones(16)), {"weight": np.ones(16)}, 1).sequence == 1
+        client._state.reserve_space(1)
+    assert not (tmp_path / "state.db-reserve").exists()
 
 
 def test_outbox_without_reserve_is_emptied_on_full_disk(tmp_path):

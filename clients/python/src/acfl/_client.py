@@ -269,10 +269,10 @@ class Client:
         # The cluster's last_sequence restores the counter of a client that lost its state.
         sequence = max(self._state.get_value("last_sequence", 0), assignment.last_sequence) + 1
         update = (sequence, assignment.ticket, int(example_count), body)
-        self._state.reserve_space(len(body))
         self._state.set_values(
             {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
         )
+        self._state.reserve_space(len(body))
         receipt, is_evaluation_requested = self._send_outbox(*update)
         if is_evaluation_requested and assignment._evaluate is not None:
             try:

@@ -27,7 +27,7 @@ import os
 import sqlite3
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -137,12 +137,18 @@ class State:
         self._pending_deletions.clear()
 
     def reserve_space(self, value_bytes: int) -> None:
-        """Allocate the disk space that delete_values needs for values of value_bytes in total."""
+        """Allocate the disk space that delete_values needs for values of value_bytes in total.
+
+        If that space is not available, nothing is allocated.
+        """
         if self._reserve_path is not None:
             # Random bytes occupy their size on a file system that compresses.
             content = os.urandom(_MIN_RESERVE_BYTES + value_bytes // _VALUE_BYTES_PER_JOURNAL_BYTE)
-            with self._convert_write_errors():
+            try:
                 self._reserve_path.write_bytes(content)
+            except OSError:
+                with suppress(OSError):
+                    self._reserve_path.unlink()
 
     def delete_values(self, keys: Iterable[str]) -> None:
         """Delete keys in one transaction. After reserve_space that succeeds on a full disk.

@@ -160,12 +160,18 @@ final class Outbox {
     output.writeUTF(taskPath);
     // The reserve's disk space is freed for the write that empties the outbox.
     StoredFile reserve = directory.getFile("reserve");
-    if (entry.body.length > 0) {
-      reserve.allocateBytes(RESERVE_BYTES);
-    } else {
+    try {
+      if (entry.body.length > 0) {
+        reserve.allocateBytes(RESERVE_BYTES);
+      } else {
+        reserve.deleteFile();
+      }
+      directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
+    } catch (UncheckedIOException error) {
+      // The reserve can occupy the disk space that a check-in needs.
       reserve.deleteFile();
+      throw error;
     }
-    directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
     completedSequence = 0;
   }
 }

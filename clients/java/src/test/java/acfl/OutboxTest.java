@@ -6,6 +6,7 @@ import static org.junit.Assert.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,6 +19,18 @@ import org.junit.rules.TemporaryFolder;
 /** The outbox's use of disk space. */
 public final class OutboxTest {
   @Rule public final TemporaryFolder temporaryDirectory = new TemporaryFolder();
+
+  @Test
+  public void failedWriteLeavesNoReserve() throws IOException {
+    Path path = temporaryDirectory.getRoot().toPath();
+    Files.createDirectory(path.resolve("outbox.acfl.tmp"));
+    try (var directory = new StateDirectory(path)) {
+      var outbox = new Outbox(directory, null, "client", "/v1/clients/client", "/v1");
+      var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0);
+      assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
+    }
+    assertFalse(Files.exists(path.resolve("reserve.acfl")));
+  }
 
   @Test
   public void diskSpaceIsFreedBeforeOutboxIsEmptied() throws IOException {
