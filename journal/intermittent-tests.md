@@ -10,3 +10,6 @@
 | `TestClients/small_model/late_evaluation` | From the code: the proxy added its header only to an upload's first attempt, which the flushes of other cases can fence | It adds the header to every attempt. The assertions are unchanged |
 | `TestLostPayloadStallsPublicationUntilDiscarded` | Its set-up emptied one node at a time, so a running node could repair the payload that the test expects to be lost: 4 of 240 runs | It and two tests with the same set-up stop all nodes first: 0 of 480. The assertions are unchanged |
 | `TestClusterDiscountsNegatedDeltas` | Unknown: it failed once, and its message was not kept. 90 further runs passed, as did 57 with epochs of 5 to 300 ms. The largest ratio in 45 of those was a sixth of the limit | None |
+
+With about twelve runnable threads for each core, three more tests failed once. None was changed. `TestLargeModelTransfers` counted the bytes of uploads that were resent after a replication timeout.
+`TestClients` got `unavailable` from a node that was over 1 s behind, and timed out in a wait. `TestVerifyChecksNodeProcessesUnderFaults` ended before its first fault.

@@ -78,10 +78,9 @@ func newSumObserver(parameterCount int) *sumObserver {
 	return &sumObserver{make([]float32, parameterCount), make([]float32, parameterCount)}
 }
 
-// followMerge applies the factor by which a merge with an untrained group has shrunk model. That group's weight is its noisy mass.
+// followMerge applies the factor by which a merge with an untrained group has shrunk model, down to minFactor.
 // Any other change remains for the next recoverSum.
-func (o *sumObserver) followMerge(model []float32) {
-	const minFactor = 0.9
+func (o *sumObserver) followMerge(model []float32, minFactor float32) {
 	if squaredNorm := tensor.Dot(o.model, o.model); squaredNorm > 0 {
 		tensor.Scale(min(max(tensor.Dot(model, o.model)/squaredNorm, minFactor), 1), o.model)
 	}
@@ -255,9 +254,14 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			}
 			uploads.Wait()
 		}
-		mergeGroup := func() {
+		mergeGroup := func(observer *sumObserver) {
 			groups := slices.DeleteFunc(require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups, func(other api.Group) bool { return other.ID == group.Load() })
+			pool := c.getCoordinator(1).Catalog.GetLoaded().Pool
+			mergedMass := max(pool.GetSeed(groups[0].ID).GetState().Aggregator.GetMeanMass(), 0)
+			mass := max(pool.GetSeed(group.Load()).GetState().Aggregator.GetMeanMass(), 1)
 			c.applyOperation(api.Operation{Type: api.EventMerge, Group: groups[0].ID, Successor: group.Load()})
+			const minFoldWeight = 1e-4
+			observer.followMerge(c.readServedModel(group.Load()), float32(mass/(mass+mergedMass)-minFoldWeight))
 		}
 		expectRelease := func(observer *sumObserver, marker int) {
 			c.Helper()
@@ -271,8 +275,7 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 		for round := range roundCount {
 			marker := round % testParameterCount
 			raceUploads(marker)
-			mergeGroup()
-			observer.followMerge(c.readServedModel(group.Load()))
+			mergeGroup(observer)
 			c.restartLeaderDuringEpoch()
 			raceUploads(marker)
 			var backup bytes.Buffer
