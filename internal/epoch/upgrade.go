@@ -2,7 +2,6 @@ package epoch
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -101,8 +100,7 @@ func (d *driver) waitForUpgrade(ctx context.Context) bool {
 // ListOutdatedVoters returns the available voters that reply that they do not know this release's methods.
 func (r *Runner) ListOutdatedVoters(ctx context.Context) []uint64 {
 	return slices.DeleteFunc(r.listAvailableVoters(), func(node uint64) bool {
-		_, isRefused := errors.AsType[*transport.RemoteError](r.probeRelease(ctx, node))
-		return !isRefused
+		return !transport.IsUnknownMethod(r.probeRelease(ctx, node))
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,16 @@ type RemoteError struct {
 
 func (e *RemoteError) Error() string {
 	return fmt.Sprintf("%s on node %d: %s", e.Method, e.NodeID, e.Message)
+}
+
+// unknownMethodPrefix is the same in every release.
+const unknownMethodPrefix = "unknown method "
+
+// IsUnknownMethod reports whether err is the reply of a node that has no handler for the method.
+// Any other RemoteError, such as the refusal of a caller that is no member, does not show which methods the node has.
+func IsUnknownMethod(err error) bool {
+	remote, isRemote := errors.AsType[*RemoteError](err)
+	return isRemote && strings.HasPrefix(remote.Message, unknownMethodPrefix)
 }
 
 // Options configures a Transport.
@@ -255,7 +266,7 @@ func registerHandler(handlers *sync.Map, m Method, handler any) {
 func (t *Transport) invokeHandler(ctx context.Context, from uint64, method string, request []byte) ([]byte, error) {
 	handler, ok := t.callHandlers.Load(method)
 	if !ok {
-		return nil, fmt.Errorf("unknown method %q", method)
+		return nil, fmt.Errorf("%s%q", unknownMethodPrefix, method)
 	}
 	return handler.(Handler)(ctx, from, request)
 }

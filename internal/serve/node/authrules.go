@@ -39,7 +39,7 @@ func (n *Node) verifyAuthRules(ctx context.Context) error {
 		callCtx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
 		reply, err := n.transport.Call(callCtx, member.NodeID, methodGetAuthRules, nil)
 		cancel()
-		if isUnknownMethod(err) {
+		if transport.IsUnknownMethod(err) {
 			return nil
 		}
 		var other map[string]string

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -43,7 +42,7 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 	status := n.ledger.Replica.GetStatus()
 	leaderID, _ := binary.Uvarint(reply)
 	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
-	case isUnknownMethod(err):
+	case transport.IsUnknownMethod(err):
 		// The node runs release 0.3.0, so only its role and its capacity are known.
 		if err := n.checkReportedCapacity(ctx, nodeID); err != nil {
 			return err
@@ -74,11 +73,6 @@ func (n *Node) checkReportedCapacity(ctx context.Context, nodeID uint64) error {
 		}
 		return nil
 	})
-}
-
-func isUnknownMethod(err error) bool {
-	remote, isRemote := errors.AsType[*transport.RemoteError](err)
-	return isRemote && strings.HasPrefix(remote.Message, "unknown method")
 }
 
 func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
