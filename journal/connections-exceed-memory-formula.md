@@ -23,3 +23,7 @@ Peak resident memory in MB with 9,500 connections, from one run each. `GOMEMLIMI
 **Cost.** More collections near the limit. The connections still take that memory on a node that has it.
 
 **Test.** `TestSoftMemoryLimitIsBelowAvailableMemory`.
+
+**Still open.** The new term weakens the formula of 0.3.0, and the soft limit frees only garbage. After one upload, an idle HTTP/2 connection holds 91 KB of live heap, without TLS and stacks,
+since net/http keeps the buffer of its longest frame. The default 20,000 hold 1.8 GB, against the formula's 1.2 GB for the whole process.
+`TestIdleConnectionsFitInConstantTermOfMemoryFormula` is an expected failure. It extrapolates from 200 connections in simulated time, and varied by 0.3% in 10 runs.
