@@ -13,7 +13,8 @@ const (
 	// not authenticated. Such a reply is small, so it stays in progress only if its caller does not read it.
 	maxAnonymousReplyCount = 2048
 	// net/http refuses some HTTP/2 requests without calling a handler, and the only sign of their unread replies is that the
-	// connection stays active. One that does so for stallDelay without authenticating is stalled.
+	// connection stays active. One that does so for stallDelay without authenticating is stalled if its caller can block
+	// the output. Otherwise its handler only waits for a processor.
 	stallDelay                = 200 * time.Millisecond
 	maxStalledConnectionCount = 8
 )
@@ -52,14 +53,30 @@ func (q *evictionQueue) closeOldest(exempt net.Conn) {
 	}
 }
 
-// addEntryAfterDelay is addEntry after stallDelay, unless remove is called first.
-func (q *evictionQueue) addEntryAfterDelay(connection net.Conn, maxCount int) (remove func()) {
-	added := make(chan func(), 1)
-	timer := time.AfterFunc(stallDelay, func() { added <- q.addEntry(connection, maxCount) })
-	return func() {
-		if !timer.Stop() {
-			(<-added)()
+// addEntryWhenStalled polls isStalled every stallDelay until remove is called, and calls addEntry once it is true.
+func (q *evictionQueue) addEntryWhenStalled(connection net.Conn, maxCount int, isStalled func() bool) (remove func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer
+	removeEntry := func() {}
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(stallDelay, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case timer == nil:
+		case isStalled():
+			removeEntry = q.addEntry(connection, maxCount)
+		default:
+			timer.Reset(stallDelay)
 		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+		removeEntry()
 	}
 }
 

@@ -74,7 +74,7 @@ func (t *connectionTable) observeState(connection net.Conn, state http.ConnState
 	defer record.mutex.Unlock()
 	record.stopStallTimer()
 	if state == http.StateActive && !record.isExempt {
-		record.endStall = t.stalled.addEntryAfterDelay(record.connection, maxStalledConnectionCount)
+		record.endStall = t.stalled.addEntryWhenStalled(record.connection, maxStalledConnectionCount, metered.canOutputBlock)
 	} else if state == http.StateClosed {
 		record.isClosed = true
 		t.records.Delete(record.connection)

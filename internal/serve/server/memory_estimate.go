@@ -12,7 +12,11 @@ const (
 
 	frameTypeData         = 0
 	frameTypeHeaders      = 1
+	frameTypeSettings     = 4
 	frameTypeContinuation = 9
+
+	settingBytes             = 6
+	settingInitialWindowSize = 4
 
 	// http1BufferBytes is the size of net/http's read buffer.
 	http1BufferBytes = 4 << 10
@@ -56,6 +60,11 @@ type memoryEstimate struct {
 	unansweredFrameCount int
 	// frameQueueCapacity is the maximum of unansweredFrameCount, since net/http's queue never shrinks.
 	frameQueueCapacity int
+
+	isSettingsFrame bool
+	partialSetting  []byte
+	// hasSmallWindow is true once the caller has set the streams' initial window below nonBlockingOutputBytes.
+	hasSmallWindow bool
 }
 
 // countBytes leaves out the first stream, which maxStalledConnectionCount bounds.
@@ -85,6 +94,9 @@ func (m *memoryEstimate) recordInput(data []byte, isReadingHeaders bool) {
 	switch {
 	case m.remainingPayloadBytes > 0:
 		m.remainingPayloadBytes -= len(data)
+		if m.isSettingsFrame {
+			m.recordSettings(data)
+		}
 	case m.isHTTP2():
 		if m.frameHeader = append(m.frameHeader, data...); len(m.frameHeader) == frameHeaderBytes {
 			m.recordFrame(m.frameHeader)
@@ -117,6 +129,7 @@ func (m *memoryEstimate) recordFrame(header []byte) {
 		return // net/http closes the connection without reading the payload.
 	}
 	m.remainingPayloadBytes, m.frameBufferBytes = payloadBytes, max(m.frameBufferBytes, payloadBytes)
+	m.isSettingsFrame = frameType == frameTypeSettings
 	m.unansweredFrameCount++
 	m.frameQueueCapacity = max(m.frameQueueCapacity, m.unansweredFrameCount)
 	if frameType == frameTypeHeaders && streamID > m.lastStreamID {
@@ -127,6 +140,18 @@ func (m *memoryEstimate) recordFrame(header []byte) {
 		m.requestBytes += payloadBytes * http2BytesPerHeaderByte
 	} else if frameType == frameTypeData && m.streamCount > 0 {
 		m.requestBytes += payloadBytes
+	}
+}
+
+func (m *memoryEstimate) recordSettings(data []byte) {
+	for _, value := range data {
+		if m.partialSetting = append(m.partialSetting, value); len(m.partialSetting) < settingBytes {
+			continue
+		}
+		if binary.BigEndian.Uint16(m.partialSetting) == settingInitialWindowSize && binary.BigEndian.Uint32(m.partialSetting[2:]) < nonBlockingOutputBytes {
+			m.hasSmallWindow = true
+		}
+		m.partialSetting = m.partialSetting[:0]
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 // maxHeaderLineCount bounds the unfinished HTTP/1 headers of a connection that has not authenticated.
 const maxHeaderLineCount = 1000
 
+// nonBlockingOutputBytes fit into any socket's send buffer, and into the initial window of an HTTP/2 connection.
+const nonBlockingOutputBytes = 2 << 10
+
 // The phases of a meteredConnection. Each HTTP/1 request passes through the first three.
 const (
 	phaseReadingHeaders int32 = iota
@@ -34,6 +37,8 @@ type meteredConnection struct {
 	account          anonymousAccount
 	phase            atomic.Int32
 	limits           *config.Limits
+	// outputBytes includes the write in progress.
+	outputBytes atomic.Int64
 	// headerErr is the failure of a read in phaseReadingHeaders.
 	headerErr error
 }
@@ -116,9 +121,17 @@ func (c *meteredConnection) Write(data []byte) (int, error) {
 		c.refuseRequest(c.Conn, convertLibraryRefusal(data, c.headerErr))
 		return len(data), nil
 	}
+	c.outputBytes.Add(int64(len(data)))
 	count, err := c.Conn.Write(data)
 	c.account.releaseBytes(func(m *memoryEstimate) { m.recordOutput(count) })
 	return count, err
+}
+
+// canOutputBlock reports whether an HTTP/2 flow-control window or the socket's send buffer may be exhausted.
+func (c *meteredConnection) canOutputBlock() bool {
+	c.account.mutex.Lock()
+	defer c.account.mutex.Unlock()
+	return c.account.estimate.hasSmallWindow || c.outputBytes.Load() >= nonBlockingOutputBytes
 }
 
 // CloseWrite lets net/http end a reply before it closes a connection with unread input.
