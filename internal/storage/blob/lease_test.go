@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c testCluster) disperseBlobs(blobs [][]byte) (digests []Digest) {
@@ -64,4 +65,24 @@ func TestLeaseOfUnreachableReaderExpires(t *testing.T) {
 		time.Sleep(leaseDuration + time.Second)
 		c.expectCollected(digests, 1)
 	})
+}
+
+func TestLeasesOfCrashedReadersDoNotRefuseNewReader(t *testing.T) {
+	var err error
+	runWithCluster(t, 3, func(t *testing.T, c testCluster) {
+		digests := c.disperseBlobs(generateBlobs(0, 1, 1000))
+		for range MaxReaderCount {
+			require.Value(c.Nodes[2].Store.NewReader(t.Context(), 1, digests, c.Voters)).stopRenewal()
+		}
+		c.CrashNodes(2)
+		c.StartNodes(2)
+		time.Sleep(leaseDuration / 2)
+		var reader *Reader
+		if reader, err = c.Nodes[1].Store.NewReader(t.Context(), 1, digests, c.Voters); err == nil {
+			reader.Close()
+		}
+		time.Sleep(leaseDuration)
+		require.Value(c.Nodes[1].Store.NewReader(t.Context(), 1, digests, c.Voters)).Close()
+	})
+	require.NoError(xfail.Mark(t), err)
 }
