@@ -33,6 +33,9 @@ const (
 	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
 	// win every seal, and no other node could flush, write a backup or prepare to vote.
 	durationPerPause = 32
+	// A pending operation skips that pause. So that a loop of them does not win every seal,
+	// each epochsPerOperationPause-th epoch stays open for as long as the last attempt took, within the interval.
+	epochsPerOperationPause = 8
 	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
 	minUploadBytesPerSecond = 4 << 20
 	maxUploadDuration       = 2500 * time.Millisecond
@@ -50,6 +53,8 @@ type driver struct {
 	lastCandidates []uint64
 	// lastSealTime is the monotonic time up to which task time has been counted.
 	lastSealTime time.Time
+	// lastPublishTime is the monotonic time at which the last successful attempt ended.
+	lastPublishTime time.Time
 	// gateOpenTime is the monotonic time at which the upgradeGate last opened.
 	gateOpenTime time.Time
 	// lastDuration is how long the last successful attempt took.
@@ -129,7 +134,11 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
 	})
-	if delay := d.Ledger.CountSealDelay(); delay > 0 {
+	delay := d.Ledger.CountSealDelay()
+	if d.Ledger.GetView().GetOpenEpoch()%epochsPerOperationPause == 0 {
+		delay = max(delay, d.lastDuration-time.Since(d.lastPublishTime))
+	}
+	if delay > 0 {
 		delayContext, cancel := context.WithTimeout(waitContext, delay)
 		defer cancel()
 		_, _ = d.Ledger.WaitForView(delayContext, func(view *ledger.View) bool { return view.Control.Sealed != nil })
@@ -182,7 +191,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 			return
 		}
 		if err == nil {
-			d.lastDuration = time.Since(attemptTime)
+			d.lastDuration, d.lastPublishTime = time.Since(attemptTime), time.Now()
 			d.Capacity.RecordAttempt(&capacitypb.SuccessfulAttempt{Epoch: number, DurationMilliseconds: d.lastDuration.Milliseconds()})
 			d.minPause = time.Since(attemptTime) / durationPerPause
 			d.duration.Observe(time.Since(startTime).Seconds())

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/serve/coordinator"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -112,6 +113,31 @@ func TestBackupFinishesIfIntervalBarelyExceedsMinEpochDuration(t *testing.T) {
 			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 			require.NoError(t, c.getCoordinator(id).WriteBackup(ctx, io.Discard))
 			cancel()
+		}
+	})
+}
+
+// An operation is pending at each publication, which the leader applies before any follower.
+func TestBackupFinishesUnderLoopOfOperations(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.network.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+		var loops sync.WaitGroup
+		defer loops.Wait()
+		defer cancel()
+		leader := c.getCoordinator(c.nodes[1].ledger.Replica.GetStatus().LeaderID)
+		loops.Go(func() {
+			for syncutil.Sleep(ctx, 13*time.Millisecond) {
+				loops.Go(func() {
+					if _, err := leader.Operate(ctx, api.Operation{Type: api.EventSettings, Settings: []byte(`{}`)}); err != nil && ctx.Err() == nil {
+						c.Error(err)
+					}
+				})
+			}
+		})
+		time.Sleep(time.Second)
+		for id := range c.options {
+			require.NoError(c, c.getCoordinator(id).WriteBackup(ctx, io.Discard))
 		}
 	})
 }
