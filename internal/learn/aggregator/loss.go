@@ -40,7 +40,7 @@ func (b *robustBatch) ExcludeSums(lostNames []string) Batch {
 }
 
 // RemoveSums implements Aggregator. An emptied closed window is still released. It has new noise, since no backup holds its sum.
-func (Private) RemoveSums(state *State, lostNames []string) []string {
+func (p Private) RemoveSums(state *State, lostNames []string) []string {
 	closedCount := state.ClosedWindow.GetUpdateCount()
 	openCount := state.Buffer.UpdateCount - closedCount
 	if slices.Contains(lostNames, OpenSum) {
@@ -51,7 +51,7 @@ func (Private) RemoveSums(state *State, lostNames []string) []string {
 	}
 	state.RemovedUpdateCount += state.Buffer.UpdateCount - openCount - closedCount
 	state.Buffer = &Buffer{UpdateCount: openCount + closedCount}
-	return lostNames
+	return slices.DeleteFunc(p.ListVectorNames(), func(name string) bool { return !slices.Contains(lostNames, name) })
 }
 
 func (b *privateBatch) ExcludeSums(lostNames []string) Batch {

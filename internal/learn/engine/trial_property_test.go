@@ -50,7 +50,7 @@ func runRandomHistory(t *testing.T, randomSeed uint64, drawLostNames func(*check
 		c.TaskTime += drawChoice[float64](c.random, 2, 300, 300, 4000)
 		c.runEpochWithLoss(updates, drawLostNames(c), c.reports[c.Version]...)
 		c.applyRandomOperations(drawChoice(c.random, 0, 0, 0, 0, 1, 4), updates)
-		c.expectConsistentState(appliedCount)
+		c.expectConsistentState(c.random, appliedCount)
 	}
 }
 
@@ -78,9 +78,10 @@ func (c *checkedTraining) applyRandomOperations(count int, updates []testUpdate)
 	c.State = editor.GetState()
 }
 
-func (c *checkedTraining) expectConsistentState(appliedCount uint64) {
+func (c *testTask) expectConsistentState(random *rand.Rand, appliedCount uint64) {
 	var totalCount uint64
 	for id, group := range c.Groups {
+		require.NoError(c.t, group.CheckRequiredModels())
 		counts := c.Pool.GetSeed(id).GetState().Aggregator.CountUpdates()
 		totalCount += counts.Buffered + counts.Released + counts.Removed
 		for name := range group.Vectors {
@@ -94,7 +95,7 @@ func (c *checkedTraining) expectConsistentState(appliedCount uint64) {
 		if (group.Check.Trial != nil) != (group.Vectors[frozenModel] != nil) || !group.Check.Paused && group.Vectors[passedModel] != nil {
 			c.t.Errorf("the vectors of group %d contradict its check at version %d: %v", id, c.Version, group.Check)
 		}
-		deployment := require.Value(c.NewRouter(c.t.Context())).SelectModel(id, tensor.DrawNormal(c.random, 2, drawChoice(c.random, 0, 10, 1e37)))
+		deployment := require.Value(c.NewRouter(c.t.Context())).SelectModel(id, tensor.DrawNormal(random, 2, drawChoice(random, 0, 10, 1e37)))
 		if deployment.GetModel() == nil || len(group.Check.RetainedModels) > maxRetainedModelCount {
 			c.t.Errorf("group %d deploys no model, or retains too many, at version %d: %v", id, c.Version, group.Check)
 		}

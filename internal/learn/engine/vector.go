@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -99,6 +100,16 @@ func newVectors(model Vector) map[string]Vector {
 		}
 	}
 	return vectors
+}
+
+// CheckRequiredModels returns an error if the group lacks ReleasedSum, ServedModel or CandidateModel.
+func (g *Group) CheckRequiredModels() error {
+	for name, policy := range vectorPolicies {
+		if policy.startsAsModel && g.Vectors[name] == nil {
+			return fmt.Errorf("the required model %q is absent", name)
+		}
+	}
+	return nil
 }
 
 func getPolicy(name string) vectorPolicy {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -164,6 +165,9 @@ func (e *recordEncoder) encodeSavedSeed(seed engine.SavedSeed) *ledgerpb.Seed {
 }
 
 func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) {
+	if e.err = cmp.Or(e.err, group.CheckRequiredModels()); e.err != nil {
+		return
+	}
 	record.CreatedVersion, record.ReleasedVersion = group.CreatedVersion, group.ReleasedVersion
 	record.Check, record.ServedModel = check.MarshalState(group.Check), e.addCommonVector(engine.ServedModel, group.Vectors[engine.ServedModel])
 	for _, name := range slices.Sorted(maps.Keys(group.Vectors)) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 	seeds, model := grouping.NewInitialSeeds(grouping.DefaultConfig(), 4, 1), engine.Values{1}
 	group := &engine.Group{
 		Vectors: map[string]engine.Vector{
-			engine.ReleasedSum: model, engine.ServedModel: engine.Values{2},
+			engine.ReleasedSum: model, engine.ServedModel: engine.Values{2}, engine.CandidateModel: engine.Values{2},
 			"alias": model, "empty": engine.Values{}, "long": engine.Values{3, 4, 5},
 		},
 		CreatedVersion: 2, ReleasedVersion: 5,
@@ -54,6 +55,23 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 
 func TestNonFiniteVectorIsRefusedByName(t *testing.T) {
 	seed := grouping.NewInitialSeeds(grouping.DefaultConfig(), 4, 1)[0]
-	_, err := new(Batch).AddSeed(seed, &engine.Group{Vectors: map[string]engine.Vector{engine.ServedModel: engine.Values{0}, "moment": engine.Values{float32(math.NaN())}}}, nil)
+	group := newMinimalGroup()
+	group.Vectors["moment"] = engine.Values{float32(math.NaN())}
+	_, err := new(Batch).AddSeed(seed, group, nil)
 	require.ErrorContains(t, err, "moment: vector has a non-finite value")
+}
+
+func TestGroupWithoutRequiredModelIsRefused(t *testing.T) {
+	seed := grouping.NewInitialSeeds(grouping.DefaultConfig(), 4, 1)[0]
+	for name := range newMinimalGroup().Vectors {
+		group := newMinimalGroup()
+		delete(group.Vectors, name)
+		_, err := new(Batch).AddSeed(seed, group, nil)
+		require.ErrorContains(t, err, fmt.Sprintf("the required model %q is absent", name))
+	}
+}
+
+func newMinimalGroup() *engine.Group {
+	model := engine.Values{0}
+	return &engine.Group{Vectors: map[string]engine.Vector{engine.ReleasedSum: model, engine.ServedModel: model, engine.CandidateModel: model}}
 }
