@@ -15,3 +15,7 @@ If every voter answers, a lost buffer is removed in the same epoch, whose update
 
 **Open.** While a voter is down, a lost buffer stays, and the stalled epoch's updates of its group are dropped (`TestDiscardKeepsStalledUpdateOfLostBufferWhileVoterIsDown`). Keeping both needs a second buffer that folds, rollbacks, erasures and private windows would all have to handle. It was not tried.
 From reading the code: a group that copies another's lost served model for a comparison or a pin, before that is replaced, can need another discard.
+
+**Mutants.** The independent tester `vectors` (a model) found three mutants that passed the tests. Each now fails one:
+serving the working model in place of a lost served model (`TestPrivateGroupNeverServesWorkingModelAfterLossOfModels`),
+replacing models while a voter is absent (`TestLostModelsAreKeptUntilEveryVoterIsReachable`), and skipping the confirmation (`TestVectorIsNotLostWithoutConfirmation`).
