@@ -88,6 +88,7 @@ func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *Sta
 		successorVectors.addToWindowSum(name, limbs{foldedVectors[name], windowLowBitCount})
 	}
 	successor.Buffer.UpdateCount += folded.Buffer.UpdateCount
+	successor.Buffer.IsLost = successor.Buffer.IsLost || folded.Buffer.IsLost
 	successor.ReleasedUpdateCount += folded.ReleasedUpdateCount
 	successor.RemovedUpdateCount += folded.RemovedUpdateCount
 	successor.MeanMass += folded.MeanMass

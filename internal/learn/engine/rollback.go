@@ -58,9 +58,15 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if count, limit := len(r.state.Groups), e.state.Pool.GetConfig().MaxGroups; count > max(limit, len(e.state.Groups)) {
 		return nil, newRejection("the rollback restores merged groups, which raises the group count to %d, above max_groups (%d); raise grouping.max_groups or merge other groups first", count, limit)
 	}
+	hasLostVectors := e.state.Pool.GetSeed(id).HasLostVectors()
 	e.state = r.state
 	for _, event := range r.events {
-		if err := e.repairVariances(ctx, e.state.Groups[cmp.Or(event.Child, event.Group)]); err != nil {
+		restoredID := cmp.Or(event.Child, event.Group)
+		if hasLostVectors {
+			// The restored model is from a checkpoint of the group id. The rollback has just replaced this seed, so nothing else refers to its state.
+			e.state.Pool.GetSeed(restoredID).GetState().Aggregator.Buffer.IsLost = true
+		}
+		if err := e.repairVariances(ctx, e.state.Groups[restoredID]); err != nil {
 			return nil, err
 		}
 	}
