@@ -26,6 +26,6 @@ Of 12 devices for each of 8 quantizers with error feedback, 89 counted as noisy 
 
 **Cost.** Noise that shrinks as fast is not detected.
 
-**Left.** Dithering counts as noise, since its error is independent uniform noise. Low-rank compression has [its own fix](low-rank-compression-counted-as-noise.md).
+**Left.** Low-rank compression with error feedback counts as noise, and so does dithering, whose error is independent uniform noise.
 
-**Test.** `test_residual_of_error_feedback_is_not_noise`.
+**Test.** `test_residual_of_error_feedback_is_not_noise`, with an expected failure for low rank.

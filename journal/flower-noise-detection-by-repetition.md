@@ -29,4 +29,4 @@ Counting every random training without `backward` as noisy separated ordinary Nu
 and `RandomizedResponseClient` with stochastic sign compression. Each pair returned equal arrays in all five trainings, so only the application's intent differs.
 The one rule that covers every case gives all clients the direction of training, which [splits communities by size](flower-signature.md).
 
-**Test.** `test_undetected_noise_is_not_bypassed` passes with that argument, and is an expected failure without it. Low-rank compression has since been [fixed](low-rank-compression-counted-as-noise.md).
+**Tests.** `test_undetected_noise_is_not_bypassed` and the [low-rank case](low-rank-compression-counted-as-noise.md) of `test_residual_of_error_feedback_is_not_noise` pass with that argument, and are expected failures without it.

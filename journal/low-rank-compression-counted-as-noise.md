@@ -6,7 +6,7 @@
 
 **Cause.** Under zero gradients, each training returns the next components of the residual. They are dense and differ in every element, as noise does.
 
-**Fix.** Those components are mutually orthogonal up to rounding, whereas the inner product of two noise vectors is normally distributed. Changes do not count if all three inner products are within 0.003 standard deviations of 0,
+**Failed attempt, reverted.** Those components are mutually orthogonal up to rounding, whereas the inner product of two noise vectors is normally distributed. Changes do not count if all three inner products are within 0.003 standard deviations of 0,
 for one tensor or for their concatenation. The rule only reads the trainings' results.
 
 | Clients, 20 of each kind, third signature on a real node | Count as noisy, before | After |
@@ -16,6 +16,6 @@ for one tensor or for their concatenation. The rule only reads the trainings' re
 
 **Failed attempt.** A bound of 0.01 missed weak noise after the compression on 2 of 20 devices. The measured scores were at most 0.0013 without noise, and at least 0.008 with it.
 
-**Cost.** Noise below about 1% of a low-rank delta to which it is added can be missed. Each recorded training holds one more copy of the weights.
+**Why it was reverted.** The rule [missed privacy noise before an SVD](noise-before-svd-not-detected.md). The bug is open, and `adds_noise=False` avoids it.
 
-**Tests.** `test_residual_of_error_feedback_is_not_noise` and `test_noise_is_detected_despite_low_rank_compression`.
+**Test.** The low-rank case of `test_residual_of_error_feedback_is_not_noise` is an expected failure.

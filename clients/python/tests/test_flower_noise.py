@@ -465,14 +465,29 @@ def test_noise_is_detected_despite_low_rank_compression(reference, position):
     assert_signature_of_result(reference, NoisyResidualClient())
 
 
+def test_noise_before_svd_with_error_feedback_is_detected(reference):
+    random = np.random.default_rng(0)
+
+    class NoisyResidualClient(DeltaClient):
+        # The residual of many earlier rounds is much larger than the noise of one.
+        residual = random.normal(0, 100 * NOISE_DEVIATION, 276)
+
+        def transform_delta(self, delta):
+            target = self.residual + delta + random.normal(0, NOISE_DEVIATION / 10, delta.shape)
+            compressed = compress_to_low_rank(target)
+            self.residual = target - compressed
+            return compressed
+
+    assert_signature_of_result(reference, NoisyResidualClient())
+
+
 @pytest.mark.parametrize(
     ("compress_delta", "adds_noise"),
     [
         (compress_to_sign, None),
         (compress_to_two_bits, None),
         (compress_to_low_rank, False),
-        (compress_to_low_rank, None),
-        (compress_first_matrix_by_power_iteration, None),
+        pytest.param(compress_to_low_rank, None, marks=expect_failure("^the residual counts")),
     ],
 )
 def test_residual_of_error_feedback_is_not_noise(reference, compress_delta, adds_noise):

@@ -13,10 +13,6 @@ _MIN_RANDOM_FRACTION = 1 / 3
 _MIN_RELATIVE_GAP = 1 / 16
 # A change whose norm shrinks below this factor in each training is the residual of a compression.
 _MAX_RESIDUAL_FACTOR = 2 / 3
-# A bound on the inner product of two changes, in standard deviations of that of independent noise.
-# The three pairs of such noise are all within it with a probability of 1e-8. Rounding errors
-# give orthogonal changes up to 0.0013.
-_MAX_ORTHOGONAL_SCORE = 0.003
 
 
 class PerturbedTrainingError(Exception):
@@ -29,15 +25,6 @@ class Perturbations:
     def __init__(self, initial: Parameters) -> None:
         self._initial = initial
         self.sums: dict[str, Array] = {}
-        # The changes of the training's result that add_values cannot distinguish from rounding.
-        self.small_changes: dict[str, Array] = {}
-
-    def add_result(self, name: str, values: Array) -> None:
-        """Add a weight that the training returned."""
-        self.add_values(name, values)
-        if name not in self.sums and values.shape == self._initial[name].shape:
-            with np.errstate(invalid="ignore"):
-                self.small_changes[name] = (values - self._initial[name]).ravel()
 
     def add_values(self, name: str, values: Array) -> None:
         """Add a gradient or a stepped weight, unless it is a multiple of the initial weight.
@@ -65,23 +52,13 @@ def are_perturbations_random(*runs: Perturbations) -> bool:
     adaptive steps repeat exactly. State from earlier trainings, such as momentum, moves an element
     monotonically, and stochastic rounding or error feedback alternates between two levels.
     With an adaptive scale, error feedback decays quickly or gives adjacent elements two levels.
-    With a low-rank projection, it emits its residual in mutually orthogonal parts.
     Noise gives most elements three distinct values that are not monotonic.
     """
     random_count = element_count = 0
     squared_norms = np.zeros(len(runs))
-    names = set.intersection(*(set(run.sums) for run in runs))
-    changes = [run.small_changes | run.sums for run in runs]
-    blocks = {}
-    for name in set.intersection(*map(set, changes)):
-        values = np.stack([change[name] for change in changes]).astype(np.float64, copy=False)
-        if np.isfinite(values).all() and not _are_orthogonal(values):
-            blocks[name] = values
-    # A projection can apply to each tensor, or to their concatenation.
-    if _are_orthogonal(*blocks.values()):
-        return False
-    for name, values in blocks.items():
-        if name not in names or (values == values[0]).all():
+    for name in set.intersection(*(set(run.sums) for run in runs)):
+        values = np.stack([run.sums[name] for run in runs])
+        if not np.isfinite(values).all() or (values == values[0]).all():
             continue
         first, second, third = values
         is_random = _are_distinct(values) & ((second - first) * (third - second) < 0)
@@ -93,16 +70,6 @@ def are_perturbations_random(*runs: Perturbations) -> bool:
         squared_norms += np.square(values).sum(axis=1)
     is_decaying = (squared_norms[1:] < _MAX_RESIDUAL_FACTOR**2 * squared_norms[:-1]).all()
     return not is_decaying and random_count > _MIN_RANDOM_FRACTION * element_count
-
-
-def _are_orthogonal(*blocks: Array) -> bool:
-    """Report whether the rows of the concatenated blocks are more orthogonal than noise is."""
-    products, variances = np.zeros((2, 3))
-    for block in blocks:
-        terms = block * np.roll(block, 1, axis=0)
-        products += terms.sum(axis=1)
-        variances += np.square(terms).sum(axis=1)
-    return bool((np.square(products) <= _MAX_ORTHOGONAL_SCORE**2 * variances).all())
 
 
 def _are_distinct(values: Array) -> Array:

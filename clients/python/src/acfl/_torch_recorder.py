@@ -55,7 +55,7 @@ def record_log_loss_gradient(
                 # Clipping can divide by the norm of the change, which is 0 here.
                 raise PerturbedTrainingError from error
         for name in recorder.gradient_sums:
-            recorder.perturbations.add_result(name, trained[name])
+            recorder.perturbations.add_values(name, trained[name])
         return recorder
 
     for loss_scale in LOSS_SCALES:
