@@ -62,7 +62,7 @@ type Options struct {
 	ShareModels bool
 
 	// AttemptTimeout bounds the time for which a request transfers no bytes. Dead, paused and partitioned
-	// nodes are detected by probes, within about a second, or up to 5 s later for a request that has lasted longer.
+	// nodes are detected by probes, within about a second.
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt.
 	RetryTimeout time.Duration

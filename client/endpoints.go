@@ -25,8 +25,6 @@ const (
 	minDownTime = 500 * time.Millisecond
 	// secondProbeTimeFactor bounds the wait for a node's second probe, as a multiple of the duration of another node's probe.
 	secondProbeTimeFactor = 8
-	// maxConfirmationTime bounds the time for which confirmFailure repeats probes that time out.
-	maxConfirmationTime = 5 * time.Second
 )
 
 type endpoint struct {
@@ -39,8 +37,6 @@ type endpoint struct {
 	isDown        bool
 	// hasFailedProbe is set if a probe, and not a request, caused isDown.
 	hasFailedProbe bool
-	// hasLostProbe is set if that probe reached probeTimeout.
-	hasLostProbe bool
 	// isMisconfigured is set if the latest request failed on the node's certificate or URL scheme.
 	isMisconfigured bool
 	// nextProbeTime is the time until which isDown is taken as current.
@@ -128,7 +124,7 @@ func (p *endpointPool) releaseEndpoint(e *endpoint, succeeded bool, downTime tim
 }
 
 func (e *endpoint) setHealth(downTime time.Duration) {
-	e.isDown, e.hasFailedProbe, e.hasLostProbe = downTime > 0, false, false
+	e.isDown, e.hasFailedProbe = downTime > 0, false
 	e.isMisconfigured = e.isMisconfigured && e.isDown
 	e.nextProbeTime = time.Now().Add(max(downTime, probeDelay))
 }
@@ -150,38 +146,19 @@ func (p *endpointPool) shouldFailOver(e *endpoint) bool {
 
 // confirmFailure reports whether e fails a probe and another node then passes one.
 // If both fail, the cause may be the client's own link, which a transfer can saturate.
-//
-// Such a link also passes some probes by chance. So while those of e time out, both nodes are probed in turn,
-// for as long as the attempt has lasted beyond its earliest possible failover: that is the time that a restart would lose.
-// firstProbeTime is the earliest time of the attempt's first probe.
-func (p *endpointPool) confirmFailure(ctx context.Context, e *endpoint, firstProbeTime time.Time) bool {
+func (p *endpointPool) confirmFailure(ctx context.Context, e *endpoint) bool {
 	p.refreshHealth(ctx, e)
-	var deadline time.Time
 	for ctx.Err() == nil && p.shouldFailOver(e) {
 		other := p.acquireEndpoint(nil)
 		p.releaseEndpoint(other, false, 0)
 		startTime := time.Now()
-		if p.refreshHealth(ctx, other); !p.isUp(other) {
-			deadline = time.Time{}
-			continue
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(min(time.Since(firstProbeTime)-probeTimeout, maxConfirmationTime))
-		}
-		remainingTime := time.Until(deadline)
-		// The link's queue can have drained between the two probes.
-		p.repeatFailedProbe(ctx, e, max(remainingTime, secondProbeTimeFactor*time.Since(startTime)))
-		if remainingTime <= 0 || !p.hasLostProbe(e) {
+		if p.refreshHealth(ctx, other); p.isUp(other) {
+			// The link's queue can have drained between the two probes.
+			p.repeatFailedProbe(ctx, e, secondProbeTimeFactor*time.Since(startTime))
 			return !p.isUp(e)
 		}
 	}
 	return false
-}
-
-func (p *endpointPool) hasLostProbe(e *endpoint) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return e.hasLostProbe
 }
 
 // repeatFailedProbe waits up to timeout for another probe of e, unless a request marked e down, which can have set a Retry-After.
@@ -233,7 +210,7 @@ func (p *endpointPool) startProbeIfDue(e *endpoint) {
 	e.probeDone = make(chan struct{})
 	dueTime := e.nextProbeTime
 	p.probes.Go(func() {
-		downTime, startTime := minDownTime, time.Now()
+		downTime := minDownTime
 		if p.isReady(e) {
 			downTime = 0
 		}
@@ -243,7 +220,6 @@ func (p *endpointPool) startProbeIfDue(e *endpoint) {
 		if e.nextProbeTime.Equal(dueTime) {
 			e.setHealth(downTime)
 			e.hasFailedProbe = e.isDown
-			e.hasLostProbe = e.isDown && time.Since(startTime) >= probeTimeout
 		}
 		close(e.probeDone)
 		e.probeDone = nil

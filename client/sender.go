@@ -146,8 +146,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	firstProbeTime := time.Now().Add(firstProbeDelay)
-	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node, firstProbeTime) }, cancel)
+	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
 	defer watchdog.stopTimers()
 	outgoing, err := buildRequest(withCoalescing(ctx), node, r, nil)
 	if err != nil {

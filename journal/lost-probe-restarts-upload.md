@@ -13,6 +13,6 @@ The tester's script now gives 4 restarts in 18 rounds, and its control with one 
 
 **Cost.** One more probe for each failover, and up to 750 ms if the other node answers slowly.
 
-Two lost probes have [their own fix](two-lost-probes-restart-upload.md).
+**Left.** Two lost probes still restart an upload. The cluster deduplicates it.
 
-**Test.** `TestOneLostProbeDoesNotRestartUpload`.
+**Tests.** `TestOneLostProbeDoesNotRestartUpload`. `TestTwoLostProbesDoNotRestartUpload` is the expected failure.
