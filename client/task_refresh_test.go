@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,21 +83,29 @@ func TestRoundDoesNotShareEarlierTaskRefresh(t *testing.T) {
 	})
 }
 
+// Two rounds wait for a first refresh. The second refresh fails, so the last round needs a third.
 func TestCancelledOrRefusedTaskRefreshIsNotShared(t *testing.T) {
 	for _, handle := range []fault{
 		blockUntilCancelled, delayFault(replyWithProblem(api.CodeUnauthenticated, "")), delayFault(replyWithProblem(api.CodeForbidden, "")),
 	} {
 		runWithHarness(t, Options{}, func(h *harness) {
-			h.setFault(taskPath, 1, handle)
+			var requestNumber atomic.Int32
+			h.setFault(taskPath, -1, func(w http.ResponseWriter, r *http.Request) error {
+				if requestNumber.Add(1) == 2 {
+					return handle(w, r)
+				}
+				return delayFault(h.serve)(w, r)
+			})
 			ctx, cancel := context.WithTimeout(h.Context(), time.Second)
 			defer cancel()
-			var firstRound sync.WaitGroup
-			firstRound.Go(func() { h.runFailingRound(ctx) })
-			synctest.Wait()
-			h.runFailingRound(h.Context())
-			firstRound.Wait()
+			var rounds sync.WaitGroup
+			for _, roundContext := range []context.Context{h.Context(), ctx, h.Context()} {
+				rounds.Go(func() { h.runFailingRound(roundContext) })
+				synctest.Wait()
+			}
+			rounds.Wait()
 			requestCount := len(h.findRequests(taskPath))
-			require.True(h, requestCount == 2, "%d task requests, expected 2", requestCount)
+			require.True(h, requestCount == 3, "%d task requests, expected 3", requestCount)
 		})
 	}
 }
