@@ -6,7 +6,7 @@
 
 **Cause.** InstanceNorm does not count its calls, so both estimates assumed one call for each batch.
 
-**Fix.** Each call writes `running_mean` once, so that tensor's version counter gives a scripted layer's call count. An eager layer gets a forward hook that lowers its momentum after each call, also under `torch.compile`.
+**Fix.** Each call writes `running_mean` once, so that tensor's version counter gives a scripted layer's call count. An eager layer gets a forward hook that [averages its calls](instance-norm-hook-changes-momentum.md), also under `torch.compile`.
 
 **Cost.** It relies on the private attribute `Tensor._version`. A scripted layer weights the calls within one batch by its constant momentum, as a scripted BatchNorm does.
 

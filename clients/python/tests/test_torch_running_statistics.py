@@ -115,6 +115,26 @@ def test_each_call_of_instance_norm_has_equal_weight():
     assert module.momentum == 0.1
 
 
+@pytest.mark.parametrize("variant", ["evaluation_pass", "compiled", "direct_forward"])
+def test_instance_norm_averages_calls_in_training_mode(variant):
+    layer = nn.InstanceNorm1d(1, track_running_stats=True)
+    module = nn.Sequential(layer)
+    run_forward = layer.forward if variant == "direct_forward" else module
+    if variant == "compiled":
+        run_forward = torch.compile(lambda inputs: module(inputs), backend="eager", fullgraph=True)
+
+    def compute_pair_losses(module, pair):
+        if variant == "evaluation_pass":
+            layer.eval()(pair[0])
+            layer.train()
+        return sum(map(run_forward, pair)).flatten()
+
+    call_count = 1 if variant == "direct_forward" else 2
+    batches = torch.arange(160.0).square().reshape(-1, call_count, 1, 1, 4)
+    TorchLearner(module, compute_pair_losses, batches).load_model(export_parameters(module))
+    assert layer.running_mean.item() == pytest.approx(batches.mean().item())
+
+
 def test_local_statistics_are_frozen(cluster):
     task = cluster.create_task(encode_task(nn.BatchNorm1d(4), local_tensors=["running_*"]))
     assert {schema.name for schema in task.tensors if schema.trainable} == {"weight", "bias"}

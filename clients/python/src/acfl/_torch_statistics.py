@@ -63,33 +63,53 @@ def estimate_statistics(
         layer: layer.momentum for layer in layers if not isinstance(layer, torch.jit.ScriptModule)
     }
     averages = [_ScriptedLayerAverage(layer) for layer in layers if layer not in momenta]
+    call_averages = {
+        layer: _CallAverage(layer) for layer in momenta if not isinstance(layer, _BatchNorm)
+    }
     with torch.no_grad(), use_evaluation_mode(module), ExitStack() as hooks:
         try:
             for layer in momenta:
                 # None makes BatchNorm average its passes, but makes InstanceNorm ignore them.
                 layer.momentum = None if isinstance(layer, _BatchNorm) else 1.0
-                if layer.momentum:
-                    hooks.enter_context(layer.register_forward_hook(_advance_momentum))
+            for layer, call_average in call_averages.items():
+                hooks.enter_context(layer.register_forward_hook(call_average.record_call))
             for layer in layers:
                 layer.train()
                 if layer.num_batches_tracked is not None:
                     layer.num_batches_tracked.zero_()
-            for batch_count, batch in enumerate(batches, 1):
-                for layer in momenta:
-                    # A direct call of forward, or a replica of DataParallel, bypasses the hook.
-                    layer.momentum = layer.momentum and min(layer.momentum, 1 / batch_count)
+            for batch in batches:
                 with ExitStack() as stack:
                     for average in averages:
                         stack.enter_context(average.record_batch())
                     loss_function(module, batch)
+                for layer, call_average in call_averages.items():
+                    call_average.record_unhooked_call(layer)
         finally:
             for layer, momentum in momenta.items():
                 layer.momentum = momentum
 
 
-def _advance_momentum(layer: Any, inputs: Any, output: Any) -> None:
-    """Change a momentum of 1/n to 1/(n+1), which makes the moving average a mean over calls."""
-    layer.momentum /= 1 + layer.momentum
+class _CallAverage:
+    """Averages the statistics of an InstanceNorm with momentum 1 over its calls in training mode.
+
+    The state is in tensors, because torch.compile recompiles for each value of a Python number.
+    """
+
+    def __init__(self, layer: Any) -> None:
+        self._mean, self._variance = layer.running_mean.clone(), layer.running_var.clone()
+        self._call_count = torch.zeros((), dtype=torch.int64, device=self._mean.device)
+
+    def record_call(self, layer: Any, inputs: Any = None, output: Any = None) -> None:
+        """Replace the statistics of the latest call of layer with the mean over its calls."""
+        if layer.training:
+            weight = self._call_count.add_(1).reciprocal().to(self._mean.dtype)
+            layer.running_mean.copy_(self._mean.lerp_(layer.running_mean, weight))
+            layer.running_var.copy_(self._variance.lerp_(layer.running_var, weight))
+
+    def record_unhooked_call(self, layer: Any) -> None:
+        """Record the latest direct call of layer.forward, if any, since it runs no hook."""
+        if not (layer.running_mean.equal(self._mean) and layer.running_var.equal(self._variance)):
+            self.record_call(layer)
 
 
 class _ScriptedLayerAverage:
