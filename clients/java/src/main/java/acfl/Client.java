@@ -149,6 +149,7 @@ public final class Client implements Closeable {
   /** Releases the state directory. */
   @Override
   public synchronized void close() throws IOException {
+    FrozenTensorLog.removeObsoleteEntries();
     directory.close();
   }
 

@@ -1,6 +1,7 @@
 package acfl;
 
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,6 +43,15 @@ final class FrozenTensorLog {
         .filter(entry -> entry.hasRecipient(learner, directory))
         .map(Entry::reference)
         .findFirst();
+  }
+
+  /** Removes the entries of deleted state directories and of garbage-collected learners. */
+  static synchronized void removeObsoleteEntries() {
+    ENTRIES.removeIf(
+        entry ->
+            entry.directory == null
+                ? entry.learner.get() == null
+                : Files.notExists(entry.directory));
   }
 
   private static synchronized void addEntry(Learner learner, Path directory, Reference reference) {

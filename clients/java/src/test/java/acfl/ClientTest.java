@@ -416,6 +416,54 @@ public final class ClientTest {
   }
 
   @Test
+  public void failureAfterTaskSwitchRestoresFrozenTensorsThatApplicationKept() throws IOException {
+    createNamedTask("english", 2, 1);
+    createNamedTask("french", 2, 2);
+    var learner = new FailingLearner();
+    Options options = new Options(NODE_URL).setTask("english");
+    try (var client = new Client("device", getStateDirectory().resolve("english"), options)) {
+      Map<String, Tensor> frozen = client.getReference().getFrozenTensors();
+      runFailingRound("french", "french", learner);
+      learner.loadParameters(Map.of("w", new float[] {5, 6}), frozen);
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+    }
+    expectFailure(() -> assertEquals(1, learner.loadedBase));
+  }
+
+  private Path readFrozenTensorsAndDeleteState() throws IOException {
+    createNamedTask("deleted", 2, 1);
+    Path directory = getStateDirectory().resolve("deleted");
+    try (var client = new Client("device", directory, new Options(NODE_URL).setTask("deleted"))) {
+      client.getReference().getFrozenTensors();
+      directory = client.getStatePath();
+    }
+    try (var paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Collections.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+    return directory;
+  }
+
+  private static void assertReferenceIsReleased(Path directory) {
+    assertEquals(
+        Optional.empty(), FrozenTensorLog.findLatestReference(new FailingLearner(), directory));
+  }
+
+  @Test
+  public void closeReleasesReferenceOfDeletedDirectory() throws IOException {
+    Path directory = readFrozenTensorsAndDeleteState();
+    runFailingRound("deleted", "state", new FailingLearner());
+    assertReferenceIsReleased(directory);
+  }
+
+  @Test
+  public void deletionOfLastDirectoryReleasesReference() throws IOException {
+    Path directory = readFrozenTensorsAndDeleteState();
+    expectFailure(() -> assertReferenceIsReleased(directory));
+  }
+
+  @Test
   public void failureRestoresFrozenTensorsFromStorageOfApplication() throws IOException {
     createNamedTask("restarted", 2, 2);
     var learner = new FailingLearner();
