@@ -13,7 +13,7 @@ Raft messages and membership changes need the check too. Polls and probes do not
 **Rejected without an implementation.** Comparing IP addresses fails behind a NAT or a service. Storing the certificate's issue time in the membership changes the join protocol,
 and excludes a node whose renewal came from a clock that is behind.
 
-**Cost.** One more TLS handshake for a connection that arrives first after a start or a renewal; Raft messages are dropped during it. A node that has been unable to dial a peer since its start refuses that peer's calls.
+**Cost.** One more TLS handshake for a connection that arrives first after a start or a renewal. A node that has been unable to dial a peer since its start [is unreachable for that peer](undialable-peer-counts-node-as-reachable.md).
 A connection that was unused until after a renewal is refused, and closed after 1 s.
 
 **What remains.** If the replacement has the same address, the former certificate is accepted until a node has dialled the new machine, and on connections that stay open.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 // refusedConnectionLifetime leaves time for the error replies. The next connection is checked anew, and has the caller's current certificate.
 const refusedConnectionLifetime = time.Second
+
+var errUnconfirmedCertificate = errors.New("cannot confirm the certificate")
 
 // A certificateCheck compares the certificate of an inbound connection with the one at the address of its node ID.
 // A certificate names only that ID, so it stays valid after its machine is replaced. A nil check has succeeded.
@@ -65,15 +68,34 @@ func (in *inbound) checkCaller(method string) (*certificateCheck, error) {
 	return nil, nil
 }
 
+// checkControlConnection precedes the hello, which makes this node reachable for the caller in every release.
+// It fails if the caller's address cannot be dialed, since the caller would otherwise assign work to a node that refuses its calls.
+func (in *inbound) checkControlConnection() error {
+	check, _ := in.checkCaller("") // Each call gets any other refusal as its reply.
+	if err := check.waitForResult(); errors.Is(err, errUnconfirmedCertificate) {
+		return err
+	}
+	return nil
+}
+
 // startCertificateCheck dials p unless the latest dial found the caller's certificate, since p may have started or renewed it since.
 func (in *inbound) startCertificateCheck(p *peer) *certificateCheck {
 	check := &certificateCheck{peer: p, done: make(chan struct{})}
+	if !in.remote.bulk {
+		p.inboundControl.Store(in.connection)
+	}
 	if in.certificate.Equal(p.certificate.Load()) {
 		close(check.done)
 		return check
 	}
 	in.transport.goroutines.Go(func() {
-		check.err = in.compareCertificates(p)
+		if check.err = in.compareCertificates(p); errors.Is(check.err, errUnconfirmedCertificate) {
+			in.fail(check.err)
+			// A control connection from before a renewal would keep this node reachable.
+			if control := p.inboundControl.Load(); control != nil && in.remote.bulk {
+				control.fail(check.err)
+			}
+		}
 		close(check.done)
 		if check.err != nil && syncutil.Sleep(in.ctx, refusedConnectionLifetime) {
 			in.transport.logRateLimited("refusing a peer connection", "error", check.err)
@@ -87,10 +109,11 @@ func (in *inbound) compareCertificates(p *peer) error {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	s, err := in.transport.dialPeer(ctx, p, true)
-	if err != nil {
-		return fmt.Errorf("cannot confirm the certificate of node %d at its registered address %s: %w", p.id, p.address, err)
+	// A concurrent dial may have found the certificate.
+	if err != nil && !in.certificate.Equal(p.certificate.Load()) {
+		return fmt.Errorf("%w of node %d at its registered address %s: %w", errUnconfirmedCertificate, p.id, p.address, err)
 	}
-	if !in.certificate.Equal(s.getCertificate()) {
+	if err == nil && !in.certificate.Equal(s.getCertificate()) {
 		return fmt.Errorf("node %d has another certificate at its registered address %s", p.id, p.address)
 	}
 	return nil

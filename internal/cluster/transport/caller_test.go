@@ -1,7 +1,9 @@
 package transport_test
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,8 +15,25 @@ import (
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
+var discoveryMethod = transport.Method{Name: "discovery"}
+
+// egressFilter drops the connection requests of a node while isBlocking is set.
+type egressFilter struct {
+	transport.Network
+	isBlocking atomic.Bool
+}
+
+func (f *egressFilter) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if f.isBlocking.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return f.Network.Dial(ctx, address)
+}
+
 // startRenewablePair returns two nodes that check their callers, and a function that renews the certificate of second.
-func startRenewablePair(t *testing.T) (first, second *transport.Transport, renewCertificate func()) {
+// The dials of first pass through filter.
+func startRenewablePair(t *testing.T, filter *egressFilter) (first, second *transport.Transport, renewCertificate func()) {
 	configs, network := storetest.GenerateTLSConfigs(t, 2), memnet.New(1)
 	renewed := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
 	var certificate atomic.Pointer[tls.Certificate]
@@ -24,15 +43,21 @@ func startRenewablePair(t *testing.T) (first, second *transport.Transport, renew
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.Load(), nil },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate.Load(), nil },
 	}
-	configureNode := func(o *transport.Options) { o.TLS, o.OpenMethods = configs[o.NodeID], []transport.Method{} }
+	configureNode := func(o *transport.Options) {
+		o.TLS, o.OpenMethods, o.DiscoveryMethods = configs[o.NodeID], []transport.Method{}, []transport.Method{discoveryMethod}
+		if o.NodeID == 1 {
+			filter.Network, o.Network = o.Network, filter
+		}
+	}
 	first, second = startNode(t, network, 1, configureNode), startNode(t, network, 2, configureNode)
+	first.Handle(discoveryMethod, echoRequest)
 	time.Sleep(time.Second)
 	return first, second, func() { certificate.Store(&renewed.Certificates[0]) }
 }
 
 func TestRenewalOfCertificateInterruptsNoCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, second, renewCertificate := startRenewablePair(t)
+		_, second, renewCertificate := startRenewablePair(t, &egressFilter{})
 		require.Value(second.Call(t.Context(), 1, echoMethod))
 		renewCertificate()
 		// The bulk connection is new, and the control connection has the earlier certificate.
@@ -45,13 +70,61 @@ func TestRenewalOfCertificateInterruptsNoCall(t *testing.T) {
 
 func TestUncheckedConnectionFromBeforeRenewalIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second, renewCertificate := startRenewablePair(t)
+		first, second, renewCertificate := startRenewablePair(t, &egressFilter{})
 		renewCertificate()
+		first.SetPeers(nil) // This discards the result of the handshake's check.
+		first.SetPeers(addresses)
 		require.Value(first.Call(t.Context(), 2, bulkEchoMethod))
 		_, err := second.Call(t.Context(), 1, echoMethod)
 		require.ErrorContains(t, err, "node 2 has another certificate")
 		time.Sleep(2 * time.Second)
 		_, err = second.Call(t.Context(), 1, echoMethod)
 		require.NoError(t, err)
+	})
+}
+
+// expectUnreachableUntilUnblocked checks that node 1 serves only discoveryMethod to caller, and every method once filter is open.
+func expectUnreachableUntilUnblocked(t *testing.T, caller *transport.Transport, filter *egressFilter) {
+	t.Helper()
+	time.Sleep(2 * time.Second)
+	for index := range 200 {
+		require.True(t, !caller.IsReachable(1), "node 1 is reachable in sample %d", index)
+		for _, method := range []transport.Method{echoMethod, bulkEchoMethod} {
+			_, err := caller.Call(t.Context(), 1, method)
+			require.ErrorIs(t, err, transport.ErrUnreachable)
+		}
+		_, err := caller.Call(t.Context(), 1, discoveryMethod)
+		require.True(t, err == nil || index == 0, "discovery call %d failed: %v", index, err)
+		time.Sleep(70 * time.Millisecond)
+	}
+	filter.isBlocking.Store(false)
+	time.Sleep(4 * time.Second)
+	for _, method := range []transport.Method{echoMethod, bulkEchoMethod} {
+		_, err := caller.Call(t.Context(), 1, method)
+		require.NoError(t, err)
+	}
+}
+
+func TestNodeThatCannotDialAfterStartIsUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := &egressFilter{}
+		filter.isBlocking.Store(true)
+		_, second, _ := startRenewablePair(t, filter)
+		_, err := second.Call(t.Context(), 1, echoMethod)
+		require.ErrorIs(t, err, transport.ErrUnreachable)
+		expectUnreachableUntilUnblocked(t, second, filter)
+	})
+}
+
+func TestNodeThatCannotDialAfterRenewalIsUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := &egressFilter{}
+		_, second, renewCertificate := startRenewablePair(t, filter)
+		require.Value(second.Call(t.Context(), 1, echoMethod))
+		filter.isBlocking.Store(true)
+		renewCertificate()
+		_, err := second.Call(t.Context(), 1, bulkEchoMethod)
+		require.ErrorIs(t, err, transport.ErrUnreachable)
+		expectUnreachableUntilUnblocked(t, second, filter)
 	})
 }

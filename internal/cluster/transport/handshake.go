@@ -108,25 +108,31 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, bulk bool) (*socket, 
 	return s, s.finishHandshake(bulk)
 }
 
-// acceptPeer authenticates the node that dialed s.
-func (t *Transport) acceptPeer(s *socket) (hello, error) {
+// acceptPeer authenticates the node that dialed s, and sets in.remote and in.certificate.
+func (in *inbound) acceptPeer(s *socket) error {
+	t := in.transport
 	if t.options.TLS != nil {
 		s.stream = tls.Server(s, t.options.TLS)
 	}
 	remote, err := readHello(s.stream)
 	if err != nil {
-		return hello{}, err
+		return err
 	}
-	if certificate := s.getCertificate(); certificate != nil {
-		if err := certificate.VerifyHostname(FormatServerName(remote.nodeID)); err != nil {
-			return hello{}, err
+	if in.remote, in.certificate = remote, s.getCertificate(); in.certificate != nil {
+		if err := in.certificate.VerifyHostname(FormatServerName(remote.nodeID)); err != nil {
+			return err
+		}
+	}
+	if !remote.bulk && remote.clusterID == t.options.ClusterID {
+		if err := in.checkControlConnection(); err != nil {
+			return err
 		}
 	}
 	if err := t.writeHello(s, remote.bulk); err != nil {
-		return hello{}, err
+		return err
 	}
 	if err := t.checkClusterID(remote); err != nil {
-		return hello{}, err
+		return err
 	}
-	return remote, s.finishHandshake(remote.bulk)
+	return s.finishHandshake(remote.bulk)
 }

@@ -67,8 +67,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 func (t *Transport) serveConnection(raw net.Conn) {
 	in := &inbound{connection: newConnection(t.ctx, t), running: map[uint64]context.CancelFunc{}}
 	s := newSocket(in.ctx, raw, time.Now().Add(handshakeTimeout))
-	var err error
-	if in.remote, err = t.acceptPeer(s); err != nil {
+	if err := in.acceptPeer(s); err != nil {
 		if t.ctx.Err() == nil {
 			t.logRateLimited("peer handshake failed", "remote_address", raw.RemoteAddr().String(), "error", err)
 		}
@@ -78,7 +77,7 @@ func (t *Transport) serveConnection(raw net.Conn) {
 	if p := t.getPeer(in.remote.nodeID); p != nil && !in.remote.bulk {
 		p.retryNow()
 	}
-	in.certificate, s.onRead = s.getCertificate(), in.reportProgress
+	s.onRead = in.reportProgress
 	in.exchangeFrames(s, in.dispatchFrame)
 }
 

@@ -19,6 +19,8 @@ const (
 	controlLane         = 0
 	firstBulkLane       = 1
 	firstBackgroundLane = firstBulkLane + bulkLaneCount
+	// discoveryLane is separate, so that no bulk call waits for a dial that began while the peer was down.
+	discoveryLane = firstBackgroundLane + bulkLaneCount
 	// laneSpillBytes is the load above which calls use the next lane. Filling
 	// lanes in order coalesces more frames, and an idle cluster opens one only.
 	laneSpillBytes = 512 << 10
@@ -60,10 +62,12 @@ type peer struct {
 	redial      chan struct{}
 	// certificate is the one that the latest successful dial found at address.
 	certificate atomic.Pointer[x509.Certificate]
+	// inboundControl is the latest control connection from this peer that had a certificateCheck.
+	inboundControl atomic.Pointer[connection]
 
 	mutex sync.Mutex
 	state peerState
-	lanes [firstBackgroundLane + bulkLaneCount]*outbound
+	lanes [discoveryLane + 1]*outbound
 }
 
 func (t *Transport) newPeer(id uint64, address string) *peer {
@@ -106,7 +110,7 @@ func (p *peer) checkLiveness(keepalive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, lane := range p.lanes {
-		if lane != nil && p.state == peerUp && lane.isEstablished.Load() {
+		if lane != nil && lane.isEstablished.Load() {
 			p.checkLane(lane, index == controlLane, keepalive || silentTicks >= suspectTicks)
 		}
 	}
@@ -138,14 +142,14 @@ func (p *peer) openLane(index int) *outbound {
 	return lane
 }
 
-// selectLane returns the connection for a frame, or nil if the peer is down.
+// selectLane returns the connection for a frame, or nil if the peer is down and selectDiscoveryLane has none.
 // Frames that are ordered always use the same lane.
 func (p *peer) selectLane(m Method, ordered bool) *outbound {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case p.state == peerDown:
-		return nil
+		return p.selectDiscoveryLane(m)
 	case m.Background:
 		// A small call must not wait behind a paced one.
 		return p.selectLaneByLoad(firstBackgroundLane, minCallLoadBytes)
@@ -155,6 +159,18 @@ func (p *peer) selectLane(m Method, ordered bool) *outbound {
 		return p.openLane(firstBulkLane)
 	}
 	return p.selectLaneByLoad(firstBulkLane, laneSpillBytes)
+}
+
+// selectDiscoveryLane returns an established bulk connection to a peer that is down if m is one of DiscoveryMethods, or else nil.
+// A peer with an outdated address of this node refuses the control connection, and learns the address from those methods.
+// No call waits for the dial. The caller holds mutex.
+func (p *peer) selectDiscoveryLane(m Method) *outbound {
+	if options := &p.transport.options; options.TLS != nil && containsMethod(options.DiscoveryMethods, m.Name) {
+		if lane := p.openLane(discoveryLane); lane != nil && lane.isEstablished.Load() {
+			return lane
+		}
+	}
+	return nil
 }
 
 // selectLaneByLoad returns the first of bulkLaneCount lanes whose load is below

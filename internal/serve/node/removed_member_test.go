@@ -68,8 +68,12 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		c.startNodes()
 		c.createTask("w")
 		c.stopNode(3)
+		probeMethod := transport.Method{Name: "consensus.v1.probe"}
+		refusedMethods := []transport.Method{methodGetTaskList, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true}}
 		replaced := require.Value(transport.New(transport.Options{
 			ClusterID: former.ClusterID, NodeID: 3, ListenAddress: former.PeerListenAddress, Network: former.Network, TLS: former.PeerTLS,
+			// The replaced machine sends every method even to a node that refuses its control connection.
+			DiscoveryMethods: append([]transport.Method{probeMethod, {Name: "consensus.v1.raft"}}, refusedMethods...),
 		}))
 		defer replaced.Close()
 		replaced.SetPeers(former.Peers)
@@ -80,11 +84,18 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		require.Value(replaced.Call(c.ctx, 1, methodGetTaskList, nil))
 		require.NoError(c, c.getCoordinator(1).ReplaceMember(c.ctx, api.Member{NodeID: 3, PeerAddress: replacement.PeerListenAddress}))
 
+		openConnection := func() {
+			_, _ = replaced.Call(c.ctx, 1, probeMethod) // This starts a dial if node 1 has closed the connection.
+			synctest.Wait()
+			require.Value(replaced.Call(c.ctx, 1, probeMethod))
+		}
 		expectRefusals := func(expected string) {
-			for _, method := range []transport.Method{methodGetTaskList, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true}} {
+			for _, method := range refusedMethods {
+				openConnection()
 				_, err := replaced.Call(c.ctx, 1, method, nil)
 				require.ErrorContains(c, err, expected)
 			}
+			openConnection()
 			c.expectHeartbeatOfNode3Ignored(replaced)
 		}
 		expectRefusals("node 3 has another certificate")
@@ -98,6 +109,6 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		c.stopNode(1)
 		c.startNode(1)
 		time.Sleep(startupDuration)
-		expectRefusals("cannot confirm the certificate of node 3")
+		expectRefusals(transport.ErrUnreachable.Error())
 	})
 }
