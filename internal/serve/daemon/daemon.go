@@ -131,7 +131,10 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	})
 	// The call below gets the result.
 	defer time.AfterFunc(maxPortDelay, func() { _, _ = openPort() }).Stop()
+	// startNode cannot be cancelled. After StopAccepting, Serve closes a later listener at once.
+	stopWatching := context.AfterFunc(ctx, func() { httpServer.StopAccepting(ctx) })
 	running, err := d.startNode(nodeOptions)
+	stopWatching()
 	if err != nil {
 		return fmt.Errorf("start node: %w", err)
 	}

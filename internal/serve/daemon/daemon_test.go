@@ -28,7 +28,7 @@ const (
 
 // runWithSlowStart runs a one-node daemon whose node takes slowStartDuration to start, and then fails with startError unless that is nil.
 // It calls test at portDeadline, and then stops the daemon.
-func runWithSlowStart(t *testing.T, startError error, test func(*testing.T, *http.Client)) {
+func runWithSlowStart(t *testing.T, startError error, test func(t *testing.T, client *http.Client, stopDaemon func())) {
 	synctest.Test(t, func(t *testing.T) {
 		settings, host := config.NewDefault(), memnet.New(1).GetHost("localhost")
 		settings.ClusterID, settings.NodeID, settings.DataDirectory = "test", 1, "/data"
@@ -59,7 +59,7 @@ func runWithSlowStart(t *testing.T, startError error, test func(*testing.T, *htt
 		test(t, &http.Client{Transport: &http.Transport{
 			DisableKeepAlives: true,
 			DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
-		}})
+		}}, cancel)
 	})
 }
 
@@ -75,7 +75,7 @@ func expectStatus(t *testing.T, client *http.Client, expected int, paths ...stri
 }
 
 func TestStartOnVerySlowDiskPrecedesPortDeadline(t *testing.T) {
-	runWithSlowStart(t, nil, func(t *testing.T, client *http.Client) {
+	runWithSlowStart(t, nil, func(t *testing.T, client *http.Client, _ func()) {
 		expectStatus(t, client, http.StatusOK, "/healthz")
 		expectStatus(t, client, http.StatusServiceUnavailable, "/readyz", "/v1/status", "/v1/tasks", "/tasks/emoji/v1/task")
 		time.Sleep(slowStartDuration)
@@ -84,7 +84,17 @@ func TestStartOnVerySlowDiskPrecedesPortDeadline(t *testing.T) {
 }
 
 func TestFailureOfSlowStartClosesPort(t *testing.T) {
-	runWithSlowStart(t, os.ErrPermission, func(t *testing.T, client *http.Client) {
+	runWithSlowStart(t, os.ErrPermission, func(t *testing.T, client *http.Client, _ func()) {
 		expectStatus(t, client, http.StatusOK, "/healthz")
+	})
+}
+
+func TestStopDuringSlowStartClosesPort(t *testing.T) {
+	runWithSlowStart(t, nil, func(t *testing.T, client *http.Client, stopDaemon func()) {
+		expectStatus(t, client, http.StatusOK, "/healthz")
+		stopDaemon()
+		synctest.Wait()
+		_, err := client.Transport.(*http.Transport).DialContext(t.Context(), "tcp", "localhost:1")
+		require.True(t, err != nil, "the HTTP port is open after the end of the daemon's context")
 	})
 }
