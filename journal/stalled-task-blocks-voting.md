@@ -19,5 +19,5 @@ Each node voted after 30 to 36 s, and the discard removed only the one lost upda
 
 **What remains.** The node still waits while another voter is down, while a current blob is lost, without space for the copies, or if the task has published no epoch since the upgrade from 0.3.0.
 
-**Tests.** `TestStalledTaskDoesNotKeepEmptyNodeFromVoting` fails without the fix. `TestIntactUpdatesOfStalledEpochSurviveLossOfEachDiskInTurn`, `TestOwnerKeepsNoStepAfterFenceOfDisk`,
+**Tests.** `TestStalledTaskDoesNotKeepEmptyNodeFromVoting` fails without the fix, and `TestFenceOfDiskWaitsUntilEveryVoterForgetsItsSteps` without the `ForgetSteps` calls. `TestIntactUpdatesOfStalledEpochSurviveLossOfEachDiskInTurn`, `TestOwnerKeepsNoStepAfterFenceOfDisk`,
 `TestEndGenerationFencesEarlierAccept` and `TestStoreCopiesSucceedsOnlyOnceEveryPayloadIsSynced` cover its safety. Expected failure: `TestStalledTaskDoesNotKeepEmptyNodeFromVotingWhileVoterIsDown`.

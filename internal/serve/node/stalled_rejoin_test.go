@@ -58,3 +58,20 @@ func TestStalledTaskDoesNotKeepEmptyNodeFromVotingWhileVoterIsDown(t *testing.T)
 		require.NoError(xfail.Mark(c), c.nodes[3].CheckReady())
 	})
 }
+
+func TestFenceOfDiskWaitsUntilEveryVoterForgetsItsSteps(t *testing.T) {
+	for _, stoppedID := range []uint64{2, 3} {
+		runWithCluster(t, func(c *testCluster) {
+			c.createTask("w")
+			c.stopNode(stoppedID)
+			time.Sleep(startupDuration)
+			epochs, expected := c.getCoordinator(1).Epochs, c.nodes[1].ledger.GetView().Control.Generation
+			require.ErrorContains(c, epochs.FencePreviousDisk(c.ctx), "ForgetSteps")
+			generation := c.nodes[1].ledger.GetView().Control.Generation
+			require.True(c, generation == expected, "the generation is %d while node %d is down, expected %d", generation, stoppedID, expected)
+			c.startNode(stoppedID)
+			time.Sleep(startupDuration)
+			require.NoError(c, epochs.FencePreviousDisk(c.ctx))
+		})
+	}
+}
