@@ -7,6 +7,7 @@
 **Cause.** `runNode` ignored its context while `node.Start` ran.
 
 **Fix.** The end of the context closes the port during the start too. The exit still waits for `node.Start`, which cannot be cancelled.
+A first version treated the nil result of the stopped server as a failure in some runs, so only an error is reported now.
 
 **Test.** `TestStopDuringSlowStartClosesPort` fails without the fix.
 

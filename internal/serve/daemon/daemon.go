@@ -125,7 +125,11 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	openPort := sync.OnceValues(func() (net.Listener, error) {
 		listener, err := d.openListener()
 		if err == nil {
-			go func() { serveFailed <- httpServer.Serve(listener) }() // Serve closes listener.
+			go func() {
+				if err := httpServer.Serve(listener); err != nil { // Serve closes listener.
+					serveFailed <- err
+				}
+			}()
 		}
 		return listener, err
 	})
