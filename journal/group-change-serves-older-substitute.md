@@ -9,14 +9,16 @@
 | Case | Status |
 |---|---|
 | A fold into a group whose reporters have rejected the later version | Kept. All 5 traced runs of the lead's retirement are of this kind, and the moved clients' loss falls. A comparison also serves earlier parameters that clients find better; ending the pin would serve the rejected model to the whole group |
-| A fold into a group that has not voted, such as an idle one | Fixed. On real processes the folded clients' error rose from 0.28 to 0.5 in 3 of 3 runs, and now in none of 3 |
+| A fold into a group that has not voted, such as an idle one | Fixed if the folded group has a pin too. Otherwise open, in the expected failure below: on real processes the folded clients' error rose from 0.28 to 0.5 in 3 of 3 runs |
 | The competition moves a client, also a folded group's client to another group than the successor | Open: `TestClientThatChangesGroupGetsNoOlderSubstitute` is an expected failure |
 
-**Fix.** The successor takes the later of both groups' pins. A pin that only it has ends, unless its last vote was a rejection. The retirement of an unused group changes no pin.
+**Fix.** The successor takes the later of both groups' pins, unless its last vote was a rejection. The retirement of an unused group changes no pin.
 
 **Tests.** `TestFoldServesNoOlderSubstitute`. `TestFoldOfTwoPinningGroupsServesNoBadSubstitute` and `TestFoldKeepsPinWhoseClientsRejectLaterVersions` guard the pins' purpose.
 
-**Cost.** After such a fold, the successor's clients get the substitute's latest release without having evaluated it, as in 0.3.0.
+**Cost.** After such a fold, the successor's clients get a version that only the folded group's have evaluated.
+
+**Failed attempt.** Ending a pin that only the successor has [served it a bad substitute](fold-ends-pin-of-successor.md), and was undone.
 
 **Why the rest has no fix in the coordinator.** A check-in writes nothing. So a client that has received the later version and then changes its signature is indistinguishable from a new client of the pinning group with that signature.
 The first must get the later version, and the second is protected only by the earlier one. Each client would have to send the versions that it has received, which changes the protocol and all libraries.

@@ -37,15 +37,26 @@ func requireNoOlderModel(t require.TestingT, former, actual Deployment) {
 
 func TestFoldServesNoOlderSubstitute(t *testing.T) {
 	for _, foldType := range []api.EventType{api.EventMerge, api.EventRetire} {
-		for _, reporterCount := range []int{0, 3} {
-			c, _, _, late := newTwoFollowerTraining(t, reporterCount)
-			former := c.checkIn(late)
-			c.applyOperation(api.Operation{Type: foldType, Group: 3, Successor: 2})
-			late.group, late.clientCount = 2, 3
-			for range 4 {
-				requireNoOlderModel(t, former, c.checkIn(late))
-				c.runRoutedEpochs(1)
-			}
+		c, _, _, late := newTwoFollowerTraining(t, 3)
+		former := c.checkIn(late)
+		c.applyOperation(api.Operation{Type: foldType, Group: 3, Successor: 2})
+		late.group, late.clientCount = 2, 3
+		for range 4 {
+			requireNoOlderModel(t, former, c.checkIn(late))
+			c.runRoutedEpochs(1)
+		}
+	}
+}
+
+func TestFoldOfGroupWithoutPinKeepsPinOfSuccessor(t *testing.T) {
+	for _, foldType := range []api.EventType{api.EventMerge, api.EventRetire} {
+		c, leader, early, late := newTwoFollowerTraining(t, 0)
+		c.releaseBadModel(leader, late)
+		require.True(t, c.Groups[3].Check.FindPin(1) == nil, "group 3 pins the model of group 1, expected no pin")
+		c.applyOperation(api.Operation{Type: foldType, Group: 3, Successor: 2})
+		for range 2 {
+			c.requireTrainedModel(t, early)
+			c.runEpoch(nil)
 		}
 	}
 }
@@ -68,6 +79,17 @@ func TestFoldKeepsPinWhoseClientsRejectLaterVersions(t *testing.T) {
 }
 
 func TestClientThatChangesGroupGetsNoOlderSubstitute(t *testing.T) {
-	c, leader, early, _ := newTwoFollowerTraining(t, 0)
-	requireNoOlderModel(xfail.Mark(t), c.checkIn(leader), c.checkIn(early))
+	t.Run("competition", func(t *testing.T) {
+		c, leader, early, _ := newTwoFollowerTraining(t, 0)
+		requireNoOlderModel(xfail.Mark(t), c.checkIn(leader), c.checkIn(early))
+	})
+	for _, foldType := range []api.EventType{api.EventMerge, api.EventRetire} {
+		t.Run(string(foldType), func(t *testing.T) {
+			c, _, _, late := newTwoFollowerTraining(t, 0)
+			former := c.checkIn(late)
+			c.applyOperation(api.Operation{Type: foldType, Group: 3, Successor: 2})
+			late.group = 2
+			requireNoOlderModel(xfail.Mark(t), former, c.checkIn(late))
+		})
+	}
 }

@@ -92,27 +92,21 @@ func (e *Epoch) stepPin(id uint64, group *Group, pin *check.Pin) bool {
 	return true
 }
 
-// foldPins keeps the clients of change.Group from getting an older version of a substitute in successor, the result of that fold.
-// Of two groups' pins the later one remains, and a pin of the successor alone ends, unless its last vote was a rejection.
+// foldPins gives successor, the result of change, the later of both groups' pins of a substitute, unless its last vote was a rejection.
 // s is the state before the fold.
 func (s *State) foldPins(successor *Group, change grouping.Change) {
 	folded := s.Groups[change.Group]
-	successor.Check.Pins = slices.DeleteFunc(successor.Check.Pins, func(pin *check.Pin) bool {
+	for _, pin := range successor.Check.Pins {
 		foldedPin := folded.Check.FindPin(pin.Group)
 		areBothValid := foldedPin != nil && s.isPinValid(change.Group, foldedPin) && s.isPinValid(change.Successor, pin)
-		if pin.PendingRejected || areBothValid && foldedPin.Version <= pin.Version {
-			return false
+		if pin.PendingRejected || !areBothValid || foldedPin.Version <= pin.Version {
+			continue
 		}
 		pinnedName, pendingName := formatPinNames(pin.Group)
 		delete(successor.Vectors, pendingName)
-		if !areBothValid {
-			delete(successor.Vectors, pinnedName)
-			return true
-		}
 		successor.Vectors[pinnedName] = folded.Vectors[pinnedName]
 		pin.Version, pin.Mass, pin.PendingVersion, pin.Votes = foldedPin.Version, foldedPin.Mass, 0, nil
-		return false
-	})
+	}
 }
 
 // adoptSubstitute precedes a group's first release. If most of its updates were trained from another model than its own, it makes
