@@ -10,6 +10,8 @@
 In the total the two parts count as orthogonal, so that no slot hides a dominant client. Every client can then exceed the limit, so those near or below the mean keep their weight.
 The same restart follows the updates that were never sketched, such as those of 0.3.0.
 
-**Test.** `TestParallelDeltasAfterSketchLossDoNotDominateRelease`, with one to three losses and with merges. The script gives 40% in both modes.
+**Test.** `TestParallelDeltasAfterSketchLossDoNotDominateRelease`, with one loss and with merges. The script gives 40% in both modes.
 
-**Cost.** Up to 18 bytes for each slot. One loss delayed no tested buffer without a dominant client. Repeated losses within one buffer do: 7 clients with 12 orthogonal deltas each needed 57 more rounds after two losses, and 119 after three.
+**Cost.** Up to 18 bytes for each slot. One loss delayed no tested buffer without a dominant client.
+
+**Open.** The bound does not outlast [repeated losses within one buffer](repeated-erasures-stall-releases.md).

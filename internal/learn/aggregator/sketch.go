@@ -63,7 +63,9 @@ func (b *Buffer) restartInvalidSketches(vectors Sums, modelLength int) {
 // ZeroSketches gives every slot a sketch of zeros in vectors, even if it had none. Each slot keeps the norm of its contributions so far.
 func (b *Buffer) ZeroSketches(vectors Sums, modelLength int) {
 	for _, slot := range b.Slots {
-		slot.UnsketchedNorm, slot.UnsketchedSquaredNorm = math.Sqrt(slot.getMeasuredSquaredNorm()), b.estimateSquaredNorm(slot)
+		// At the first restart the estimate is the measured norm. An upper bound would grow with each further one, and block the release.
+		slot.UnsketchedSquaredNorm = b.estimateSquaredNorm(slot)
+		slot.UnsketchedNorm = math.Sqrt(slot.UnsketchedSquaredNorm)
 	}
 	clear(vectors.AllocateVector(SlotSketches, min(len(b.Slots), maxSegmentCount)*getSketchLength(modelLength)))
 	b.SketchedUpdateCount = b.UpdateCount
