@@ -60,6 +60,18 @@ The same method with 9a55280:
 
 The median processor time is 3% higher. At 613fd02, before the marker, it was 7% higher, and the median p99 20.6 ms against 17.8.
 
+## With the check of peers' certificates and the tracked signatures
+
+The same method with 806dd81:
+
+| | 0.3.0 | 806dd81 |
+|---|---|---|
+| p50, ms | 12.3, 11.3, 11.6 | 13.4, 12.9, 13.8 |
+| p99, ms | 24.2, 24.6, 21.1 | 56.6, 36.4, 24.6 |
+| Processor time, s | 143.5, 131.6, 136.3 | 143.3, 151.8, 151.6 |
+
+The median processor time is 11% higher, and the median p99 12 ms. No check-in took over 250 ms. The cause was not isolated.
+
 ## Learning
 
 Before the fixes, the table of docs/results.md was:
