@@ -4,7 +4,7 @@
 
 **Cause.** It is a regression of the [bound after a loss of the sketches](lost-sketch-exceeds-share.md). Each loss counted a client's deltas before and after it as parallel, so after several every client seemed dominant.
 
-**Fix.** A restart of the sketches keeps the slot's estimated norm instead of its upper bound. The two are equal at a buffer's first loss. A slot's squared norm is then overstated by a factor of at most 2, however many losses there were.
+**Fix.** A restart of the sketches keeps the slot's estimated norm instead of its upper bound. The two are equal at a buffer's first loss. A slot's squared norm is then overstated by a factor of at most 2, however many losses there were. The scripts now give 128 and 130 releases, and 1 round.
 
 **Tests.** `TestRepeatedSketchLossesDoNotStallRelease`. `TestParallelDeltasAfterSketchLossDoNotDominateRelease` allowed up to 540 epochs, and now allows 60 with a dominant client and none without.
 

@@ -124,8 +124,8 @@ func TestParallelDeltasAfterSketchLossDoNotDominateRelease(t *testing.T) {
 }
 
 func TestRepeatedSketchLossesDoNotStallRelease(t *testing.T) {
-	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(5)
-	g.addRoundsWithSketchLosses(random, contributions[:3], slices.Repeat([]int{8}, 6), 0, false)
+	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(7)
+	g.addRoundsWithSketchLosses(random, contributions, slices.Repeat([]int{8}, 6), 0, false)
 	for epoch := 0; !g.isReleasable(); epoch++ {
 		require.True(t, epoch < 3, "the buffer is not releasable after %d epochs", epoch)
 		if epoch%8 == 0 {
