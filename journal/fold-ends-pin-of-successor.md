@@ -11,3 +11,5 @@
 **Cost.** A client of a folded group without a pin can again get an older version of its substitute. `TestClientThatChangesGroupGetsNoOlderSubstitute` has that case, as an expected failure.
 
 **Not tried.** Ending the pin only if the folded group's clients get that substitute. The successor's clients would then still get a version that no reporter of either group has accepted.
+
+**Open lead.** `fold_ends_pin.py merge` still raises the error to about 1, as it did before the regression. The successor's clients then leave the merged group for the substitute's own, where no pin applies.

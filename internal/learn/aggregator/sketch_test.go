@@ -141,3 +141,17 @@ func TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease(t *testing.
 	g.addRoundsUntilReleasable(t, random, contributions, 1, 60)
 	g.requireBoundedShare(xfail.Mark(t), contributions[0])
 }
+
+func TestParallelDeltasOfLegacyBufferDoNotDominateRelease(t *testing.T) {
+	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(9)
+	g.addRandomRounds(random, contributions, 12, 1)
+	// A buffer of release 0.3.0 has neither sketches nor measured norms.
+	delete(g.vectors, SlotSketches)
+	g.state.Buffer.SketchedUpdateCount = 0
+	for _, slot := range g.state.Buffer.Slots {
+		slot.OverstatedSquaredNorm = 0
+	}
+	g.addRandomRounds(random, contributions, 1, 1)
+	g.addRoundsUntilReleasable(t, random, contributions, 1, 60)
+	g.requireBoundedShare(xfail.Mark(t), contributions[0])
+}

@@ -1,17 +1,42 @@
 package inprocess
 
-import "testing"
+import (
+	"math"
+	"testing"
 
-// The noise of each round's data is twice the distance to the optimum, and averages out over the rounds.
-func TestSmallUncheckedTaskLearnsFromNewData(t *testing.T) {
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+// trainOnNewData returns the error of 20 devices without reports, whose data has new noise in each round.
+// noiseDistance is relative to the distance of the optimum from the initial model.
+func trainOnNewData(t *testing.T, noiseDistance float64, roundCount int, hasUnitSignatures bool) float64 {
 	f := newFleet(t)
 	community := f.addCommunity(f.drawPoint(nil, 1), 20, 0)
-	for range 60 {
+	for range roundCount {
 		for _, device := range community.devices {
-			device.trainingOffset = f.drawPoint(nil, 2)
+			device.trainingOffset = f.drawPoint(nil, noiseDistance)
 			device.Signature = device.computeGradient(make([]float32, fleetParameterCount), device.trainingOffset)
+			if hasUnitSignatures {
+				tensor.Scale(float32(1/math.Sqrt(float64(tensor.Dot(device.Signature, device.Signature)))), device.Signature)
+			}
 		}
 		f.runRounds(1, 24, community)
 	}
-	requireBetterThanLocalOnly(t, f.measureError(community))
+	return f.measureError(community)
+}
+
+func TestSmallUncheckedTaskLearnsFromNewData(t *testing.T) {
+	requireBetterThanLocalOnly(t, trainOnNewData(t, 2, 60, false))
+}
+
+func TestSmallUncheckedTaskWithUnitSignaturesLearnsFromNewData(t *testing.T) {
+	actualError := trainOnNewData(t, 2, 60, true)
+	requireBetterThanLocalOnly(xfail.Mark(t), actualError)
+}
+
+// The mean of all data has the error 4 / sqrt(20 * 60) = 0.12.
+func TestOnlyGroupLearnsFromNoisyNewData(t *testing.T) {
+	actualError := trainOnNewData(t, 4, 60, false)
+	requireBetterThanLocalOnly(xfail.Mark(t), actualError)
 }
