@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,9 +50,12 @@ type Client struct {
 	lastETag string
 	// base is the base of the last packed model that had one.
 	base *baseModel
-	// completedUpload, if not nil, has a known outcome, but the store still holds it as pending under completedSequence.
+	// completedUpload, if not nil, has a known outcome or was reported as not saved, but the store still holds it as pending under completedSequence.
 	completedUpload   *PendingUpload
 	completedSequence uint64
+	// unsavedUpload, if not nil, was reported as not saved. The next loadState checks whether the store holds it under unsavedSequence.
+	unsavedUpload   *PendingUpload
+	unsavedSequence uint64
 }
 
 // Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
@@ -278,16 +280,26 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, c.state.ClientID)
 	case state.TaskID == c.state.TaskID:
 		state.ClientID = c.state.ClientID
-		if state.LastSequence == c.completedSequence && reflect.DeepEqual(state.Pending, c.completedUpload) {
-			state.Pending = nil
-		}
 		c.state = state
+		c.discardStaleUpload()
 	case c.state.Pending == nil:
 		// Versions and tickets of another task mean nothing in this one. LastSequence stays constant while it
 		// numbers a pending upload, which the cluster would apply again under another number.
 		c.state.LastSequence = max(c.state.LastSequence, state.LastSequence)
 	}
 	return nil
+}
+
+// discardStaleUpload empties a reloaded outbox that holds c.unsavedUpload or c.completedUpload.
+func (c *Client) discardStaleUpload() {
+	if c.state.holdsUpload(c.unsavedSequence, c.unsavedUpload) {
+		c.completedUpload, c.completedSequence = c.unsavedUpload, c.unsavedSequence
+	}
+	c.unsavedUpload, c.unsavedSequence = nil, 0
+	if c.state.holdsUpload(c.completedSequence, c.completedUpload) {
+		c.state.Pending = nil
+		_ = c.saveState(c.state) // After an error c.completedUpload remains set, and the next call repeats the write.
+	}
 }
 
 // saveState changes the state in memory only once the store holds it.

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/bench/fakecluster"
 )
 
@@ -112,50 +114,77 @@ func TestOutboxWithoutReserveIsEmptiedOnFullDisk(t *testing.T) {
 	})
 }
 
-// failingStore fails its first SaveState of a pending upload.
+type saveFault int
+
+const (
+	failBeforeWrite saveFault = iota
+	failAfterWrite
+)
+
+// failingStore consumes one element of faults in each SaveState.
 type failingStore struct {
 	FileStore
-	writesState, failsNextLoad, hasFailed bool
+	faults []saveFault
 }
 
 func (s *failingStore) SaveState(state State) error {
-	if state.Pending == nil || s.hasFailed {
+	if len(s.faults) == 0 {
 		return s.FileStore.SaveState(state)
 	}
-	if s.hasFailed = true; s.writesState {
+	fault := s.faults[0]
+	if s.faults = s.faults[1:]; fault == failAfterWrite {
 		return errors.Join(s.FileStore.SaveState(state), syscall.EIO)
 	}
 	return syscall.EIO
 }
 
-func (s *failingStore) LoadState() (State, error) {
-	if s.hasFailed && s.failsNextLoad {
-		s.failsNextLoad = false
-		return State{}, syscall.EIO
-	}
-	return s.FileStore.LoadState()
-}
-
 func TestUpdateIsAppliedOnceAfterFailedSave(t *testing.T) {
-	for name, store := range map[string]*failingStore{
-		"unwritten":                {},
-		"written":                  {writesState: true},
-		"unwritten and unreadable": {failsNextLoad: true},
-		"written and unreadable":   {writesState: true, failsNextLoad: true},
+	for name, test := range map[string]struct {
+		faults            []saveFault
+		resumes, restarts bool
+	}{
+		"unwritten":                        {faults: []saveFault{failBeforeWrite}},
+		"written":                          {faults: []saveFault{failAfterWrite}},
+		"written, restart":                 {faults: []saveFault{failAfterWrite}, restarts: true},
+		"failed rollback":                  {faults: []saveFault{failAfterWrite, failBeforeWrite}},
+		"failed rollback, resume, restart": {faults: []saveFault{failAfterWrite, failBeforeWrite}, resumes: true, restarts: true},
+		"repeated failures":                {faults: append([]saveFault{failAfterWrite}, slices.Repeat([]saveFault{failBeforeWrite}, 7)...)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHarness(t, Options{}, func(h *harness) {
-				store.Path = filepath.Join(h.TempDir(), "state.json")
+				store := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
 				device := h.newClient(store)
-				_, err := device.Upload(h.Context(), h.checkIn(device), h.newUpdate())
 				assignment := h.checkIn(device)
-				if err != nil && !errors.Is(err, ErrUploadPending) {
-					require.Value(device.Upload(h.Context(), assignment, h.newUpdate()))
+				h.setFault("/updates/", -1, resetConnection)
+				for store.faults = test.faults; len(store.faults) > 0; {
+					_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+					require.True(h, errors.Is(err, syscall.EIO) && !errors.Is(err, ErrUploadPending), "error = %v, expected EIO without ErrUploadPending", err)
 				}
+				h.clearFault()
+				if test.resumes {
+					require.True(h, require.Value(device.Resume(h.Context())) == nil, "Resume sent an update that was reported as not saved")
+				}
+				if test.restarts {
+					device = h.newClient(store)
+				}
+				require.Value(device.Upload(h.Context(), h.checkIn(device), h.newUpdate()))
 				h.assertAppliedCount(1)
 			})
 		})
 	}
+}
+
+func TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
+		device := h.newClient(store)
+		assignment := h.checkIn(device)
+		store.faults = []saveFault{failAfterWrite, failBeforeWrite}
+		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+		require.ErrorIs(h, err, syscall.EIO)
+		receipt := require.Value(h.newClient(store).Resume(h.Context()))
+		require.True(xfail.Mark(h.T), receipt == nil, "Resume sent an update that was reported as not saved")
+	})
 }
 
 func TestCompletedUploadDoesNotHideAnotherWithSameSequence(t *testing.T) {

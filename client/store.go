@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/acfl/acfl/internal/base/atomicfile"
 )
@@ -25,6 +26,10 @@ type State struct {
 	VersionFloor uint64 `json:"version_floor"`
 	// Pending is the outbox: the upload numbered LastSequence, until its outcome is known.
 	Pending *PendingUpload `json:"pending,omitempty"`
+}
+
+func (s State) holdsUpload(sequence uint64, upload *PendingUpload) bool {
+	return upload != nil && s.LastSequence == sequence && reflect.DeepEqual(s.Pending, upload)
 }
 
 // PendingUpload holds the exact bytes of an upload, so that a resend is recognized as a duplicate.

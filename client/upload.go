@@ -69,17 +69,14 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 	return receipt, err
 }
 
-// savePending saves next, whose Pending is new. It fails only if the store is known not to hold that upload:
-// SaveState can fail after it has replaced the state, as in the fsync of a directory, and a later call then sends it.
+// savePending saves next, whose Pending is new. After an error this Client never sends that upload.
+// SaveState can fail after it has replaced the state, as in the fsync of a directory, so the previous state is written back.
 func (c *Client) savePending(next State) error {
-	if saveErr := c.saveState(next); saveErr != nil {
-		stored, err := c.options.Store.LoadState()
-		if err == nil && (stored.LastSequence != next.LastSequence || stored.Pending == nil) {
-			return saveErr
-		}
-		c.state = next
+	err := c.saveState(next)
+	if err != nil && c.saveState(c.state) != nil {
+		c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
 	}
-	return nil
+	return err
 }
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.

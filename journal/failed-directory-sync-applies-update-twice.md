@@ -6,12 +6,12 @@
 
 **Cause.** The rename had succeeded. Each call now reads the `FileStore` again, so the next `CheckIn` sent the first copy.
 
-**Fix.** After a failed `SaveState`, `Upload` reads the store, and returns the error only if the update is absent. Otherwise, also if the read fails, it sends the update.
+**Fix.** After a failed `SaveState`, `Upload` writes the previous state back, and its `Client` never sends the update.
+
+**Reverted fix.** Sending the update unless the store was known not to hold it [lost updates](go-reports-unsaved-upload-as-pending.md).
 
 **Failed attempt.** Returning `ErrUploadPending` without sending left the only copy in a file that was not durable, or in no file.
 
 **Other libraries.** In Java and Python a check-in never sends the outbox, an upload refuses a full outbox, and a round sends it as its one upload.
-
-**Cost.** That update is sent although a power failure can lose its outbox.
 
 **Test.** `TestUpdateIsAppliedOnceAfterFailedSave`.
