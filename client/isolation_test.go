@@ -187,6 +187,17 @@ func TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart(t *testing.T) {
 	})
 }
 
+func TestFailedSaveKeepsReserveOfPendingUpload(t *testing.T) {
+	store := FileStore{filepath.Join(t.TempDir(), "state.json")}
+	state := State{LastSequence: 1, Pending: &PendingUpload{Body: []byte{1}}}
+	require.NoError(t, store.SaveState(state))
+	require.NoError(t, os.Mkdir(store.Path+".tmp", 0o700))
+	state.LastSequence++
+	require.True(t, store.SaveState(state) != nil, "SaveState succeeded although its temporary path is a directory")
+	_, err := os.Stat(store.Path + ".reserve")
+	require.NoError(t, err)
+}
+
 func TestCompletedUploadDoesNotHideAnotherWithSameSequence(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		path := filepath.Join(h.TempDir(), "state.json")

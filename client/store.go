@@ -110,7 +110,9 @@ func (s FileStore) SaveState(state State) error {
 		})
 	}
 	if err != nil {
-		_ = s.updateReserve(State{}) // Freeing the reserve returns no error.
+		if stored, loadErr := s.LoadState(); loadErr == nil && stored.Pending == nil {
+			_ = s.updateReserve(stored) // Freeing the reserve returns no error.
+		}
 	}
 	return err
 }

@@ -169,7 +169,9 @@ final class Outbox {
       directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
     } catch (UncheckedIOException error) {
       // The reserve can occupy the disk space that a check-in needs.
-      reserve.deleteFile();
+      if (entry.body.length > 0 && !hasUpdate()) {
+        reserve.deleteFile();
+      }
       throw error;
     }
     completedSequence = 0;

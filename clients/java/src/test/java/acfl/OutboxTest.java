@@ -1,5 +1,6 @@
 package acfl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
@@ -30,6 +31,35 @@ public final class OutboxTest {
       assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
     }
     assertFalse(Files.exists(path.resolve("reserve.acfl")));
+  }
+
+  @Test
+  public void failedWriteKeepsReserveOfPendingUpdate() throws IOException {
+    Path path = temporaryDirectory.getRoot().toPath();
+    byte[] problem = "{\"code\":\"sequence_conflict\",\"status\":409}".getBytes(UTF_8);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          // A directory at the temporary path fails the write of the next sequence number.
+          Files.createDirectories(path.resolve("outbox.acfl.tmp"));
+          exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
+          exchange.sendResponseHeaders(409, problem.length);
+          exchange.getResponseBody().write(problem);
+          exchange.close();
+        });
+    server.start();
+    try (var directory = new StateDirectory(path)) {
+      var sender = new Sender(new Options("http://localhost:" + server.getAddress().getPort()));
+      var outbox = new Outbox(directory, sender, "client", "/v1/clients/client", "/v1");
+      var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0);
+      assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
+      assertTrue(outbox.hasUpdate());
+    } finally {
+      server.stop(0);
+    }
+    assertTrue("reserve.acfl was deleted", Files.exists(path.resolve("reserve.acfl")));
   }
 
   @Test
