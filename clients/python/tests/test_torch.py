@@ -265,3 +265,11 @@ def test_exported_module_has_task_of_eager_module(is_nested):
     is_training = exported.training
     assert acfl.torch.encode_task(exported) == acfl.torch.encode_task(eager)
     assert exported.training == is_training
+
+
+def test_encode_task_accepts_train_method_without_mode_parameter():
+    class Layer(torch.nn.LayerNorm):
+        def train(self):
+            return super().train()
+
+    assert acfl.torch.encode_task(Layer(4)) == acfl.torch.encode_task(torch.nn.LayerNorm(4))

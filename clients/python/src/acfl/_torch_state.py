@@ -121,7 +121,10 @@ def _restore_modes(modes: Mapping[torch.nn.Module, bool]) -> None:
 def _set_mode_if_supported(module: torch.nn.Module, is_training: bool) -> None:
     # A module of torch.export has a fixed mode, and its train method raises.
     with suppress(NotImplementedError):
-        module.train(is_training)
+        if is_training:
+            module.train()  # An override may have no mode parameter.
+        else:
+            module.train(False)
 
 
 def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> Parameters:
