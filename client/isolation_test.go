@@ -114,6 +114,17 @@ func TestOutboxWithoutReserveIsEmptiedOnFullDisk(t *testing.T) {
 	})
 }
 
+func TestCheckInWithEmptyOutboxSucceedsOnFullDisk(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		writer := h.newClient(nil)
+		require.Value(writer.Upload(h.Context(), h.checkIn(writer), h.newUpdate()))
+		device := h.newClient(fullDiskStore{FileStore{filepath.Join(h.TempDir(), "state.json")}})
+		_, err := device.CheckIn(h.Context(), nil)
+		require.True(h, err == nil || errors.Is(err, syscall.ENOSPC), "error = %v, expected nil or ENOSPC", err)
+		require.NoError(xfail.Mark(h.T), err)
+	})
+}
+
 type saveFault int
 
 const (

@@ -8,6 +8,6 @@
 
 **Fix.** After a failed write they read the file, and free the reserve only if it holds no update.
 
-**Limit.** On real processes Java now keeps its reserve and recovers. Go [rolls that upload back](go-reports-unsaved-upload-as-pending.md), so it has an empty outbox and no reserve when the disk fills. Its check-ins still fail then, as in 0.3.0, because it cannot store a higher version floor.
+**Limit.** On real processes Java now keeps its reserve and recovers. Go [rolls that upload back](go-reports-unsaved-upload-as-pending.md), so it has an empty outbox and no reserve when the disk fills. Its check-ins still fail then, as in 0.3.0, because it cannot store a higher version floor: `TestCheckInWithEmptyOutboxSucceedsOnFullDisk` is an expected failure.
 
 **Test.** `TestFailedSaveKeepsReserveOfPendingUpload`, `failedWriteKeepsReserveOfPendingUpdate`.

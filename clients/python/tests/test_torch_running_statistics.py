@@ -156,6 +156,31 @@ def test_frozen_backbone_in_evaluation_mode_has_frozen_statistics(
     assert ("0.1.running_mean" in trainable) == is_shared
 
 
+@expect_failure("^the deployed running mean")
+def test_device_without_data_gets_statistics_of_backbone_in_evaluation_mode(cluster):
+    def create_frozen_layer(*arguments, **options):
+        return nn.BatchNorm1d(*arguments, **options).requires_grad_(False).eval()
+
+    assert_trained_statistics(cluster, create_frozen_layer, 0)
+
+
+@expect_failure("^the task freezes")
+def test_statistics_after_exported_child_are_averaged(cluster):
+    exported = torch.export.export(nn.Linear(4, 4), (torch.ones(1, 4),)).module()
+    task = cluster.create_task(encode_task(nn.Sequential(exported, nn.BatchNorm1d(4).eval())))
+    trainable = {schema.name for schema in task.tensors if schema.trainable}
+    assert "1.running_mean" in trainable, "the task freezes 1.running_mean"
+
+
+@expect_failure("^the task freezes")
+def test_statistics_of_traced_trainable_backbone_are_averaged(cluster):
+    backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4, affine=False))
+    traced = torch.fx.symbolic_trace(nn.Sequential(backbone, nn.Linear(4, 1)).eval())
+    task = cluster.create_task(encode_task(traced))
+    trainable = {schema.name for schema in task.tensors if schema.trainable}
+    assert "0.1.running_mean" in trainable, "the task freezes 0.1.running_mean"
+
+
 def test_task_matches_existing_one_with_frozen_statistics(cluster):
     module = nn.BatchNorm1d(4)
     frozen = ["running_mean", "running_var", "num_batches_tracked"]

@@ -184,6 +184,23 @@ public final class ClientTest {
   }
 
   @Test
+  public void upgradedDeviceReadsCachedReferenceOffline() throws IOException {
+    runRound(NODE_URL, new Bf16Learner());
+    for (String name : List.of("frozen.acfl", "reference.acfl")) {
+      var file = new StoredFile(getStateDirectory().resolve(name));
+      StoredFile.Content content = file.readContent();
+      // The keys of release 0.3.0 have no prefix.
+      file.writeContent(
+          content.key().replace("verified/", ""), Bytes.openStream(content.body()).readAllBytes());
+    }
+    requestCount = 0;
+    try (Client client = openClient(NODE_URL)) {
+      client.getReference();
+    }
+    expectFailure(() -> assertEquals(0, requestCount));
+  }
+
+  @Test
   public void deltaHoldsTrainingAndNoRoundingError() throws IOException {
     float baseVariance = leaveUpdateInOutbox().baseVariance;
     ByteBuffer entry = readStateFile("outbox.acfl").order(ByteOrder.BIG_ENDIAN);
