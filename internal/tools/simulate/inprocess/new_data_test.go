@@ -31,8 +31,7 @@ func TestSmallUncheckedTaskLearnsFromNewData(t *testing.T) {
 }
 
 func TestSmallUncheckedTaskWithUnitSignaturesLearnsFromNewData(t *testing.T) {
-	actualError := trainOnNewData(t, 2, 60, true)
-	requireBetterThanLocalOnly(xfail.Mark(t), actualError)
+	requireBetterThanLocalOnly(t, trainOnNewData(t, 2, 60, true))
 }
 
 // The mean of all data has the error 4 / sqrt(20 * 60) = 0.12.
