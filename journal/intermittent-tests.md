@@ -9,6 +9,7 @@
 | `TestClients/large_model` | Probably the node's first compression of the reference, which takes about 6 s under the race detector. Seven clients waited over 60 s for it | None: it was seen only under that overload |
 | `TestClients/small_model/late_evaluation` | From the code: the proxy added its header only to an upload's first attempt, which the flushes of other cases can fence | It adds the header to every attempt. The assertions are unchanged |
 | `TestLostPayloadStallsPublicationUntilDiscarded` | Its set-up emptied one node at a time, so a running node could repair the payload that the test expects to be lost: 4 of 240 runs | It and two tests with the same set-up stop all nodes first: 0 of 480. The assertions are unchanged |
+| `TestSecondAbandonedRestoreLeavesNoBlobs` | Its set-up checked the leader's store once a majority had the blob, which need not include the leader: 6 of 47 runs | It waits for the local write: 0 of 60. The assertions are unchanged |
 | `TestClusterDiscountsNegatedDeltas` | Unknown: it failed once, and its message was not kept. 90 further runs passed, as did 57 with epochs of 5 to 300 ms. The largest ratio in 45 of those was a sixth of the limit | None |
 
 With about twelve runnable threads for each core, three more tests failed once. None was changed. `TestLargeModelTransfers` counted the bytes of uploads that were resent after a replication timeout.

@@ -104,6 +104,7 @@ func TestSecondAbandonedRestoreLeavesNoBlobs(t *testing.T) {
 			batch.AddArchived([]byte{byte(index)})
 			control := c.getCoordinator(leaderID).Ledger.GetView().Control
 			require.NoError(t, store.Replicate(c.ctx, &batch, control.AbortCount, control.Voters))
+			synctest.Wait() // A majority can precede the local write.
 			require.True(t, store.HasBlobs(), "restore %d left no blobs to collect", index)
 			for deadline := time.Now().Add(3 * time.Minute); store.HasBlobs() && time.Now().Before(deadline); {
 				time.Sleep(100 * time.Millisecond)
