@@ -69,6 +69,12 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 		if err := e.repairVariances(ctx, e.state.Groups[restoredID]); err != nil {
 			return nil, err
 		}
+		// NewRouter reads every coverage, so a lost one would fail all check-ins.
+		if restored := e.state.Groups[restoredID].Vectors[servedCoverage]; restored != nil {
+			if _, err := restored.ReadValues(ctx); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return r.events, e.addCoverages(ctx, nil)
 }

@@ -1,0 +1,13 @@
+# A rollback published a lost coverage
+
+**Found by** the independent tester `checkpoints` (a model).
+
+**Symptom.** Check-ins got 503 until a discard.
+
+**Cause.** The rollback did not read the coverage, which the router needs.
+
+**Fix.** It reads each restored coverage, and fails as for a lost model.
+
+**Test.** `TestRollbackFailsIfCoverageIsLost`.
+
+**Cost.** One read for each restored group. Such a rollback needs a discard first.
