@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -56,4 +57,13 @@ func TestPeriodicCheckpointRestoresCoverageAfterSplit(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{-10, 0}, []float32{10, 0})
 	c.rollBackToLastCheckpoint(1)
 	require.True(t, isChildUncovered(t, c), "the checkpoint's model covers the opposite centroid")
+}
+
+func TestRollbackRestoresCoverageThreshold(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
+	c.Groups[1].Check.InitialGains = []*check.Gain{{Similarity: 0.3, Value: 1, Mass: 1e6}}
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
+	c.rollBackToLastCheckpoint(1)
+	threshold := c.Groups[1].Check.ComputeThreshold(false)
+	require.True(xfail.Mark(t), threshold <= 0.3, "the threshold is %v after the rollback, expected at most 0.3", threshold)
 }
