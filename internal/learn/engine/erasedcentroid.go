@@ -11,6 +11,9 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
+// maxMemberSquaredRatio is the multiple of a seed's SquaredRadius within which a signature counts as one of its clients.
+const maxMemberSquaredRatio = 4
+
 // CentroidEstimator returns the centroid of the sampled clients that isSelected accepts, or nil if they are fewer than two.
 // It omits the erased clients. group is a client's live group.
 type CentroidEstimator func(isSelected func(group uint64, signature []float32) bool) *grouping.Estimate
@@ -46,9 +49,10 @@ func (s *State) estimateSavedCentroid(ctx context.Context, id uint64, checkpoint
 		if clientGroup != id && !s.Lineage.IsDescendant(s.Pool.GetSeed(clientGroup), id, checkpoints[0].Version) {
 			return false
 		}
-		return saved.ID == slices.MinFunc(sources, func(left, right *grouping.Seed) int {
+		nearest := slices.MinFunc(sources, func(left, right *grouping.Seed) int {
 			return cmp.Compare(tensor.SquaredDistance(signature, left.GetCentroid()), tensor.SquaredDistance(signature, right.GetCentroid()))
-		}).ID
+		})
+		return nearest.ID == saved.ID && !isOutsideCommunity(signature, nearest)
 	})
 	seed, err := saved.LoadSeed(ctx)
 	if err != nil || estimate == nil {
@@ -59,6 +63,12 @@ func (s *State) estimateSavedCentroid(ctx context.Context, id uint64, checkpoint
 	}
 	*saved = SaveSeed(seed)
 	return group.restoreRetainedModel(ctx, s.Layout, s.Groups[id], seed)
+}
+
+// isOutsideCommunity reports whether signature is nearer to the origin than to the centroid of seed, and too distant for the seed's radius.
+func isOutsideCommunity(signature []float32, seed *grouping.Seed) bool {
+	limit := max(float64(tensor.Dot(signature, signature)), maxMemberSquaredRatio*seed.GetState().SquaredRadius.GetValue())
+	return float64(tensor.SquaredDistance(signature, seed.GetCentroid())) > limit
 }
 
 // loadSourceSeeds returns the seeds whose clients a group has received since checkpoints[0], which has a fold, including its own.
