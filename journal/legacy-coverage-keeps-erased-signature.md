@@ -6,8 +6,8 @@
 
 **Cause.** `inferMainClient` skipped a group that had released, and a periodic checkpoint copied its coverage.
 
-**Fix.** Infer that client too, and drop the coverage in the first epoch that moves the centroid. A group with a revision, a boundary or a pin is still skipped.
+**Fix.** Open. A failed attempt removed the condition on released updates from `inferMainClient`, and dropped the coverage in the first epoch that moved the centroid. On real processes the signature remained in both cases. Unconfirmed cause: the group also has a revision or a boundary.
 
-**Test.** `TestErasureRemovesLegacyCoverageOfReleasedGroup`. The periodic checkpoint has no test.
+**Test.** `TestErasureRemovesLegacyCoverageOfReleasedGroup`, an expected failure. The periodic checkpoint has no test.
 
-**Cost.** All clients of such a group get its served model until no client dominates its centroid.
+**Cost.** None.

@@ -49,26 +49,14 @@ func (c coverage) measureSimilarity(signature []float32) float64 {
 	return -1
 }
 
-// dropLegacyCoverage removes a coverage that release 0.3.0 copied from one client's signature, in the first epoch that moves the centroid
-// of seed: a later erasure would not find the copy. It returns the group from before the epoch, also without such a coverage.
-func (e *Epoch) dropLegacyCoverage(seed *grouping.Seed, group *Group) (former *Group) {
-	former = e.previous.Groups[seed.ID]
-	if seed.GetState().CentroidClient != nil && e.previous.Pool.GetSeed(seed.ID).HasUnrecordedClient() {
-		former = former.clone()
-		delete(former.Vectors, servedCoverage)
-		delete(group.Vectors, servedCoverage)
-	}
-	return former
-}
-
 // stepCoverage follows the releases of an epoch. It gives a new served model its coverage, and drops outdated gains and retained models.
-func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group, former *Group, population check.Population, isChecked bool) error {
+func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, population check.Population, isChecked bool) error {
 	state, pool := group.Check, e.previous.Pool
 	if group.ReleasedVersion == 0 {
 		state.Trailing = true
 	}
 	if isChecked {
-		if err := group.addCoverage(ctx, e.previous.Layout, seed, former.Vectors[servedCoverage]); err != nil {
+		if err := group.addCoverage(ctx, e.previous.Layout, seed, e.previous.Groups[seed.ID].Vectors[servedCoverage]); err != nil {
 			return err
 		}
 	} else if group.ReleasedVersion == e.version {

@@ -98,14 +98,14 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		group.closeComparison()
 	}
 	group.submitCandidate(isChecked, seed.GetReleasedMass(), e.version, e.taskTime)
-	former := e.dropLegacyCoverage(seed, group)
 	if group.ReleasedVersion == e.version {
+		former := e.previous.Groups[seed.ID]
 		if checkpoint := group.addPeriodicCheckpoint(former.Vectors[ServedModel], e.previous.Version, e.previous.TaskTime); checkpoint != nil {
 			checkpoint.setServedMass(former.Check.Lag)
 			checkpoint.Coverage = former.saveCoverage()
 		}
 	}
-	return e.stepCoverage(ctx, seed, group, former, population, isChecked)
+	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }
 
 // confirmOffers skips the updates whose reports went to another group, or were dropped by a rollback.

@@ -48,7 +48,7 @@ func (s *Seed) inferMainClient() {
 		return
 	}
 	recent, hasOneSignature := state.Aggregator.GetRecentUpdates(), state.SquaredRadius.GetCount() == 1
-	isInitial := state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
+	isInitial := state.Aggregator.GetReleasedUpdateCount() == 0 && state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
 	if len(recent) == 1 && (isInitial || hasOneSignature) {
 		client = recent[0].Client
 	} else if !hasOneSignature {
@@ -78,16 +78,6 @@ func (s *Seed) InferCheckpointClient(minReleaseClients int) {
 
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.
 func (s *Seed) HasDominantClient() bool { return s.state.CentroidClient.isDominant() }
-
-// HasUnrecordedClient reports whether the centroid can be one client's signature that release 0.3.0 stored without a main client.
-func (s *Seed) HasUnrecordedClient() bool {
-	if s.state.CentroidClient != nil {
-		return false
-	}
-	inferred := s.clone()
-	inferred.inferMainClient()
-	return inferred.HasDominantClient()
-}
 
 // StripClientLosses returns a copy without the mean losses that are essentially one client's, for a record that an erasure cannot reach.
 func (s *Seed) StripClientLosses() *Seed {
