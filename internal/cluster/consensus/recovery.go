@@ -175,6 +175,12 @@ func (r *recovery) listPollTargets() []uint64 {
 			targets = append(targets, nodeID)
 		}
 	})
+	// With TLS, such a follower can also refuse the control connection, which makes it unreachable.
+	for nodeID := range r.listPeerAddresses() {
+		if r.isLeader() && !r.options.Transport.IsReachable(nodeID) && !slices.Contains(targets, nodeID) {
+			targets = append(targets, nodeID)
+		}
+	}
 	return targets
 }
 

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/acfl/acfl/internal/testutil/storetest"
+)
+
+// Such a node cannot confirm its peers' certificates, so it refuses their control connections.
+func TestNodeWithOnlyOutdatedAddressesRejoinsWithTLS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, configs := newCluster(t, testNodeCount), storetest.GenerateTLSConfigs(t, testNodeCount)
+		for id, options := range c.options {
+			options.PeerTLS = configs[id]
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.stopNode(3)
+		options := c.options[3]
+		options.FS, options.Peers = vfs.NewMem(), map[uint64]string{1: "former1:1", 2: "former2:1", 3: options.PeerListenAddress}
+		c.options[3] = options
+		c.startNode(3)
+		time.Sleep(time.Minute)
+		c.contributeUpdate(3, 0, 0)
+	})
+}
