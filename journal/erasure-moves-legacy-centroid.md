@@ -8,6 +8,6 @@
 
 **Fix.** Omit a sample that is nearer to the origin than to the saved centroid, and beyond twice its radius.
 
-**Test.** None in the repository.
+**Test.** `TestEstimateOfErasedCentroidOmitsDistantClients`.
 
 **Cost.** A community that has moved that far gets no estimate. A nearer newcomer still shifts it.
