@@ -8,6 +8,6 @@
 
 **Fix.** The leader also polls its unreachable peers.
 
-**Test.** `TestNodeWithOnlyOutdatedAddressesRejoinsWithTLS` fails without the fix.
+**Test.** `TestNodeWithOnlyOutdatedAddressesRejoinsWithTLS` fails without the fix. Both of the finder's cases and the control rejoin within 4 s, in one run each.
 
 **Cost.** With TLS, the leader dials a peer that is down once more in each election timeout.

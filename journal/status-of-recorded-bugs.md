@@ -49,8 +49,8 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Cycle not reproduced; one open lead | [Below](#merges-in-quick-succession-k40). Skewed tails and a signature of 8 values were not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Fixed within the error of a sketch | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md) |
-| K43 | An erased signature stays in a checkpoint | Fixed | [erased-signature-remains.md](erased-signature-remains.md), [legacy-signature-after-setting-change.md](legacy-signature-after-setting-change.md) |
+| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md). `TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease`, `TestParallelDeltasOfLegacyBufferDoNotDominateRelease` |
+| K43 | An erased signature stays in a checkpoint | Partly fixed; open for state of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md), [legacy-signature-after-setting-change.md](legacy-signature-after-setting-change.md). `TestErasureRemovesLegacyCoverageOfReleasedGroup` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Fixed for certificates, with limits | For a [removed member](removed-member-certificate.md) and a [replaced machine](replaced-machine-certificate.md). Tokens and a blocked client's downloads are as documented |
 | K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs were not examined |
