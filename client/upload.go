@@ -74,7 +74,10 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 func (c *Client) savePending(next State) error {
 	err := c.saveState(next)
 	if err != nil && c.saveState(c.state) != nil {
-		c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
+		// If the store lacks the upload now, an equal one that it holds later is another Client's.
+		if stored, loadErr := c.options.Store.LoadState(); loadErr != nil || stored.holdsUpload(next.LastSequence, next.Pending) {
+			c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
+		}
 	}
 	return err
 }
