@@ -107,7 +107,7 @@ spec:
             - {name: data, mountPath: /var/lib/acfl}
       containers:
         - name: acfl
-          image: acfl:0.3.0
+          image: acfl:0.3.1
           args: [serve, --config, /etc/acfl/node/acfl.toml]
           ports:
             - {name: https, containerPort: 8443}
