@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -43,6 +44,32 @@ func TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced(t *testing.T) {
 		}
 		fileBytes := require.Value(os.Stat(filepath.Join(h.options.CacheDirectory, referenceFileName))).Size()
 		require.True(h, fileBytes == 0, "the unverified file had %d bytes during its replacement, expected 0", fileBytes)
+	})
+}
+
+func TestConnectReportsFailedFirstWriteOfReference(t *testing.T) {
+	runWithHarness(t, Options{CacheDirectory: t.TempDir()}, func(h *harness) {
+		path := filepath.Join(h.options.CacheDirectory, referenceFileName)
+		require.NoError(h, os.Remove(path))
+		require.NoError(h, os.Mkdir(path+".tmp", 0o700))
+		_, err := Connect(h.Context(), h.options)
+		require.ErrorContains(h, err, "write to CacheDirectory")
+	})
+}
+
+func TestConnectSucceedsIfUnverifiedReferenceCannotBeRemoved(t *testing.T) {
+	runWithHarness(t, Options{CacheDirectory: t.TempDir()}, func(h *harness) {
+		_, body := h.cluster.loadCacheFile(referenceFileName)
+		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, referenceBody.path, body))
+		// After Connect has read the file, a non-empty directory at its path fails its removal and its replacement.
+		path := filepath.Join(h.options.CacheDirectory, referenceFileName)
+		h.setFault(referenceBody.path, 1, func(w http.ResponseWriter, r *http.Request) error {
+			return errors.Join(os.Remove(path), os.MkdirAll(filepath.Join(path, "entry"), 0o700), h.serve(w, r))
+		})
+		restarted, err := Connect(h.Context(), h.options)
+		require.NoError(h, err)
+		restarted.Close()
+		require.True(h, require.Value(os.Stat(path)).IsDir(), "Connect did not download the reference")
 	})
 }
 
