@@ -241,7 +241,8 @@ class Client:
     ) -> Receipt:
         """Store trained minus the assignment's training model in the outbox, then send it.
 
-        After an UnavailableError or a crash, call resume_upload, not upload again. After a late
+        After an error or a crash, call resume_upload, not upload again, if has_pending_upload is
+        true. Even a failed write of the state file can leave the update in the outbox. After a late
         upload the cluster may ask for another report, which calls the check-in's evaluate.
 
         Args:
