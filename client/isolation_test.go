@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/atomicfile"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/bench/fakecluster"
@@ -132,10 +133,19 @@ const (
 	failAfterWrite
 )
 
-// failingStore consumes one element of faults in each SaveState.
+// failingStore consumes one element of faults in each SaveState and, unless allowsRename is set, in each restoreRollbackFile.
 type failingStore struct {
 	FileStore
-	faults []saveFault
+	faults       []saveFault
+	allowsRename bool
+}
+
+func (s *failingStore) restoreRollbackFile() error {
+	if s.allowsRename || len(s.faults) == 0 {
+		return s.FileStore.restoreRollbackFile()
+	}
+	s.faults = s.faults[1:]
+	return syscall.EIO
 }
 
 func (s *failingStore) SaveState(state State) error {
@@ -144,7 +154,7 @@ func (s *failingStore) SaveState(state State) error {
 	}
 	fault := s.faults[0]
 	if s.faults = s.faults[1:]; fault == failAfterWrite {
-		return errors.Join(s.FileStore.SaveState(state), syscall.EIO)
+		return errors.Join(s.FileStore.SaveState(state), atomicfile.ErrNotDurable, syscall.EIO)
 	}
 	return syscall.EIO
 }
@@ -185,17 +195,42 @@ func TestUpdateIsAppliedOnceAfterFailedSave(t *testing.T) {
 	}
 }
 
+func TestUnsavedUpdateIsNotSentAfterFailedWritesAndRestart(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		_, restarted, _ := newClientsAfterFailedSave(h, true)
+		require.True(h, require.Value(restarted.Resume(h.Context())) == nil, "Resume sent an update that was reported as not saved")
+	})
+}
+
 func TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
-		store := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
-		device := h.newClient(store)
-		assignment := h.checkIn(device)
-		store.faults = []saveFault{failAfterWrite, failBeforeWrite}
-		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
-		require.ErrorIs(h, err, syscall.EIO)
-		receipt := require.Value(h.newClient(store).Resume(h.Context()))
+		_, restarted, _ := newClientsAfterFailedSave(h, false)
+		receipt := require.Value(restarted.Resume(h.Context()))
 		require.True(xfail.Mark(h.T), receipt == nil, "Resume sent an update that was reported as not saved")
 	})
+}
+
+func TestFailedSaveRestoresPreviousState(t *testing.T) {
+	for _, isLockable := range []bool{true, false} {
+		runWithHarness(t, Options{}, func(h *harness) {
+			file := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
+			var store Store = file
+			if !isLockable {
+				store = struct{ Store }{file}
+			}
+			device := h.newClient(store)
+			require.Value(device.Upload(h.Context(), h.checkIn(device), h.newUpdate()))
+			require.True(h, len(require.Value(filepath.Glob(file.Path+".r*"))) == 0, "a successful Upload left its reserve or rollback file")
+			assignment := h.checkIn(device)
+			expected := require.Value(store.LoadState())
+			file.faults = []saveFault{failAfterWrite}
+			_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+			require.ErrorIs(h, err, syscall.EIO)
+			stored := require.Value(store.LoadState())
+			require.True(h, stored == expected, "isLockable = %t: state = %+v, expected %+v", isLockable, stored, expected)
+			require.True(h, len(require.Value(filepath.Glob(file.Path+".r*"))) == 0, "a failed Upload left its reserve or rollback file")
+		})
+	}
 }
 
 func TestFailedSaveKeepsReserveOfPendingUpload(t *testing.T) {

@@ -50,6 +50,9 @@ type Store interface {
 // lockableStore is a Store that several Clients can open. Each holds the lock for a whole call.
 type lockableStore interface {
 	lockState() (unlock func(), _ error)
+	saveRollbackFile(State) error
+	restoreRollbackFile() error
+	removeRollbackFile()
 }
 
 // FileStore is a Store in one file, which it creates with mode 0600. A call of a Client locks the file Path+".lock",
@@ -61,7 +64,8 @@ type FileStore struct {
 const (
 	stateFormatVersion = 2
 	// reserveBytes exceeds the disk space of a state file without a pending upload.
-	reserveBytes = 16 << 10
+	reserveBytes   = 16 << 10
+	rollbackSuffix = ".rollback"
 )
 
 // stateFile is one JSON object: format_version, checksum, and the fields of State. Version 1 has no checksum.
@@ -115,6 +119,26 @@ func (s FileStore) SaveState(state State) error {
 		}
 	}
 	return err
+}
+
+// saveRollbackFile stores a durable copy of state, whose outbox is empty, for restoreRollbackFile.
+func (s FileStore) saveRollbackFile(state State) error {
+	return FileStore{s.Path + rollbackSuffix}.SaveState(state)
+}
+
+// restoreRollbackFile replaces the state by that copy, which needs no disk space and no successful fsync.
+// After an error the state is unchanged.
+func (s FileStore) restoreRollbackFile() error {
+	if err := os.Rename(s.Path+rollbackSuffix, s.Path); err != nil {
+		return err
+	}
+	_ = s.updateReserve(State{})                       // Freeing the reserve returns no error.
+	_ = atomicfile.SyncDirectory(filepath.Dir(s.Path)) // Every Client reads the restored state even if this fails.
+	return nil
+}
+
+func (s FileStore) removeRollbackFile() {
+	_ = os.Remove(s.Path + rollbackSuffix) // A remaining file is replaced before its next use.
 }
 
 // updateReserve holds disk space while an upload is pending, and frees it for the write that empties the outbox.

@@ -1,4 +1,4 @@
-# A Go client dropped another one's pending upload (partly open)
+# A Go client dropped another one's pending upload
 
 **Found by** the independent tester `outbox` (a model). It is a regression of the rollback of a failed save.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The first one remembers its unsaved upload by sequence number, ticket and body, which the repetition shares.
 
-**Fix.** It remembers the upload only if the store holds it, or cannot be read. That costs one read after two failed writes. `TestUnwrittenSaveDoesNotDropUploadOfSecondClient` fails without the fix.
+**Fix.** It remembers the upload only if the save's error shows that the file was replaced, and [the rollback](go-rollback-needs-fsync.md) has failed.
 
-**Open.** If that read fails too, the two are still indistinguishable: `TestFailedRollbackDoesNotDropUploadOfSecondClient` is an expected failure. An identifier for each save was not tried.
+**Failed attempt.** Reading the file after the two failed writes left the two uploads indistinguishable if that read failed too.
+
+**Tests.** `TestUnwrittenSaveDoesNotDropUploadOfSecondClient`, `TestFailedRollbackDoesNotDropUploadOfSecondClient`.

@@ -11,3 +11,5 @@
 **Cost.** Until the previous state is durable again, another `Client` can send the update, so a repeated `Upload` is applied twice, as in 0.3.0. After a failed rollback, a byte-identical upload that another `Client` stores under the same ticket and sequence number is taken for the unsaved one and discarded.
 
 **Test.** `TestUpdateIsAppliedOnceAfterFailedSave`. On real processes, all 18 combinations of storage and network faults apply the update once. `TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart` is an expected failure.
+
+[A later fix](go-rollback-needs-fsync.md) replaced the second write by a rename, which removes most of that cost.

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 )
 
+// ErrNotDurable is wrapped by the error of a write that has replaced the file, but could not synchronize its directory.
+var ErrNotDurable = errors.New("the replacement is not durable")
+
 // Write replaces the file at path with the output of write.
-// Only the owner may read it. After an error the previous file is unchanged.
+// Only the owner may read it. After an error other than ErrNotDurable the previous file is unchanged.
 func Write(path string, write func(io.Writer) error) error {
 	// The rename would replace a device such as /dev/stdout instead of writing to it.
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
@@ -45,7 +48,10 @@ func WriteThrough(temporary *os.File, path string, write func(io.Writer) error) 
 	if err := os.Rename(temporary.Name(), path); err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	if err := SyncDirectory(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotDurable, err)
+	}
+	return nil
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

@@ -26,3 +26,16 @@ func TestFailedWriteLeavesOnlyThePreviousFile(t *testing.T) {
 		t.Errorf("the directory holds %v and the file %q, expected one file with the previous content", entries, content)
 	}
 }
+
+func TestFailedDirectorySyncReturnsErrNotDurable(t *testing.T) {
+	directory := t.TempDir()
+	target := filepath.Join(directory, "parent", "target")
+	require.NoError(t, os.MkdirAll(target, 0o700))
+	require.NoError(t, os.Symlink(target, filepath.Join(directory, "link")))
+	temporary := require.Value(os.CreateTemp(target, ""))
+	// The rename resolves the link, but filepath.Dir removes "link/.." and returns a path that does not exist.
+	err := WriteThrough(temporary, directory+"/link/../target/file", func(io.Writer) error { return nil })
+	require.ErrorIs(t, err, ErrNotDurable)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.Value(os.Stat(filepath.Join(target, "file")))
+}
