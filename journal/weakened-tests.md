@@ -24,3 +24,9 @@ The audit now judges each release's own sum, as `canaries` does, and not the who
 The first guess, the step's backoff, was wrong: it was 0. Each round merges an untrained group by its noisy mass, which shrank a value of about 100 by 0.2% in the failing round.
 The test's observer now follows that one factor. The first version allowed any factor above 0.9, and the independent tester `vectors` (a model) showed that a merge that shrinks by 8% then passed.
 The factor is now bounded by the two groups' masses. The other limits are unchanged.
+
+## `TestInvalidJWKSNamesItsCause`
+
+An independent review (a model) found that it had lost the input `{}`, and that its key without a `kid` had gained a malformed neighbor. Both original inputs are back, with their messages.
+Each must now name its file and cause in a warning at a start and in the error of a reload, and the key's token must be refused.
+One assertion is not restored: that these two files prevent a start. They are well-formed revocations, and that refusal [was a bug](revocation-prevents-start.md).

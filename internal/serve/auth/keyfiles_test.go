@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/big"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,21 @@ func TestInvalidJWKSNamesItsCause(t *testing.T) {
 		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "keys.jwks"), content)
 		_, err := NewVerifier(settings, discardLogger)
 		require.ErrorContains(t, err, expected)
+	}
+	// A well-formed file without a usable key is a revocation, which must not prevent a start.
+	for expected, content := range map[string]string{
+		"no usable key":  "{}",
+		"expected a kid": encodeJWKS(jose.JSONWebKey{Key: key.Public()}),
+	} {
+		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "keys.jwks"), content)
+		var log bytes.Buffer
+		verifier := require.Value(NewVerifier(settings, slog.New(slog.NewTextHandler(&log, nil))))
+		pattern := regexp.MustCompile(`level=WARN .*keys\.jwks: .*` + expected)
+		require.True(t, pattern.Match(log.Bytes()), "the log of the start is %q, expected a match of %q", &log, pattern)
+		err := verifier.Reload()
+		require.ErrorContains(t, err, "keys.jwks: ")
+		require.ErrorContains(t, err, expected)
+		requireIdentity(t, verifier, require.Value(require.Value(newSigner(key)).IssueToken("alice", time.Hour)), Identity{})
 	}
 }
 
