@@ -17,6 +17,7 @@ import (
 //	key | newline | body | checksum (8)
 //
 // The checksum is the body's XXH3, little-endian, seeded with the XXH3 of the task ID and the key.
+// A writer locks the empty file NAME.lock.
 const (
 	referenceFileName = "reference"
 	frozenFileName    = "frozen"
@@ -42,19 +43,44 @@ func (c *Cluster) loadCacheFile(fileName string) (key string, body []byte) {
 	return string(keyBytes), remainder[:bodyLength]
 }
 
-// clearCacheFile frees the disk space of an existing file, and reports whether it did.
-// It leaves an empty file, so that the result is the same after a failed saveCacheFile.
-func (c *Cluster) clearCacheFile(fileName string) bool {
-	path := filepath.Join(c.cacheDirectory, fileName)
-	return c.cacheDirectory != "" && os.Remove(path) == nil && os.WriteFile(path, nil, 0o600) == nil
-}
-
-func (c *Cluster) saveCacheFile(fileName, key string, body []byte) error {
+// runWithCacheLock calls write, unless another Cluster is writing fileName, whose content then serves as well.
+// If the lock is unavailable, as on a full disk, it calls write without it.
+func (c *Cluster) runWithCacheLock(fileName string, write func() error) error {
 	if c.cacheDirectory == "" {
 		return nil
 	}
 	c.cacheFileMutex.Lock()
 	defer c.cacheFileMutex.Unlock()
+	_ = os.MkdirAll(c.cacheDirectory, 0o700) // write reports the same error.
+	if file, err := os.OpenFile(filepath.Join(c.cacheDirectory, fileName+".lock"), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		defer file.Close()
+		if isLocked, err := tryLockFile(file); isLocked {
+			defer unlockFile(file)
+		} else if err == nil {
+			return nil
+		}
+	}
+	return write()
+}
+
+// clearAndSaveCacheFile first frees the disk space of an existing file, and leaves an empty one. The replacement
+// of such a file, or of one that hasStoredKey, may fail, so that an upgraded device connects on a full disk.
+func (c *Cluster) clearAndSaveCacheFile(fileName, key string, body []byte, hasStoredKey bool) error {
+	return c.runWithCacheLock(fileName, func() error {
+		path := filepath.Join(c.cacheDirectory, fileName)
+		isCleared := os.Remove(path) == nil && os.WriteFile(path, nil, 0o600) == nil
+		if err := c.writeCacheFile(fileName, key, body); err != nil && !isCleared && !hasStoredKey {
+			return err
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) saveCacheFile(fileName, key string, body []byte) error {
+	return c.runWithCacheLock(fileName, func() error { return c.writeCacheFile(fileName, key, body) })
+}
+
+func (c *Cluster) writeCacheFile(fileName, key string, body []byte) error {
 	err := replaceFile(filepath.Join(c.cacheDirectory, fileName), func(writer io.Writer) error {
 		_, err := (&net.Buffers{[]byte(key + "\n"), body, c.computeChecksum(key, body)}).WriteTo(writer)
 		return err

@@ -69,12 +69,7 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 		if err := decodeBody(body); err != nil {
 			return err
 		}
-		// The replacement of an older release's file may fail, so that an upgraded device connects on a full disk.
-		isReplacement := c.clearCacheFile(source.fileName) || storedKey != ""
-		if err := c.saveCacheFile(source.fileName, cacheKey, body); err != nil && !isReplacement {
-			return err
-		}
-		return nil
+		return c.clearAndSaveCacheFile(source.fileName, cacheKey, body, storedKey != "")
 	})
 }
 
