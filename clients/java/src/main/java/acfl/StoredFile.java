@@ -42,12 +42,11 @@ record StoredFile(Path path) {
     if (Files.notExists(path)) {
       return null;
     }
-    ByteBuffer bytes = mapFile(path);
-    int bodyEnd = bytes.limit() - Integer.BYTES;
-    if (bodyEnd < Integer.BYTES + Short.BYTES
-        || bytes.getInt(bodyEnd) != computeChecksum(Bytes.sliceBuffer(bytes, 0, bodyEnd))) {
+    if (!runUnchecked(this::hasValidChecksum)) {
       throw new InvalidDataException("%s is corrupt: its checksum does not match", path);
     }
+    ByteBuffer bytes = mapFile(path);
+    int bodyEnd = bytes.limit() - Integer.BYTES;
     if (bytes.getInt(0) != FORMAT_VERSION) {
       throw new InvalidDataException(
           "%s has format version %d, expected %d", path, bytes.getInt(0), FORMAT_VERSION);
@@ -57,6 +56,25 @@ record StoredFile(Path path) {
     return new Content(
         runUnchecked(() -> new DataInputStream(key).readUTF()),
         Bytes.sliceBuffer(bytes, keyEnd, bodyEnd));
+  }
+
+  /** Reads without a mapping, so that the deletion of a corrupt file frees its disk space. */
+  private boolean hasValidChecksum() throws IOException {
+    long remainingLength = Files.size(path) - Integer.BYTES;
+    if (remainingLength < Integer.BYTES + Short.BYTES) {
+      return false;
+    }
+    try (var input = new DataInputStream(Files.newInputStream(path))) {
+      var checksum = new CRC32();
+      byte[] chunk = new byte[Bytes.CHUNK_LENGTH];
+      while (remainingLength > 0) {
+        int length = (int) Math.min(remainingLength, chunk.length);
+        input.readFully(chunk, 0, length);
+        checksum.update(chunk, 0, length);
+        remainingLength -= length;
+      }
+      return input.readInt() == (int) checksum.getValue();
+    }
   }
 
   /** Compares the key without a mapping, which would retain the disk space of a deleted file. */
