@@ -9,4 +9,4 @@ Found by the independent testers `access` and `known` (models): N4.6 and K43.
 - **Cost.** About 80 bytes for each seed. A group of one client has no coverage and no loss history.
 - **Checkpoints of 0.3.0** have no such record, and kept a signature that its client had sent repeatedly. Any erasure now resets their centroid if it has one signature, or its group had neither a release nor a confirmation by the reviewer. With `min_release_clients` 1, a release does not count (`TestErasureRemovesSignatureFromLegacyCheckpointOfOneClientRelease`).
   A rollback then restores that group at a random centroid. `TestErasureRemovesRepeatedSignatureFromLegacyCheckpoint` and `TestErasureKeepsLegacyCheckpointOfReleasedGroup` remove the record from a new checkpoint, and read no file of 0.3.0.
-- **What remains.** The history's samples of 0.3.0 stay until they are overwritten. The share also counts a payload that an operator discarded.
+- **What remains.** The history's samples of 0.3.0 stay until they are overwritten, since they name no client: `TestErasureRemovesLossOfOnlyClientFromLegacyHistory` is an expected failure. The share also counts a payload that an operator discarded.

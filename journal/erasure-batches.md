@@ -11,7 +11,7 @@ so two epochs last as long as an upload's timeout, or as long as the configured 
 
 **Cost.** An erasure takes up to two intervals (4 s by default), where it took under 0.1 s on an idle cluster. Concurrent ones share their epochs, so a batch should run in parallel.
 
-**Not fixed.** A loop of flushes or of ordered operations still seals epochs without a pause. From reading, it fences large uploads in the same way.
+A loop of flushes or of ordered operations had the same effect, and has [its own fix](command-loop-fences-uploads.md).
 
 **Test.** `TestBatchOfErasuresStarvesNoUploadFollowerOrClock`. Before the fix it saw 325 epochs in 10 intervals, and no task time.
 

@@ -8,6 +8,7 @@
 
 **Fix.** `fine_tune` isolates only optimizers and schedulers. Both losses are now 0.715.
 
-**Left.** As in 0.3.0, such a head also keeps the training of a last pass that is rejected.
+**Left.** As in 0.3.0, such a head also keeps the training of a last pass that is rejected, so the model can be worse than its start (C19).
+`Learner` has no call that reports a rejection, and a fraction of a pass cannot be applied to such a head. `test_rejected_pass_of_fine_tuning_leaves_personal_head` is an expected failure.
 
 **Test.** `test_round_leaves_state_of_one_fit`.

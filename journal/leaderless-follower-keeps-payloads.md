@@ -12,4 +12,5 @@
 
 **Cost.** One integer in each report.
 
-**Open.** Such a node still keeps the blobs that it receives until the link heals.
+**Open.** Such a node still keeps the blobs that it receives until the link heals. A version tells which payloads are garbage, but only the catalog, which that node lacks, tells which blobs are live.
+`TestFollowerThatIsCutFromTheLeaderCollectsReplacedBlobs` is an expected failure.

@@ -17,3 +17,4 @@ In one run each of the finder's script on real processes, 412 of 10,250 such req
 **Cost.** An atomic addition for each write.
 
 **Limit.** A connection that has received 2 KiB without authenticating, such as several shed check-ins, is still judged by time alone.
+The node sheds before it verifies a token, so it cannot tell that caller from one without a token, which must stay bounded. `TestRepeatedlyShedHTTP2ConnectionsGetEveryRefusal` is an expected failure; with 2 requests on each connection, every refusal arrives.

@@ -12,5 +12,6 @@ An error, as from a node of 0.3.0, is no denial. A mistaken abort deletes no nee
 **Cost.** A restore fails, and must be repeated, if its node is cut off from the leader for over a minute, or if it starts between the last denial and the abort.
 
 **Limits.** The imported ledger records stay until the task exists. A leader that received none of the blobs does not abort. The blobs of a successor have its predecessor's version as their stamp, and stay too.
+`TestAbandonedRestoreWithoutBlobsOnLeaderLeavesNoBlobs` is an expected failure. An abort by any node that has blobs was not tried: one that cannot reach the restoring node would fail a healthy restore.
 
 **Tests.** `TestRestoreWhoseNodeIsCutOffLeavesNoBlobs`, which was an expected failure, and `TestPausedRestoreIsNotAborted`.

@@ -13,7 +13,7 @@ A repair of a suspended task's blob now needs only the space beyond the other ta
 
 **Tests.** `TestEpochWithoutSpaceDefersItsReleaseAndRejectsItsMerge` and `TestServingNodeRepairsTheBlobsOfASuspendedTask` failed without the fix.
 
-**Open.** A private task that is still without space when its next window ends stalls as before, because two windows cannot share one release.
+A private task that was still without space when its next window ended stalled as before, until [a later fix](private-window-stalls-epochs.md).
 
 **The stall with free space (K16)** remained after that fix: with 483 MiB free, each epoch waited 13 s for a release of a few kilobytes.
 An owner on whose disk the task is suspended now defers the release at its first failure (`TestEpochOfSuspendedTaskDoesNotStall`). A transient failure can therefore delay such a release by one epoch.

@@ -38,3 +38,5 @@ In the test it corrects 11 of them and breaks 12, although its true error rate i
 | It passes any point that is not significantly worse | 0 |
 
 The last three were not kept: they give up L20, and a false fifth could pass a bad model. Without any change, no data set fails with the log loss of the same examples, or with the error rate of 5.
+
+The exception for ties is a known issue against L20: `TestFalseFifthAmongTiesPassesNoTrial` is an expected failure.

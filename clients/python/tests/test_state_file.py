@@ -11,6 +11,7 @@ import pytest
 import acfl
 from acfl._cache import Cache
 from acfl._state import State
+from known_issue import expect_failure
 
 # The byte of a SQLite header above whose value 2 the database is read-only.
 WRITE_VERSION_OFFSET = 18
@@ -54,6 +55,16 @@ def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
         assert not client.has_pending_upload()
         with pytest.raises(acfl.AcflError, match=f"{state_file}: database or disk is full"):
             client.save_local_tensors({"personal": np.ones(1_000_000)})
+
+
+@expect_failure("database or disk is full", acfl.AcflError)
+def test_check_in_with_empty_outbox_succeeds_on_full_disk(cluster, tmp_path):
+    cluster.create_task(acfl.encode_task({"weight": np.zeros(16)}, signature_size=16))
+    with acfl.Client(cluster, "a", tmp_path / "state.db") as client:
+        client.upload(client.check_in(np.ones(16)), {"weight": np.ones(16)}, 1)
+        cluster.flush()
+        client._state._database = FullDiskConnection(client._state._database, tmp_path)
+        assert client.check_in(np.ones(16)).version > 1
 
 
 def test_upload_succeeds_without_space_for_reserve(cluster, tmp_path, monkeypatch):

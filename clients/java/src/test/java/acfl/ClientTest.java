@@ -166,6 +166,22 @@ public final class ClientTest {
   }
 
   @Test
+  public void checkInSucceedsIfVersionFloorCannotBeWritten() throws IOException {
+    // The version of a new task is 0, which needs no floor.
+    sendOperatorRequest(NODE_URL, "POST", "/v1/flush", new byte[] {'{', '}'});
+    // A directory at the temporary path fails the write, as a full disk does.
+    Files.createDirectories(getStateDirectory().resolve("version.acfl.tmp"));
+    Set<String> errors = new HashSet<>();
+    try (Client client = openClient(NODE_URL)) {
+      client.checkIn(null);
+    } catch (IOException error) {
+      assertTrue(error.toString(), error.getMessage().contains("version.acfl.tmp"));
+      errors.add(error.getMessage());
+    }
+    expectFailure(() -> assertEquals(Set.of(), errors));
+  }
+
+  @Test
   public void unverifiedFileIsDeletedBeforeItsReplacement() throws IOException {
     Files.createDirectories(getStateDirectory());
     for (String name : List.of("frozen.acfl", "reference.acfl")) {
