@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -74,7 +75,8 @@ func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*
 	if err == nil || task == n.defaultTask {
 		return err
 	}
-	if problem, isRefusal := errors.AsType[*api.Problem](err); !isRefusal {
+	problem, isRefusal := errors.AsType[*api.Problem](err)
+	if !isRefusal {
 		// A peer may have applied the deletion before this node. If this read fails, err stands.
 		readContext, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
 		defer cancel()
@@ -88,8 +90,16 @@ func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*
 	if !task.isDeleted() {
 		return err
 	}
-	if _, err := n.readTaskRecord(ctx, task.Name); err != nil {
-		return err
+	_, readErr := n.readTaskRecord(ctx, task.Name)
+	if problem, isRefusal := errors.AsType[*api.Problem](readErr); isRefusal && problem.Code == api.CodeTaskNotFound {
+		return readErr
+	}
+	if !isRefusal || problem.Code == api.CodeOutcomeUnknown || problem.Code == api.CodeInternal {
+		// A task of that name can be a restore that includes the request's effect, so this must be no api.Problem.
+		return fmt.Errorf("task %q was deleted during the request", task.Name)
+	}
+	if readErr != nil {
+		return readErr
 	}
 	return api.NewProblem(api.CodeUnavailable, "task %q was deleted and created again during the request", task.Name)
 }
