@@ -84,3 +84,49 @@ def test_fused_step_continues_after_overflow():
         scaler.step(optimizer)
         scaler.update()
     np.testing.assert_allclose(parameter.detach(), -0.1, atol=1e-3)
+
+
+class ClippedAdamW(torch.optim.AdamW):
+    def step(self, closure=None, *, max_norm=10.0):
+        loss = closure and closure()
+        torch.nn.utils.clip_grad_norm_(self.param_groups[0]["params"], max_norm)
+        super().step()
+        return loss
+
+
+class SignAdam(torch.optim.Adam):
+    @torch.no_grad()
+    def step(self, closure=None):
+        for weight in self.param_groups[0]["params"]:
+            if not (state := self.state[weight]):
+                state.update(step=0, total=torch.zeros_like(weight))
+            state["step"] += 1
+            weight -= state["total"].add_(weight.grad).sign()
+
+
+class WrappedSignAdam(SignAdam):
+    def step(self, closure=None):
+        return super().step(closure)
+
+
+@pytest.mark.parametrize("uses_closure", [False, True])
+@pytest.mark.parametrize(("max_norm", "expected"), [(10.0, [-0.02, -0.14]), (0.0, [0, 0])])
+def test_subclass_that_calls_the_standard_step_is_prepared(uses_closure, max_norm, expected):
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    optimizer = prepare_optimizer(ClippedAdamW([parameter], lr=0.1))
+
+    def set_gradient():
+        parameter.grad = torch.tensor([1.0, 7.0])
+
+    optimizer.step(set_gradient if uses_closure else set_gradient(), max_norm=max_norm)
+    np.testing.assert_allclose(parameter.detach(), expected, atol=1e-3)
+
+
+@pytest.mark.parametrize("optimizer_type", [SignAdam, WrappedSignAdam])
+def test_subclass_with_its_own_step_and_state_is_unchanged(optimizer_type):
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    optimizer = prepare_optimizer(optimizer_type([parameter]))
+    parameter.grad = torch.tensor([1.0, -7.0])
+    optimizer.step()
+    assert parameter.tolist() == [-1, 1]
+    assert optimizer.param_groups[0]["betas"][0] == 0.9

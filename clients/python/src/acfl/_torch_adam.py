@@ -8,7 +8,7 @@ from weakref import WeakSet
 
 import torch
 
-from acfl._torch_steps import StepObserver, disable_compilation, has_closure, observe_steps
+from acfl._torch_steps import StepObserver, disable_compilation, observe_steps
 
 # From this step count on, Adam's bias corrections are 1.
 _CONVERGED_STEP_COUNT = 1_000_000
@@ -25,13 +25,12 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Call it before the first step. Any other optimizer, a subclass that overrides step, and one with
-    the state of an unprepared optimizer are returned unchanged.
+    Call it before the first step. Any other optimizer, a subclass whose step does not call that of
+    its base, and one with the state of an unprepared optimizer are returned unchanged.
     """
-    standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
     if (
         optimizer in _prepared_optimizers
-        or inspect.unwrap(type(optimizer).step) not in standard_steps
+        or not _calls_standard_step(type(optimizer))
         or (any(optimizer.state.values()) and not _has_prepared_state(optimizer))
     ):
         return optimizer
@@ -54,6 +53,22 @@ class _Preparer(StepObserver):
         prepare_optimizer(optimizer)
 
 
+def _calls_standard_step(optimizer_type: type) -> bool:
+    """Report whether optimizer_type is an Adam in which each override of step names another step.
+
+    An override that computes the update itself can have a state with other keys.
+    """
+    standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
+    for base in optimizer_type.__mro__:
+        if "step" in vars(base):
+            step = inspect.unwrap(vars(base)["step"])
+            if step in standard_steps:
+                return True
+            if not inspect.isfunction(step) or "step" not in step.__code__.co_names:
+                return False
+    return False
+
+
 def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
     """Report whether optimizer has loaded the state_dict of a prepared optimizer."""
     return all(group["betas"][0] == 0 for group in optimizer.param_groups) and all(
@@ -63,17 +78,19 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
 
 def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
     """Return the arguments of a step that raises the second moments once it has its gradients."""
-    if not has_closure(args, kwargs):
+    closure = args[1] if len(args) > 1 else kwargs.get("closure")
+    if not callable(closure):
         _raise_second_moments(optimizer)
         return args, kwargs
-    closure = args[1] if len(args) > 1 else kwargs["closure"]
 
     def run_closure() -> Any:
         loss = closure()
         _raise_second_moments(optimizer)
         return loss
 
-    return args[:1], {"closure": disable_compilation(run_closure)}
+    if len(args) > 1:
+        return (args[0], disable_compilation(run_closure), *args[2:]), kwargs
+    return args, {**kwargs, "closure": disable_compilation(run_closure)}
 
 
 def _raise_second_moments(optimizer: torch.optim.Optimizer) -> None:
