@@ -9,6 +9,6 @@
 | `weight_decay` | 20 times the learning rate | The floor omitted the decay term | It includes it |
 | Restored state | 7 times the step limit | The state had no bias correction, and no longer had the floor | A prepared state is recognized, and the signature saves none |
 
-**Cost.** A subclass that overrides `step` can have a state of its own, so it is no longer prepared. `capturable` was tested on the CPU, with PyTorch's device check disabled; CUDA was not run.
+**Cost.** A subclass that computes its own step can have a state of its own, so it is no longer prepared; [one that calls its base is](adam-subclass-is-not-prepared.md). `capturable` was tested on the CPU, with PyTorch's device check disabled; CUDA was not run.
 
 **Tests.** `test_flower_optimizer_variants.py` and `test_torch_adam.py`.

@@ -142,3 +142,36 @@ def test_diverged_local_tensor_is_not_stored_without_held_out_data(client):
     acfl.run_round(client, learner, LOCAL_NAMES)
     stored = client.load_local_tensors()["personal"].tolist()
     assert stored == [1, 1], f"the state file holds {stored}"
+
+
+@pytest.mark.parametrize("mask", [-np.inf, np.finfo(np.float32).min])
+def test_stored_mask_is_kept(client, mask):
+    client.save_local_tensors({"personal": np.array([5, mask], np.float32)})
+    learner = PersonalLearner(1)
+    learner.held_out_target = None
+    acfl.run_round(client, learner, LOCAL_NAMES)
+    assert client.load_local_tensors()["personal"].tolist() == [6, mask]
+
+
+class SensitiveLearner(PersonalLearner):
+    """Its shared tensor diverges if the personal one is very large."""
+
+    def train(self, parameters, config):
+        trained, example_count = super().train(parameters, config)
+        return {**trained, "mean": parameters["mean"] + parameters["personal"].max()}, example_count
+
+
+@pytest.mark.parametrize("value", [np.inf, 1e30])
+def test_stored_tensor_from_which_training_diverges_is_replaced(client, value):
+    mask = np.array([7, -np.inf], np.float32)
+    client.save_local_tensors({"personal": np.array([5, value], np.float32), "mask": mask})
+    assert acfl.run_round(client, SensitiveLearner(2), LOCAL_NAMES).receipt.sequence == 2
+    assert client.load_local_tensors()["personal"].tolist() == [2, 2]
+    assert client.load_local_tensors()["mask"].tolist() == mask.tolist()
+
+
+def test_stored_mask_is_kept_if_training_also_diverges_without_it(client):
+    client.save_local_tensors({"personal": np.array([5, -np.inf], np.float32)})
+    with pytest.raises(ValueError, match="diverged: tensor 'personal'"):
+        acfl.run_round(client, PersonalLearner(np.nan), LOCAL_NAMES)
+    assert client.load_local_tensors()["personal"].tolist() == [5, -np.inf]

@@ -8,6 +8,7 @@ import numpy as np
 
 from acfl._client import Client
 from acfl._encoding import Parameters
+from acfl._safetensors import Array
 from acfl._task import check_change
 
 _logger = logging.getLogger("acfl")
@@ -21,36 +22,52 @@ class LocalTensors:
         reference = client.get_reference().parameters if names else {}
         self._initial = {name: reference[name] for name in names}
         self._stored = client.load_local_tensors() if names else {}
+        # Any local tensor can be a running statistic.
+        self._limit = client.cluster.get_task().max_absolute_value ** 2
         tensors = {**self._initial, **self._stored}
-        try:
-            self.validate_values(tensors)
-        except ValueError as error:
-            # Release 0.3.0 could store diverged values, from which no training succeeds.
-            _logger.warning("discarding the stored local tensors: %s", error)
-            tensors = self._initial
+        # A value beyond the limit is the application's, as in a mask, or diverged under 0.3.0.
+        self._outlier_masks: dict[str, Array] = {}
+        for name in names:
+            change = self._compute_change(name, tensors[name])
+            if np.isnan(change).any():
+                _logger.warning("discarding the stored local tensor %r, which has a NaN", name)
+                tensors[name] = self._initial[name]
+            elif (is_outlier := np.abs(change) > self._limit).any():
+                self._outlier_masks[name] = is_outlier
         # A view is not a shared array, so the learner gets a writable copy of it.
         self.values: Parameters = {name: tensors[name].view() for name in names}
 
     def validate_values(self, model: Parameters) -> None:
         """Raise ValueError unless later rounds can start from the local tensors of model."""
-        # Any local tensor can be a running statistic.
-        limit = self._client.cluster.get_task().max_absolute_value ** 2
-        for name, initial in self._initial.items():
+        for name in self._initial:
             if name not in model:
                 raise ValueError(f"the local tensor {name!r} is missing")
-            values = model[name]
-            if not np.issubdtype(values.dtype, np.floating):
-                continue
-            start = initial if values.shape == initial.shape else np.zeros_like(values)
-            # An initial value need not be finite, as in an attention mask.
-            is_checked = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
-            # Statistics have the scale of the data, and a quantization observer starts at infinity.
-            if name.endswith(("running_mean", "running_var")):
-                is_checked &= np.isnan(values)
-            is_checked &= np.isfinite(start) | ~np.isfinite(values)
-            with np.errstate(invalid="ignore"):
-                delta = np.subtract(values[is_checked], start[is_checked], dtype=np.float64)
-            check_change(name, delta, limit)
+            change = self._compute_change(name, model[name])
+            is_outlier = self._outlier_masks.get(name)
+            if is_outlier is not None and is_outlier.shape == change.shape:
+                change = np.where(is_outlier & ~np.isnan(change), 0, change)
+            check_change(name, change, self._limit)
+
+    def reset_outliers(self) -> list[str]:
+        """Start from the initial value of each tensor beyond the limit, and return their names."""
+        names, self._outlier_masks = list(self._outlier_masks), {}
+        self.values = {**self.values, **{name: self._initial[name].view() for name in names}}
+        return names
+
+    def _compute_change(self, name: str, values: Array) -> Array:
+        """Return values minus the initial tensor name, with 0 wherever the limit does not apply."""
+        if not np.issubdtype(values.dtype, np.floating):
+            return np.zeros(values.shape)
+        initial = self._initial[name]
+        start = initial if values.shape == initial.shape else np.zeros_like(values)
+        # An initial value need not be finite, as in an attention mask.
+        is_checked = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
+        # Statistics have the scale of the data, and a quantization observer starts at infinity.
+        if name.endswith(("running_mean", "running_var")):
+            is_checked &= np.isnan(values)
+        is_checked &= np.isfinite(start) | ~np.isfinite(values)
+        with np.errstate(invalid="ignore"):
+            return np.where(is_checked, np.subtract(values, start, dtype=np.float64), 0)
 
     @contextmanager
     def replace_stored(self, model: Parameters | None) -> Iterator[None]:

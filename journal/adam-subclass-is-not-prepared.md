@@ -1,0 +1,11 @@
+# A subclass of Adam that calls its base was no longer prepared
+
+**Found by** the independent tester `devices` (a model), with an `AdamW` whose `step` clips the gradients. 0.3.0 prepared it.
+
+**Cause.** [An earlier fix](prepared-adam-variants.md) skipped every subclass that overrides `step`, since one that computes the update itself can have another state.
+
+**Fix.** A subclass is prepared if the code of each override names an attribute `step`, as `super().step()` does. The hook keeps the step's other arguments.
+
+**Cost.** As in 0.3.0, the floor comes from the gradients before the override changes them. An override that reaches its base only through another method is not prepared.
+
+**Tests.** `test_subclass_that_calls_the_standard_step_is_prepared` failed before. `test_subclass_with_its_own_step_and_state_is_unchanged` keeps the earlier fix.
