@@ -15,5 +15,5 @@ A node with an outdated address learns the new one from polls and probes, so tho
 **Cost.** The first control connection after a start or a renewal can wait for one more handshake. With TLS, a poll of a peer that is down dials one more connection, which stays open.
 Polls from 0.3.0 do not reach a node that cannot dial their sender.
 
-**Tests.** `TestNodeThatCannotDialAfterStartIsUnreachable` and `TestNodeThatCannotDialAfterRenewalIsUnreachable` fail without the fix.
+**Tests.** `TestNodeThatCannotDialAfterStartIsUnreachable` and `TestNodeThatCannotDialAfterRenewalOfLegacyPeerIsUnreachable` fail without the fix.
 The last case of `TestReplacedMachineCannotReadData` expects a closed connection instead of an error reply, and checks that the connection was open before each call.

@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +15,12 @@ import (
 
 // refusedConnectionLifetime leaves time for the error replies. The next connection is checked anew, and has the caller's current certificate.
 const refusedConnectionLifetime = time.Second
+
+// certificateCallTimeout leaves time for a dial within the caller's handshakeTimeout.
+const certificateCallTimeout = time.Second
+
+// certificateMethod returns the certificate that a node presents now. Release 0.3.0 lacks it.
+var certificateMethod = Method{Name: "transport.v1.certificate"}
 
 var errUnconfirmedCertificate = errors.New("cannot confirm the certificate")
 
@@ -36,7 +45,7 @@ func (c *certificateCheck) hasSucceeded() bool {
 	}
 }
 
-// waitForResult returns within handshakeTimeout.
+// waitForResult returns within certificateCallTimeout plus handshakeTimeout.
 func (c *certificateCheck) waitForResult() error {
 	if c == nil {
 		return nil
@@ -78,7 +87,7 @@ func (in *inbound) checkControlConnection() error {
 	return nil
 }
 
-// startCertificateCheck dials p unless the latest dial found the caller's certificate, since p may have started or renewed it since.
+// startCertificateCheck contacts p unless it last presented the caller's certificate, since p may have started or renewed it since.
 func (in *inbound) startCertificateCheck(p *peer) *certificateCheck {
 	check := &certificateCheck{peer: p, done: make(chan struct{})}
 	if !in.remote.bulk {
@@ -105,7 +114,34 @@ func (in *inbound) startCertificateCheck(p *peer) *certificateCheck {
 	return check
 }
 
+func (t *Transport) handleGetCertificate(context.Context, uint64, []byte) ([]byte, error) {
+	certificate, err := t.options.TLS.GetCertificate(&tls.ClientHelloInfo{})
+	if err != nil {
+		return nil, err
+	}
+	return certificate.Certificate[0], nil
+}
+
+// confirmRenewal reports whether p names certificate as its current one on the established control connection.
+// That connection leads to the registered address, and still works if new connections are dropped.
+func (p *peer) confirmRenewal(certificate *x509.Certificate) bool {
+	p.mutex.Lock()
+	lane := p.lanes[controlLane]
+	p.mutex.Unlock()
+	if lane == nil || !lane.isEstablished.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, certificateCallTimeout)
+	defer cancel()
+	current, err := lane.callMethod(ctx, certificateMethod, nil)
+	return err == nil && bytes.Equal(current, certificate.Raw)
+}
+
 func (in *inbound) compareCertificates(p *peer) error {
+	if p.confirmRenewal(in.certificate) {
+		p.certificate.Store(in.certificate)
+		return nil
+	}
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	s, err := in.transport.dialPeer(ctx, p, true)

@@ -116,10 +116,11 @@ func TestNodeThatCannotDialAfterStartIsUnreachable(t *testing.T) {
 	})
 }
 
-func TestNodeThatCannotDialAfterRenewalIsUnreachable(t *testing.T) {
+func TestNodeThatCannotDialAfterRenewalOfLegacyPeerIsUnreachable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		filter := &egressFilter{}
 		_, second, renewCertificate := startRenewablePair(t, filter)
+		second.RemoveCertificateHandler()
 		require.Value(second.Call(t.Context(), 1, echoMethod))
 		filter.isBlocking.Store(true)
 		renewCertificate()
@@ -127,4 +128,60 @@ func TestNodeThatCannotDialAfterRenewalIsUnreachable(t *testing.T) {
 		require.ErrorIs(t, err, transport.ErrUnreachable)
 		expectUnreachableUntilUnblocked(t, second, filter)
 	})
+}
+
+func TestRenewalIsConfirmedWithoutDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := &egressFilter{}
+		_, second, renewCertificate := startRenewablePair(t, filter)
+		filter.isBlocking.Store(true)
+		renewCertificate()
+		second.ResetConnections()
+		for _, method := range []transport.Method{echoMethod, bulkEchoMethod} {
+			_, err := second.Call(t.Context(), 1, method)
+			require.NoError(t, err)
+		}
+	})
+}
+
+// The member at the registered address answers the request for its certificate, and the replaced machine has another.
+func TestNoHandlerRunsForReplacedMachine(t *testing.T) {
+	for _, isDialBlocked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			configs, network := storetest.GenerateTLSConfigs(t, 2), memnet.New(1)
+			formerConfig := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
+			filter := &egressFilter{Network: network.GetHost(addresses[1])}
+			first := startNode(t, network, 1, func(o *transport.Options) {
+				o.TLS, o.OpenMethods, o.Network = configs[1], []transport.Method{}, filter
+			})
+			startNode(t, network, 2, func(o *transport.Options) {
+				o.TLS = configs[2].Clone()
+				o.TLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &configs[2].Certificates[0], nil }
+			})
+			var handlerCount atomic.Int32
+			methods := []transport.Method{{Name: "count"}, {Name: "bulk-count", Bulk: true}}
+			for _, method := range methods {
+				first.Handle(method, func(context.Context, uint64, []byte) ([]byte, error) {
+					handlerCount.Add(1)
+					return nil, nil
+				})
+				first.HandleMessage(method, func(uint64, []byte) { handlerCount.Add(1) })
+			}
+			time.Sleep(time.Second)
+			filter.isBlocking.Store(isDialBlocked)
+			replaced := startNode(t, network, 2, func(o *transport.Options) {
+				o.TLS, o.DiscoveryMethods = formerConfig, methods
+				o.Network, o.ListenAddress = network.GetHost("former"), "former"
+			})
+			for range 20 {
+				for _, method := range methods {
+					replaced.Send(1, method, nil)
+					_, err := replaced.Call(t.Context(), 1, method)
+					require.True(t, err != nil, "%s succeeded with isDialBlocked %v", method.Name, isDialBlocked)
+					time.Sleep(300 * time.Millisecond)
+				}
+			}
+			require.True(t, handlerCount.Load() == 0, "%d handlers ran with isDialBlocked %v", handlerCount.Load(), isDialBlocked)
+		})
+	}
 }

@@ -60,7 +60,7 @@ type peer struct {
 
 	silentTicks atomic.Int32
 	redial      chan struct{}
-	// certificate is the one that the latest successful dial found at address.
+	// certificate is the one that the latest successful dial or confirmRenewal found at address.
 	certificate atomic.Pointer[x509.Certificate]
 	// inboundControl is the latest control connection from this peer that had a certificateCheck.
 	inboundControl atomic.Pointer[connection]

@@ -156,6 +156,9 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})
 	t.metrics = newMetrics(t)
+	if options.TLS != nil && options.TLS.GetCertificate != nil { // Otherwise the certificate cannot change.
+		t.Handle(certificateMethod, t.handleGetCertificate)
+	}
 	return t, nil
 }
 

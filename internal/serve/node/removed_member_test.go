@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,7 +71,14 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		c.createTask("w")
 		c.stopNode(3)
 		probeMethod := transport.Method{Name: "consensus.v1.probe"}
-		refusedMethods := []transport.Method{methodGetTaskList, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true}}
+		countMethod := transport.Method{Name: "count"}
+		var handlerCount atomic.Int32
+		countCall := func(context.Context, uint64, []byte) ([]byte, error) {
+			handlerCount.Add(1)
+			return nil, nil
+		}
+		c.nodes[1].transport.Handle(countMethod, countCall)
+		refusedMethods := []transport.Method{countMethod, methodGetTaskList, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true}}
 		replaced := require.Value(transport.New(transport.Options{
 			ClusterID: former.ClusterID, NodeID: 3, ListenAddress: former.PeerListenAddress, Network: former.Network, TLS: former.PeerTLS,
 			// The replaced machine sends every method even to a node that refuses its control connection.
@@ -97,6 +106,7 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 			}
 			openConnection()
 			c.expectHeartbeatOfNode3Ignored(replaced)
+			require.True(c, handlerCount.Load() == 0, "%d handlers ran for the replaced machine, expected 0", handlerCount.Load())
 		}
 		expectRefusals("node 3 has another certificate")
 		time.Sleep(startupDuration)
@@ -108,6 +118,7 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		c.stopNode(3)
 		c.stopNode(1)
 		c.startNode(1)
+		c.nodes[1].transport.Handle(countMethod, countCall)
 		time.Sleep(startupDuration)
 		expectRefusals(transport.ErrUnreachable.Error())
 	})
