@@ -20,6 +20,8 @@ const (
 	// A leader whose messages arrived in busyContactTicks of the last 64 ticks is suspected after suspicionTicks without one.
 	// Heartbeats alone arrive in 7.
 	busyContactTicks, suspicionTicks = 14, 25
+	// firstCommitTicks exceeds the longest round trip of a reachable peer, and is below 2*electionTicks; see isAwaitingFirstCommit.
+	firstCommitTicks = 100
 )
 
 // leadership times elections, and decides when this node stops leading. It belongs to the loop.
@@ -118,6 +120,12 @@ func (l *leadership) hasRecentContact(raftID uint64) bool {
 	return l.tickCount-max(l.contactTicks[raftID], l.lastNonLeaderTick) < electionTicks
 }
 
+// isAwaitingFirstCommit reports whether this node has just begun to lead. Its first replies take a round trip, which can exceed
+// the election timeout, while later ones arrive in each heartbeat interval. So neither check of the quorum may run yet.
+func (l *leadership) isAwaitingFirstCommit() bool {
+	return l.isLeader() && l.termContext == nil && l.tickCount-l.lastNonLeaderTick < firstCommitTicks
+}
+
 // findSuccessor returns the reachable voter with the longest log, or raft.None. It prefers
 // one with recent contact, since the process at a reachable address may have another disk.
 func (l *leadership) findSuccessor() uint64 {
@@ -160,6 +168,9 @@ func (l *leadership) tickRaft() {
 	if isContested || status.Lead != raft.None && (isSuspected || !l.options.Transport.IsReachable(extractNodeID(status.Lead))) {
 		tickCount = acceleratedTickCount
 	}
+	if l.isAwaitingFirstCommit() && l.tickCount%2 == 0 {
+		tickCount = 0 // Half the rate postpones Raft's CheckQuorum, and still sends heartbeats.
+	}
 	for range tickCount {
 		l.raft.Tick()
 	}
@@ -173,7 +184,7 @@ func (l *leadership) checkQuorumContact() {
 		l.lastNonLeaderTick = l.tickCount
 		return
 	}
-	if l.membership.HasMajority(func(member *wire.Member) bool {
+	if l.isAwaitingFirstCommit() || l.membership.HasMajority(func(member *wire.Member) bool {
 		return member.VoterId == l.raftID || l.hasRecentContact(member.VoterId)
 	}) {
 		return

@@ -47,3 +47,28 @@ func TestElectionThatEveryCandidateLosesIsRepeatedEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestClusterStartsWithRoundTripAboveElectionTimeout(t *testing.T) {
+	const roundTripTime = 650 * time.Millisecond
+	runClusterTest(t, 3, 62, nil, func(_ *testing.T, c *testCluster) {
+		c.crashNodes(1, 2, 3)
+		c.network.SetDelay(roundTripTime/2, roundTripTime/2)
+		c.startNodes(1, 2, 3)
+		c.writeKeys(1, 3)
+		c.waitForConvergence()
+	})
+}
+
+func TestNewLeaderThatReceivesNoReplyStepsDown(t *testing.T) {
+	runClusterTest(t, 3, 63, nil, func(t *testing.T, c *testCluster) {
+		leader, followers := c.findRoles()
+		successor := c.nodes[followers[0]]
+		c.network.SetDelay(50*time.Millisecond, 50*time.Millisecond)
+		require.NoError(t, c.nodes[leader].OfferLeadership(c.newContext(waitTimeout), followers[0]))
+		c.waitUntil("the successor is elected", func() bool { return successor.GetStatus().LeaderID == followers[0] })
+		c.network.PartitionOneWay(c.listAddresses(leader, followers[1]), c.listAddresses(followers[0]))
+		require.True(t, successor.view.Load().leadership == nil, "the successor has committed an entry before the partition")
+		time.Sleep(firstCommitTicks*electionTimeout/electionTicks + heartbeatInterval)
+		require.True(t, successor.GetStatus().LeaderID != followers[0], "node %d still leads", followers[0])
+	})
+}
