@@ -37,6 +37,8 @@ type groupSample struct {
 	// revision is the group's revision, plus 1, when the members last competed because it had changed.
 	revision     uint64
 	search, pair testRecord
+	// splitNeighborRevisions has the revision of each group against which the last proposed split has a boundary, until the group's own changes.
+	splitNeighborRevisions map[uint64]uint64
 	// screenedCount is the arrivalCount when the latest members were last searched.
 	screenedCount int
 	// mergeOption is nil unless the last pair test kept the group and had a neighbor.

@@ -120,8 +120,9 @@ func (r *Reviewer) applyEvents(pool *grouping.Pool) {
 			delete(r.groups, id)
 		} else if revision := group.GetState().Revision + 1; revision != sample.revision {
 			r.reassignMembers(pool, sample.members)
-			sample.revision, sample.search, sample.pair = revision, testRecord{}, testRecord{}
+			sample.revision, sample.search, sample.pair, sample.splitNeighborRevisions = revision, testRecord{}, testRecord{}, nil
 		} else {
+			sample.rescheduleOutdatedSplit(pool)
 			r.reassignMembers(pool, slices.DeleteFunc(slices.Clone(sample.members), func(m *member) bool { return m.spare == 0 || pool.GetSeed(m.spare) != nil }))
 		}
 	}
@@ -140,7 +141,7 @@ func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
 
 // Review runs the tests that are most overdue, within a fixed amount of work, and returns the
 // intents to apply in order. A group is not tested again until its sample or its revision changes,
-// so the intents may be applied some calls later, or lost.
+// or a neighbor of its proposed split does, so the intents may be applied some calls later, or lost.
 func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
 	r.reviewCount++
 	current := r.newRound(pool, now)

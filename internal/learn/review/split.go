@@ -81,12 +81,28 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 	}
 	r.intents, r.isChanged[parent.ID] = append(r.intents, intent), true
 	r.splitCount++
+	revisions := map[uint64]uint64{}
+	for _, c := range comparisons {
+		revisions[c.neighbor.ID] = c.neighbor.GetState().Revision
+	}
+	r.getSample(parent.ID).splitNeighborRevisions = revisions
 	for _, m := range found.listInside() {
 		if r.members[m.client] == nil { // The child's first test needs the clients that were evicted while the split was pending.
 			r.storeMember(m, grouping.Outcome{Group: parent.ID, Winner: parent.ID})
 		}
 	}
 	return true
+}
+
+// rescheduleOutdatedSplit makes a search due if a neighbor of the proposed split has changed in pool. The engine
+// drops such a split, and clients that repeat their signatures would never make another search due.
+func (s *groupSample) rescheduleOutdatedSplit(pool *grouping.Pool) {
+	for id, revision := range s.splitNeighborRevisions {
+		if neighbor := pool.GetSeed(id); neighbor == nil || neighbor.GetState().Revision != revision {
+			s.search, s.splitNeighborRevisions = testRecord{}, nil
+			return
+		}
+	}
 }
 
 // isChildsCommunity reports whether the child of split would win most of the migrated clients of an anchored group.
