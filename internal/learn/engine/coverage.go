@@ -143,23 +143,28 @@ func formatRetainedNames(id uint64) (modelName, coverageName string) {
 
 // retainModels keeps the models that folded, the group of seed, could deploy, so that the fold changes no client's model.
 func (g *Group) retainModels(seed *grouping.Seed, folded *Group, taskTime float64) {
-	addModel := func(retained *check.RetainedModel, model, modelCoverage Vector) {
-		modelName, coverageName := formatRetainedNames(retained.Group)
-		g.Vectors[modelName], g.Vectors[coverageName] = model, modelCoverage
-		g.Check.AddRetainedModel(retained)
-	}
 	for _, retained := range folded.Check.RetainedModels {
-		modelName, coverageName := formatRetainedNames(retained.Group)
-		addModel(retained, folded.Vectors[modelName], folded.Vectors[coverageName])
+		g.copyRetainedModel(folded, retained)
 	}
 	if state := folded.Check; folded.Vectors[servedCoverage] != nil && !state.Unproven && !state.Trailing {
 		retained := &check.RetainedModel{Group: seed.ID, SquaredCentroidNorm: state.SquaredCentroidNorm, Support: seed.GetState().Support, FoldedAt: taskTime}
-		addModel(retained, folded.Vectors[ServedModel], folded.Vectors[servedCoverage])
+		g.addRetainedModel(retained, folded.Vectors[ServedModel], folded.Vectors[servedCoverage])
 	}
 	bySupport := slices.SortedStableFunc(slices.Values(g.Check.RetainedModels), func(left, right *check.RetainedModel) int { return cmp.Compare(right.Support, left.Support) })
 	g.dropRetainedModels(func(retained *check.RetainedModel) bool {
 		return slices.Index(bySupport, retained) >= maxRetainedModelCount
 	})
+}
+
+func (g *Group) addRetainedModel(retained *check.RetainedModel, model, modelCoverage Vector) {
+	modelName, coverageName := formatRetainedNames(retained.Group)
+	g.Vectors[modelName], g.Vectors[coverageName] = model, modelCoverage
+	g.Check.AddRetainedModel(retained)
+}
+
+func (g *Group) copyRetainedModel(holder *Group, retained *check.RetainedModel) {
+	modelName, coverageName := formatRetainedNames(retained.Group)
+	g.addRetainedModel(retained, holder.Vectors[modelName], holder.Vectors[coverageName])
 }
 
 func (g *Group) dropRetainedModels(isDropped func(*check.RetainedModel) bool) {

@@ -58,6 +58,9 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if count, limit := len(r.state.Groups), e.state.Pool.GetConfig().MaxGroups; count > max(limit, len(e.state.Groups)) {
 		return nil, newRejection("the rollback restores merged groups, which raises the group count to %d, above max_groups (%d); raise grouping.max_groups or merge other groups first", count, limit)
 	}
+	if err := r.moveRetainedModels(ctx); err != nil {
+		return nil, fmt.Errorf("move the retained models of group %d: %w", id, err)
+	}
 	hasLostVectors := e.state.Pool.GetSeed(id).HasLostVectors()
 	e.state = r.state
 	for _, event := range r.events {
@@ -85,13 +88,38 @@ func (r *rollback) resetModel(id uint64, model Vector, modelCoverage SavedCovera
 	group.restoreCoverage(modelCoverage)
 	// The clients of a fold that is not undone stay in the group, and still need their model.
 	for _, retained := range former.Check.RetainedModels {
-		modelName, coverageName := formatRetainedNames(retained.Group)
-		group.Vectors[modelName], group.Vectors[coverageName] = former.Vectors[modelName], former.Vectors[coverageName]
-		group.Check.AddRetainedModel(retained)
+		group.copyRetainedModel(former, retained)
 	}
 	r.state.Groups[id] = group
 	r.replacePool(r.state.Pool.DiscardModels(id, firstDiscardedVersion, r.state.Version, restoredMass))
 	r.events = append(r.events, Event{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence})
+}
+
+// moveRetainedModels gives each retained model to the restored group that now has its clients, since it is the default only in its holder.
+// A folded group brings the models that it has retained, and its checkpoint does not name them.
+func (r *rollback) moveRetainedModels(ctx context.Context) error {
+	holder := r.state.Groups[r.group]
+	for _, retained := range slices.Clone(holder.Check.RetainedModels) {
+		_, coverageName := formatRetainedNames(retained.Group)
+		values, err := holder.Vectors[coverageName].ReadValues(ctx)
+		if err != nil {
+			return err
+		}
+		id := r.state.Pool.AssignClient(coverage(values).getCentroid(), r.group).Group
+		// The model of an earlier fold into this group follows only the group's original clients.
+		isOfKeptFold := slices.ContainsFunc(holder.Checkpoints, func(checkpoint *Checkpoint) bool {
+			return checkpoint.Fold != nil && checkpoint.Fold.Seed.ID == retained.Group
+		})
+		// The rollback has just created the Group of each event, so nothing else refers to it.
+		isRestored := slices.ContainsFunc(r.events, func(event Event) bool {
+			return cmp.Or(event.Child, event.Group) == id && (!isOfKeptFold || event.RestoredGroup == r.group)
+		})
+		if id != r.group && isRestored && len(r.state.Groups[id].Check.RetainedModels) < maxRetainedModelCount {
+			r.state.Groups[id].copyRetainedModel(holder, retained)
+			holder.dropRetainedModels(func(other *check.RetainedModel) bool { return other == retained })
+		}
+	}
+	return nil
 }
 
 func (r *rollback) undoFold(ctx context.Context, fold *Fold, version uint64) error {
