@@ -124,14 +124,18 @@ func TestParallelDeltasAfterSketchLossDoNotDominateRelease(t *testing.T) {
 }
 
 func TestRepeatedSketchLossesDoNotStallRelease(t *testing.T) {
-	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(7)
-	g.addRoundsWithSketchLosses(random, contributions, slices.Repeat([]int{8}, 6), 0, false)
-	for epoch := 0; !g.isReleasable(); epoch++ {
-		require.True(t, epoch < 3, "the buffer is not releasable after %d epochs", epoch)
-		if epoch%8 == 0 {
-			delete(g.vectors, SlotSketches)
-		}
-		g.addRandomRounds(random, contributions, 1, 0)
+	for _, test := range []struct{ earlyClientCount, clientCount int }{{3, 5}, {7, 7}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(test.clientCount)
+			g.addRoundsWithSketchLosses(random, contributions[:test.earlyClientCount], slices.Repeat([]int{8}, 6), 0, false)
+			for epoch := 0; !g.isReleasable(); epoch++ {
+				require.True(t, epoch < 3, "the buffer is not releasable after %d epochs", epoch)
+				if epoch%8 == 0 {
+					delete(g.vectors, SlotSketches)
+				}
+				g.addRandomRounds(random, contributions, 1, 0)
+			}
+		})
 	}
 }
 
