@@ -105,10 +105,11 @@ func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
 }
 
 // findRelative returns the nearest other group whose mass is eligible for that of the group id, if it is nearer than the origin, and otherwise 0.
+// It skips a group with lost vectors, whose model would stall the release of the group id.
 func (s *State) findRelative(id uint64, isEligible func(relativeMass, mass float64) bool) uint64 {
 	centroid, mass := s.Pool.GetSeed(id).GetCentroid(), s.Pool.GetSeed(id).GetState().Aggregator.MeanMass
 	relative := s.Pool.FindNearestGroup(centroid, func(seed *grouping.Seed) bool {
-		return seed.ID != id && isEligible(seed.GetState().Aggregator.MeanMass, mass)
+		return seed.ID != id && !seed.HasLostVectors() && isEligible(seed.GetState().Aggregator.MeanMass, mass)
 	})
 	if relative == nil || tensor.SquaredDistance(centroid, relative.GetCentroid()) >= tensor.Dot(centroid, centroid) {
 		return 0
