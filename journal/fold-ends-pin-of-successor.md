@@ -12,4 +12,4 @@
 
 **Not tried.** Ending the pin only if the folded group's clients get that substitute. The successor's clients would then still get a version that no reporter of either group has accepted.
 
-**Open lead.** `fold_ends_pin.py merge` still raises the error to about 1, as it did before the regression. The successor's clients then leave the merged group for the substitute's own, where no pin applies.
+**Still open.** A merge can [move the successor's clients to the substitute's own group](merge-moves-clients-off-pin.md), as it did before the regression.
