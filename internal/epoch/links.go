@@ -105,7 +105,13 @@ func (m *linkMonitor) isCheckDue() bool {
 
 func (m *linkMonitor) checkLinks(ctx context.Context) {
 	nodes := m.listAvailableVoters()
-	if len(nodes) < 2 {
+	// A voter with an unstable link can be unreachable now, and available again for the next attempt.
+	for _, voter := range subtractNodes(m.Ledger.GetView().Control.Voters, nodes) {
+		if m.Transport.IsUnstable(voter) {
+			nodes = append(nodes, voter)
+		}
+	}
+	if slices.Sort(nodes); len(nodes) < 2 {
 		return
 	}
 	network := topology{speeds: m.probeLinks(ctx, nodes), nodes: nodes, majority: len(m.Ledger.GetView().Control.Voters)/2 + 1}
@@ -121,9 +127,10 @@ func (m *linkMonitor) checkLinks(ctx context.Context) {
 	connected := network.selectConnectedNodes(m.NodeID)
 	m.setExcludedNodes(subtractNodes(nodes, connected))
 	if !slices.Contains(connected, m.NodeID) {
-		m.Logger.Warn("resigning leadership because this node's links to a majority are slow", "successor", connected[0])
-		if err := m.Ledger.Replica.ResignLeadership(ctx, connected[0]); err != nil && ctx.Err() == nil {
-			m.Logger.Warn("cannot resign leadership", "successor", connected[0], "error", err)
+		successor := selectSuccessor(connected, m.NodeID)
+		m.Logger.Warn("resigning leadership because this node's links to a majority are slow", "successor", successor)
+		if err := m.Ledger.Replica.ResignLeadership(ctx, successor); err != nil && ctx.Err() == nil {
+			m.Logger.Warn("cannot resign leadership", "successor", successor, "error", err)
 		}
 	}
 }

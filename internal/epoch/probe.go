@@ -20,6 +20,9 @@ const (
 	// A probe ends after 1/probesPerModel of a model, and at least minProbeBytes.
 	probesPerModel = 4
 	minProbeBytes  = 512 << 10
+	// A probe is much shorter than an attempt, and often completes between two resets. So the result of an unstable link is
+	// divided by unstableLinkDivisor. That makes it degraded, and keeps the links comparable if all are unstable.
+	unstableLinkDivisor = degradedLinkDivisor * degradedLinkDivisor
 )
 
 // probeLinks has each of nodes probe its links to the others.
@@ -62,6 +65,9 @@ func (r *Runner) handleProbeLinks(ctx context.Context, _ uint64, request *epochp
 		if peer != r.NodeID {
 			probes.Go(func() {
 				byteCount := r.countEchoedBytes(ctx, peer, padding)
+				if r.Transport.IsUnstable(peer) {
+					byteCount /= unstableLinkDivisor
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				reply.EchoedBytes[peer] = uint64(byteCount)

@@ -58,6 +58,13 @@ func (t topology) selectConnectedNodes(leader uint64) []uint64 {
 	}
 }
 
+// selectSuccessor returns the first node after leader in the cyclic order of connected, which is sorted. A leader with faulty links
+// may get no probe results, and so takes other faulty nodes for connected. With the lowest ID, two such nodes would alternate.
+func selectSuccessor(connected []uint64, leader uint64) uint64 {
+	index, _ := slices.BinarySearch(connected, leader)
+	return connected[index%len(connected)]
+}
+
 func subtractNodes(nodes, removed []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return slices.Contains(removed, node) })
 }

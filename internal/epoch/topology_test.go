@@ -35,3 +35,14 @@ func TestSelectConnectedNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessiveResignationsReachEveryNode(t *testing.T) {
+	nodes, leaders := []uint64{1, 2, 4, 7, 9}, []uint64{4}
+	for range nodes {
+		leader := leaders[len(leaders)-1]
+		leaders = append(leaders, selectSuccessor(subtractNodes(nodes, []uint64{leader}), leader))
+	}
+	if expected := []uint64{4, 7, 9, 1, 2, 4}; !slices.Equal(leaders, expected) {
+		t.Errorf("the leaders are %v, expected %v", leaders, expected)
+	}
+}

@@ -70,10 +70,15 @@ func (c *connection) appendToQueue(encoded []byte) {
 	syncutil.Notify(c.hasFrames)
 }
 
+// streamError is the failure of a connection that this node did not close itself.
+type streamError struct{ error }
+
+func (e streamError) Unwrap() error { return e.error }
+
 // exchangeFrames passes each received frame to dispatch until the connection fails.
 func (c *connection) exchangeFrames(s *socket, dispatch func(frame) error) {
 	var writer sync.WaitGroup
-	writer.Go(func() { c.fail(c.writeFrames(s)) })
+	writer.Go(func() { c.fail(streamError{c.writeFrames(s)}) })
 	reader := frameReader{source: s.stream}
 	for c.ctx.Err() == nil {
 		received, err := reader.readFrame()
@@ -82,7 +87,7 @@ func (c *connection) exchangeFrames(s *socket, dispatch func(frame) error) {
 			err = dispatch(received)
 		}
 		if err != nil {
-			c.fail(err)
+			c.fail(streamError{err})
 		}
 	}
 	writer.Wait()

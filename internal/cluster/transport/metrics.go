@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,6 +10,7 @@ import (
 type metrics struct {
 	sentBytes, receivedBytes, droppedMessages, peerFailures prometheus.Counter
 	methodBytes                                             *prometheus.CounterVec
+	resets                                                  *resetHistory
 }
 
 func (m *metrics) addMethodBytes(method Method, byteCount int) {
@@ -36,5 +39,6 @@ func newMetrics(t *Transport) metrics {
 		methodBytes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "acfl_transport_method_bytes_total", Help: "Body bytes of this node's messages and requests to peers, and of their replies.",
 		}, []string{"method"}),
+		resets: &resetHistory{times: map[uint64][]time.Time{}},
 	}
 }

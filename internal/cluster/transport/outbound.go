@@ -3,9 +3,11 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 )
@@ -53,7 +55,11 @@ func (o *outbound) runConnection(bulk bool) {
 	if !bulk {
 		o.peer.markUp(o)
 	}
+	handshakeTime := time.Now()
 	o.exchangeFrames(s, o.dispatchFrame)
+	if errors.As(context.Cause(o.ctx), new(streamError)) {
+		o.transport.metrics.resets.recordReset(o.peer.id, handshakeTime)
+	}
 	syncutil.Notify(o.peer.redial)
 }
 
