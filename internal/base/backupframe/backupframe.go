@@ -5,6 +5,7 @@
 //	length (4) | checksum (8) | backuppb.Record (length)
 //
 // The checksum is the record's XXH3, seeded with the previous frame's checksum, so a missing frame is detected too.
+// The output of a failed backup can end with a frame of failureTag and the text of the error.
 package backupframe
 
 import (
@@ -27,6 +28,8 @@ const (
 	maxRecordBytes = 129 << 20
 	// lastRecordTag is the first byte of the last record: the protobuf tag of Record.state.
 	lastRecordTag = 3<<3 | 2
+	// failureTag is no valid protobuf tag, so every release refuses to restore such a frame.
+	failureTag = 0
 )
 
 func formatHeader(version uint32) string { return fmt.Sprintf("acfl backup %d\n", version) }
@@ -68,6 +71,11 @@ func (w *Writer) WriteFrame(record []byte) error {
 	return err
 }
 
+// WriteFailure ends an incomplete backup with the text of cause, which ReadFrame reports.
+func (w *Writer) WriteFailure(cause error) error {
+	return w.WriteFrame(append([]byte{failureTag}, cause.Error()...))
+}
+
 // Reader reads a backup.
 type Reader struct {
 	reader      *bufio.Reader
@@ -104,6 +112,9 @@ func VerifyStream(reader io.Reader) error {
 func (r *Reader) ReadFrame(decode func(record []byte) error) error {
 	r.recordCount++
 	record, err := r.readRecord()
+	if err == nil && len(record) > 0 && record[0] == failureTag {
+		err = fmt.Errorf("the node that wrote it failed: %q", record[1:])
+	}
 	if err == nil {
 		err = decode(record)
 	}

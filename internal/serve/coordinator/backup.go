@@ -24,6 +24,9 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 	if errors.Is(err, blob.ErrTooManyReaders) {
 		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, blob.MaxReaderCount)
 	}
+	if errors.Is(err, backup.ErrCaptureTimeout) {
+		return api.NewProblem(api.CodeUnavailable, "%v; the node's alarms are %q", err, c.GetStatus().Alarms)
+	}
 	return err
 }
 

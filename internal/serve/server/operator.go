@@ -177,7 +177,12 @@ func (s *Server) writeBackup(e *exchange) error {
 	if connection, ok := e.ctx.Value(connectionKey{}).(*coalesce.Conn); ok {
 		defer connection.SuspendWriteDeadlines()()
 	}
-	return e.coordinator.WriteBackup(e.ctx, e)
+	err := e.coordinator.WriteBackup(e.ctx, e)
+	if err != nil && e.status != 0 {
+		// The last frame can name the cause, and the abort of the connection drops buffered bytes.
+		_ = e.controller.Flush()
+	}
+	return err
 }
 
 func (s *Server) restoreBackup(e *exchange) error {

@@ -5,8 +5,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -32,6 +34,12 @@ const (
 	maxSamplesPerRecord = 4096
 )
 
+// captureTimeout bounds the wait for the running epoch and the backup's own, either of which can stall until an operator acts.
+const captureTimeout = 4 * time.Minute
+
+// ErrCaptureTimeout is returned by Write, before the first byte of output, after captureTimeout.
+var ErrCaptureTimeout = fmt.Errorf("the backup's epoch was not published within %v", captureTimeout)
+
 // Write writes a backup of the cluster, which must have a task. It starts again only if the captured version
 // is superseded in the round trip that leases its blobs, which is before the first byte of output.
 func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) error {
@@ -44,9 +52,11 @@ func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store
 
 func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
 	startTime := getCountedTime(replica.GetView(), time.Now())
-	atSeal, view, err := capturePublication(ctx, replica)
+	captureContext, cancel := context.WithTimeoutCause(ctx, captureTimeout, ErrCaptureTimeout)
+	defer cancel()
+	atSeal, view, err := capturePublication(captureContext, replica)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(captureContext), err)
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
@@ -172,7 +182,8 @@ func writeBlobs(ctx context.Context, writer *frameWriter, blobs *blob.Reader, bl
 	for range blobCount {
 		data, err := blobs.ReadBlob(ctx)
 		if err != nil {
-			return err
+			// The status of the reply is already sent, so only the stream can name the cause.
+			return errors.Join(err, writer.frames.WriteFailure(err))
 		}
 		if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Blob{Blob: data}}); err != nil {
 			return err
