@@ -63,6 +63,8 @@ type driver struct {
 	lastTransferDuration time.Duration
 	// minPause is the shortest wait between the last publication and the next seal.
 	minPause time.Duration
+	// hasWaitedForSeal is set from waitForRequestedSeal to this leader's next seal.
+	hasWaitedForSeal bool
 }
 
 // Run drives the epochs whenever this node leads, until ctx ends.
@@ -143,6 +145,7 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		defer cancel()
 		_, _ = d.Ledger.WaitForView(delayContext, func(view *ledger.View) bool { return view.Control.Sealed != nil })
 	}
+	d.waitForRequestedSeal(ctx)
 	view := d.Ledger.GetView()
 	if view.Control.Sealed != nil {
 		return nil
@@ -164,7 +167,7 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		return nil
 	}
 	if err == nil {
-		d.lastSealTime = now
+		d.lastSealTime, d.hasWaitedForSeal = now, false
 	}
 	return err
 }

@@ -39,6 +39,7 @@ var (
 	methodForgetSteps       = transport.Method{Name: "epoch.v4.ForgetSteps"}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
+	methodRequestSeal       = transport.Method{Name: "epoch.v1.RequestSeal"}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
@@ -67,6 +68,8 @@ type Runner struct {
 	payloadEncoder *zstd.Encoder
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
+	// isSealRequested is set while a node waits for an epoch that it can seal itself.
+	isSealRequested atomic.Bool
 	// nextOfferIndex belongs to the driver, of which one runs at a time.
 	nextOfferIndex int
 	diskFence      diskFence
@@ -111,6 +114,7 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)
 	options.Transport.Handle(methodForgetSteps, runner.handleForgetSteps)
+	options.Transport.Handle(methodRequestSeal, runner.handleRequestSeal)
 	options.Transport.Handle(methodEcho, handleEcho)
 	options.Transport.Handle(methodProbe, handleProbe)
 	return runner

@@ -19,6 +19,8 @@ type Ledger struct {
 	Replica *Replica
 	// GetMinEpochDuration, if set before the first call, returns how long an epoch stays open although a caller asks for its seal.
 	GetMinEpochDuration func() time.Duration
+	// RequestSeal, if set before the first call, is called whenever another node's seal precedes one that the caller needs for itself.
+	RequestSeal func(context.Context)
 
 	machine    *stateMachine
 	taskNumber uint64
@@ -225,6 +227,9 @@ func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView
 		// Another node sealed this epoch first.
 		if err := snapshot.Close(); err != nil {
 			return 0, nil, err
+		}
+		if l.RequestSeal != nil {
+			l.RequestSeal(ctx)
 		}
 	}
 }

@@ -1,0 +1,35 @@
+package epoch
+
+import (
+	"context"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
+)
+
+// requestedSealTimeout covers the lag and the round trip of a node that still serves.
+const requestedSealTimeout = 3 * time.Second
+
+// RequestSeal asks the leader to leave the seal of its next open epoch to another node.
+func (r *Runner) RequestSeal(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestedSealTimeout)
+	defer cancel()
+	// The caller repeats the request after each rejected seal. A leader of 0.3.0 lacks the method.
+	_, _ = r.Transport.Call(ctx, r.Ledger.Replica.GetStatus().LeaderID, methodRequestSeal)
+}
+
+func (r *Runner) handleRequestSeal(context.Context, uint64, []byte) ([]byte, error) {
+	r.isSealRequested.Store(true)
+	return nil, nil
+}
+
+// waitForRequestedSeal waits at most once between two seals of the leader, since only those count the task time.
+func (d *driver) waitForRequestedSeal(ctx context.Context) {
+	if !d.isSealRequested.Swap(false) || d.hasWaitedForSeal {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestedSealTimeout)
+	defer cancel()
+	_, _ = d.Ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.Control.Sealed != nil })
+	d.hasWaitedForSeal = true
+}
