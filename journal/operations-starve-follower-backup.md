@@ -13,4 +13,17 @@ On real processes over loopback, 1 to 16 loops of operations did not show it: ea
 
 **Cost.** Consecutive operations take up to an eighth longer.
 
-**Limit.** A follower that lags by more than that pause can still lose each seal.
+## A follower that lags by more than the pause
+
+**Symptom.** On five processes with four loops of operations, a follower with a round trip of 0.76 s, which the epochs excluded, sent no byte of two backups in 25 s each.
+
+**Fix.** A node whose seal is rejected calls `epoch.v1.RequestSeal`. The leader then keeps an epoch open for up to 3 s after the last publication. A leader of 0.3.0 refuses the call, which changes nothing.
+
+That alone failed: 3 of 12 backups sent nothing in 25 s, because later versions made their blobs garbage before the lease arrived. So the leader keeps the next epoch open too, and a backup also calls it after a refused lease.
+With both pauses, four backups of an excluded follower each began after 4.2 s.
+
+The leader grants one request between two seals of its own, since only those count the task time. A backup that still gets no epoch fails after 4 minutes (lost-blob-blocks-backup.md).
+
+**Cost.** After a backup or a `flush --advance` has lost a seal, two epochs can each stay open for 3 s, and operations wait for them.
+
+**Tests.** `TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs` and `TestBackupFinishesIfItsLeaseOutlastsSeveralEpochs`.

@@ -63,8 +63,8 @@ type driver struct {
 	lastTransferDuration time.Duration
 	// minPause is the shortest wait between the last publication and the next seal.
 	minPause time.Duration
-	// hasWaitedForSeal is set from waitForRequestedSeal to this leader's next seal.
-	hasWaitedForSeal bool
+	// sealWaitCount is the number of epochs that waitForRequestedSeal has kept open since this leader's last seal.
+	sealWaitCount int
 }
 
 // Run drives the epochs whenever this node leads, until ctx ends.
@@ -167,7 +167,7 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		return nil
 	}
 	if err == nil {
-		d.lastSealTime, d.hasWaitedForSeal = now, false
+		d.lastSealTime, d.sealWaitCount = now, 0
 	}
 	return err
 }

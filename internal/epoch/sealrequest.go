@@ -23,13 +23,14 @@ func (r *Runner) handleRequestSeal(context.Context, uint64, []byte) ([]byte, err
 	return nil, nil
 }
 
-// waitForRequestedSeal waits at most once between two seals of the leader, since only those count the task time.
+// waitForRequestedSeal keeps two epochs open: one for the requested seal, and the next while the backup leases its blobs,
+// which later versions make garbage. It does so once between two seals of the leader, since only those count the task time.
 func (d *driver) waitForRequestedSeal(ctx context.Context) {
-	if !d.isSealRequested.Swap(false) || d.hasWaitedForSeal {
+	if isRequested := d.isSealRequested.Swap(false); d.sealWaitCount > 1 || d.sealWaitCount == 0 && !isRequested {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestedSealTimeout)
+	d.sealWaitCount++
+	ctx, cancel := context.WithDeadline(ctx, d.lastPublishTime.Add(requestedSealTimeout))
 	defer cancel()
 	_, _ = d.Ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.Control.Sealed != nil })
-	d.hasWaitedForSeal = true
 }

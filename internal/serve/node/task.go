@@ -97,7 +97,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
 		Capacity: monitor, Transport: peers, DefaultTransport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 	})
-	t.ledger.GetMinEpochDuration, t.ledger.RequestSeal = epochs.GetMinEpochDuration, epochs.RequestSeal
+	t.ledger.GetMinEpochDuration, t.ledger.SendSealRequest = epochs.GetMinEpochDuration, epochs.RequestSeal
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,

@@ -38,21 +38,23 @@ const (
 const captureTimeout = 4 * time.Minute
 
 // ErrCaptureTimeout is returned by Write, before the first byte of output, after captureTimeout.
-var ErrCaptureTimeout = fmt.Errorf("the backup's epoch was not published within %v", captureTimeout)
+var ErrCaptureTimeout = fmt.Errorf("the backup could not capture a published epoch within %v", captureTimeout)
 
 // Write writes a backup of the cluster, which must have a task. It starts again only if the captured version
 // is superseded in the round trip that leases its blobs, which is before the first byte of output.
 func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) error {
+	captureDeadline := time.Now().Add(captureTimeout)
 	for {
-		if err := attemptWrite(ctx, replica, store, output); !errors.Is(err, blob.ErrCollected) {
+		if err := attemptWrite(ctx, replica, store, output, captureDeadline); !errors.Is(err, blob.ErrCollected) {
 			return err
 		}
+		replica.RequestSeal(ctx)
 	}
 }
 
-func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
+func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer, captureDeadline time.Time) (err error) {
 	startTime := getCountedTime(replica.GetView(), time.Now())
-	captureContext, cancel := context.WithTimeoutCause(ctx, captureTimeout, ErrCaptureTimeout)
+	captureContext, cancel := context.WithDeadlineCause(ctx, captureDeadline, ErrCaptureTimeout)
 	defer cancel()
 	atSeal, view, err := capturePublication(captureContext, replica)
 	if err != nil {

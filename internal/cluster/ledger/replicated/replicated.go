@@ -19,8 +19,8 @@ type Ledger struct {
 	Replica *Replica
 	// GetMinEpochDuration, if set before the first call, returns how long an epoch stays open although a caller asks for its seal.
 	GetMinEpochDuration func() time.Duration
-	// RequestSeal, if set before the first call, is called whenever another node's seal precedes one that the caller needs for itself.
-	RequestSeal func(context.Context)
+	// SendSealRequest, if set before the first call, implements RequestSeal.
+	SendSealRequest func(context.Context)
 
 	machine    *stateMachine
 	taskNumber uint64
@@ -195,6 +195,13 @@ func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapsho
 	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()}, nil)
 }
 
+// RequestSeal asks the leader to leave the next seal to the caller, and to delay the one after it.
+func (l *Ledger) RequestSeal(ctx context.Context) {
+	if l.SendSealRequest != nil {
+		l.SendSealRequest(ctx)
+	}
+}
+
 // proposeSeal sets seal.Epoch. checkView may be nil.
 func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
 	if _, err := l.WaitForView(ctx, canSeal); err != nil {
@@ -228,9 +235,7 @@ func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView
 		if err := snapshot.Close(); err != nil {
 			return 0, nil, err
 		}
-		if l.RequestSeal != nil {
-			l.RequestSeal(ctx)
-		}
+		l.RequestSeal(ctx)
 	}
 }
 
