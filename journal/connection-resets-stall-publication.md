@@ -13,17 +13,17 @@ After three resets in 30 s the link's probe is divided by 25, so the existing ch
 
 With only that change, two faulty nodes with the lowest IDs led in turn (1, 2, 1, 2, 1, 3): each received no probe results, and resigned in favor of the lowest other ID. The successor is now the next ID.
 
-**Measured.** Proxies reset the links of 2 of 5 processes for 35 s, at 25 uploads a second of 20,000 parameters. Each cell is one run: the longest time without a new version, and the failed attempts.
+**Measured.** Proxies reset the links of 2 of 5 processes for 35 s, at 25 uploads a second of 20,000 parameters. Each result is one run: the longest time without a new version, and the failed attempts.
 In every run all 1,000 receipts were applied exactly once.
 
 | Fault | Before | After |
 |---|---|---|
 | None | 2.4 s, 0 | 2.4 s, 0 |
-| Followers, every 10 ms | 2.4 s, 9 | 2.4 s, 7 |
+| Followers, every 10 ms | 2.4 s, 9 | 2.4 s, 7; 2.4 s, 5 |
 | Followers, every 50 ms | 3.6 s, 6 | 3.6 s, 4 |
 | Followers, 5% of the packets | 2.8 s, 10 | 2.8 s, 3 |
 | The leader and a follower, every 10 ms | 2.8 s, 5 | 2.8 s, 5 |
-| The leader and a follower, every 50 ms | 26.4 s, 26 | 4.4 s, 6 |
+| The leader and a follower, every 50 ms | 26.4 s, 26; 35.6 s, 25 | 4.4 s, 6; 3.2 s, 7 |
 
 With larger models or 12 nodes the processors were saturated, and even a run without a fault had gaps of 9 to 11 s. There the resets of followers gave gaps of up to 22 s before and 17 s after, which shows little.
 

@@ -20,7 +20,7 @@ On real processes over loopback, 1 to 16 loops of operations did not show it: ea
 **Fix.** A node whose seal is rejected calls `epoch.v1.RequestSeal`. The leader then keeps an epoch open for up to 3 s after the last publication. A leader of 0.3.0 refuses the call, which changes nothing.
 
 That alone failed: 3 of 12 backups sent nothing in 25 s, because later versions made their blobs garbage before the lease arrived. So the leader keeps the next epoch open too, and a backup also calls it after a refused lease.
-With both pauses, four backups of an excluded follower each began after 4.2 s.
+With both pauses, four backups of an excluded follower each began after 4.2 s. In another run, at a round trip of 0.8 s, which is the limit of reachability, three got an immediate 503 whose cause was not recorded, and the fourth began after 4.9 s.
 
 The leader grants one request between two seals of its own, since only those count the task time. A backup that still gets no epoch fails after 4 minutes (lost-blob-blocks-backup.md).
 
