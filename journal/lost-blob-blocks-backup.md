@@ -13,6 +13,6 @@ The wait for an epoch ends after 4 minutes, with a 503 that has the node's alarm
 On processes, the two cases now fail after 61 s with `blob not found` and its digest, and after 240 s with "epoch 7 is unpublished". After a discard each backup took 0.1 s.
 In a simulated cluster, the loss of a merge checkpoint's coverage stalled the epoch, and the backup failed in the second way.
 
-**Cost.** A backup fails if the running epoch and its own take over 4 minutes together. A status reports an epoch as stalled after 30 s, and a flush fails after 2 minutes.
+**Cost.** A backup fails if one epoch takes over 4 minutes. The first version bounded all its epochs together, which could have failed a backup under load. A status reports an epoch as stalled after 30 s, and a flush fails after 2 minutes.
 
 **Tests.** `TestBackupNamesLostBlob` and `TestBackupNamesStalledEpoch` fail without the fix.

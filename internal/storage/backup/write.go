@@ -34,28 +34,40 @@ const (
 	maxSamplesPerRecord = 4096
 )
 
-// captureTimeout bounds the wait for the running epoch and the backup's own, either of which can stall until an operator acts.
+// captureTimeout bounds the wait for one publication, which can stall until an operator acts.
 const captureTimeout = 4 * time.Minute
 
 // ErrCaptureTimeout is returned by Write, before the first byte of output, after captureTimeout.
-var ErrCaptureTimeout = fmt.Errorf("the backup could not capture a published epoch within %v", captureTimeout)
+var ErrCaptureTimeout = fmt.Errorf("the backup needs a new epoch, but none was published for %v", captureTimeout)
 
 // Write writes a backup of the cluster, which must have a task. It starts again only if the captured version
 // is superseded in the round trip that leases its blobs, which is before the first byte of output.
 func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) error {
-	captureDeadline := time.Now().Add(captureTimeout)
 	for {
-		if err := attemptWrite(ctx, replica, store, output, captureDeadline); !errors.Is(err, blob.ErrCollected) {
+		if err := attemptWrite(ctx, replica, store, output); !errors.Is(err, blob.ErrCollected) {
 			return err
 		}
 		replica.RequestSeal(ctx)
 	}
 }
 
-func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer, captureDeadline time.Time) (err error) {
+// waitForStall returns ErrCaptureTimeout once no epoch has been published for captureTimeout, or the cause of ctx.
+func waitForStall(ctx context.Context, replica *replicated.Ledger) error {
+	for {
+		waitContext, cancel := context.WithTimeoutCause(ctx, captureTimeout, ErrCaptureTimeout)
+		_, err := replica.WaitForVersion(waitContext, replica.GetView().Catalog.GetVersion()+1)
+		cause := context.Cause(waitContext)
+		if cancel(); err != nil {
+			return cmp.Or(cause, err)
+		}
+	}
+}
+
+func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
 	startTime := getCountedTime(replica.GetView(), time.Now())
-	captureContext, cancel := context.WithDeadlineCause(ctx, captureDeadline, ErrCaptureTimeout)
-	defer cancel()
+	captureContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(waitForStall(captureContext, replica)) }()
 	atSeal, view, err := capturePublication(captureContext, replica)
 	if err != nil {
 		return cmp.Or(context.Cause(captureContext), err)
