@@ -53,6 +53,9 @@ type Client struct {
 	// completedUpload, if not nil, has a known outcome or was reported as not saved, but the store still holds it as pending under completedSequence.
 	completedUpload   *PendingUpload
 	completedSequence uint64
+	// unsavedUpload, if not nil, was reported as not saved. The next loadState checks whether the store holds it under unsavedSequence.
+	unsavedUpload   *PendingUpload
+	unsavedSequence uint64
 }
 
 // Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
@@ -287,8 +290,12 @@ func (c *Client) loadState() error {
 	return nil
 }
 
-// discardStaleUpload empties a reloaded outbox that holds c.completedUpload.
+// discardStaleUpload empties a reloaded outbox that holds c.unsavedUpload or c.completedUpload.
 func (c *Client) discardStaleUpload() {
+	if c.state.holdsUpload(c.unsavedSequence, c.unsavedUpload) {
+		c.completedUpload, c.completedSequence = c.unsavedUpload, c.unsavedSequence
+	}
+	c.unsavedUpload, c.unsavedSequence = nil, 0
 	if c.state.holdsUpload(c.completedSequence, c.completedUpload) {
 		c.state.Pending = nil
 		_ = c.saveState(c.state) // After an error c.completedUpload remains set, and the next call repeats the write.

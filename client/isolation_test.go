@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/atomicfile"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/bench/fakecluster"
@@ -133,19 +132,10 @@ const (
 	failAfterWrite
 )
 
-// failingStore consumes one element of faults in each SaveState and, unless allowsRename is set, in each restoreRollbackFile.
+// failingStore consumes one element of faults in each SaveState.
 type failingStore struct {
 	FileStore
-	faults       []saveFault
-	allowsRename bool
-}
-
-func (s *failingStore) restoreRollbackFile() error {
-	if s.allowsRename || len(s.faults) == 0 {
-		return s.FileStore.restoreRollbackFile()
-	}
-	s.faults = s.faults[1:]
-	return syscall.EIO
+	faults []saveFault
 }
 
 func (s *failingStore) SaveState(state State) error {
@@ -154,7 +144,7 @@ func (s *failingStore) SaveState(state State) error {
 	}
 	fault := s.faults[0]
 	if s.faults = s.faults[1:]; fault == failAfterWrite {
-		return errors.Join(s.FileStore.SaveState(state), atomicfile.ErrNotDurable, syscall.EIO)
+		return errors.Join(s.FileStore.SaveState(state), syscall.EIO)
 	}
 	return syscall.EIO
 }
@@ -195,42 +185,17 @@ func TestUpdateIsAppliedOnceAfterFailedSave(t *testing.T) {
 	}
 }
 
-func TestUnsavedUpdateIsNotSentAfterFailedWritesAndRestart(t *testing.T) {
-	runWithHarness(t, Options{}, func(h *harness) {
-		_, restarted, _ := newClientsAfterFailedSave(h, true)
-		require.True(h, require.Value(restarted.Resume(h.Context())) == nil, "Resume sent an update that was reported as not saved")
-	})
-}
-
 func TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
-		_, restarted, _ := newClientsAfterFailedSave(h, false)
-		receipt := require.Value(restarted.Resume(h.Context()))
+		store := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
+		device := h.newClient(store)
+		assignment := h.checkIn(device)
+		store.faults = []saveFault{failAfterWrite, failBeforeWrite}
+		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+		require.ErrorIs(h, err, syscall.EIO)
+		receipt := require.Value(h.newClient(store).Resume(h.Context()))
 		require.True(xfail.Mark(h.T), receipt == nil, "Resume sent an update that was reported as not saved")
 	})
-}
-
-func TestFailedSaveRestoresPreviousState(t *testing.T) {
-	for _, isLockable := range []bool{true, false} {
-		runWithHarness(t, Options{}, func(h *harness) {
-			file := &failingStore{FileStore: FileStore{filepath.Join(h.TempDir(), "state.json")}}
-			var store Store = file
-			if !isLockable {
-				store = struct{ Store }{file}
-			}
-			device := h.newClient(store)
-			require.Value(device.Upload(h.Context(), h.checkIn(device), h.newUpdate()))
-			require.True(h, len(require.Value(filepath.Glob(file.Path+".r*"))) == 0, "a successful Upload left its reserve or rollback file")
-			assignment := h.checkIn(device)
-			expected := require.Value(store.LoadState())
-			file.faults = []saveFault{failAfterWrite}
-			_, err := device.Upload(h.Context(), assignment, h.newUpdate())
-			require.ErrorIs(h, err, syscall.EIO)
-			stored := require.Value(store.LoadState())
-			require.True(h, stored == expected, "isLockable = %t: state = %+v, expected %+v", isLockable, stored, expected)
-			require.True(h, len(require.Value(filepath.Glob(file.Path+".r*"))) == 0, "a failed Upload left its reserve or rollback file")
-		})
-	}
 }
 
 func TestFailedSaveKeepsReserveOfPendingUpload(t *testing.T) {

@@ -50,9 +50,6 @@ type Store interface {
 // lockableStore is a Store that several Clients can open. Each holds the lock for a whole call.
 type lockableStore interface {
 	lockState() (unlock func(), _ error)
-	saveRollbackFile(State) error
-	restoreRollbackFile() error
-	removeRollbackFile()
 }
 
 // FileStore is a Store in one file, which it creates with mode 0600. A call of a Client locks the file Path+".lock",
@@ -60,6 +57,22 @@ type lockableStore interface {
 type FileStore struct {
 	Path string
 }
+
+// getFileStore returns store if its type is exactly FileStore or *FileStore. A type that embeds FileStore
+// can override SaveState and LoadState, so only those methods may access its state.
+func getFileStore(store Store) (_ FileStore, isFileStore bool) {
+	if pointer, isPointer := store.(*FileStore); isPointer {
+		return *pointer, true
+	}
+	file, isFileStore := store.(FileStore)
+	return file, isFileStore
+}
+
+// Tests replace these functions to inject fsync failures into a FileStore.
+var (
+	writeThrough  = atomicfile.WriteThrough
+	syncDirectory = atomicfile.SyncDirectory
+)
 
 const (
 	stateFormatVersion = 2
@@ -132,8 +145,8 @@ func (s FileStore) restoreRollbackFile() error {
 	if err := os.Rename(s.Path+rollbackSuffix, s.Path); err != nil {
 		return err
 	}
-	_ = s.updateReserve(State{})                       // Freeing the reserve returns no error.
-	_ = atomicfile.SyncDirectory(filepath.Dir(s.Path)) // Every Client reads the restored state even if this fails.
+	_ = s.updateReserve(State{})            // Freeing the reserve returns no error.
+	_ = syncDirectory(filepath.Dir(s.Path)) // Every Client reads the restored state even if this fails.
 	return nil
 }
 
@@ -180,7 +193,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = atomicfile.WriteThrough(temporary, path, write); err != nil {
+	if err = writeThrough(temporary, path, write); err != nil {
 		_ = os.Remove(temporary.Name()) // A partial file can occupy all free disk space.
 	}
 	return err

@@ -73,22 +73,28 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 // savePending saves next, whose Pending is new. After an error this Client never sends that upload.
 // SaveState can fail after it has replaced the state, as in the fsync of a directory, so the previous state is restored.
 func (c *Client) savePending(next State) error {
-	store, isLockable := c.options.Store.(lockableStore)
-	if !isLockable {
-		err := c.saveState(next)
-		if err != nil {
-			_ = c.saveState(c.state) // This Client does not read its store again.
-		}
-		return err
-	}
-	defer store.removeRollbackFile()
-	if err := store.saveRollbackFile(c.state); err != nil {
-		return fmt.Errorf("save client state: %w", err)
+	file, isFileStore := getFileStore(c.options.Store)
+	hasRollbackFile := false
+	if isFileStore {
+		defer file.removeRollbackFile()
+		hasRollbackFile = file.saveRollbackFile(c.state) == nil
 	}
 	err := c.saveState(next)
-	// Without ErrNotDurable the file never held the upload, so an equal one that it holds later is another Client's.
-	if err != nil && store.restoreRollbackFile() != nil && errors.Is(err, atomicfile.ErrNotDurable) {
-		c.completedUpload, c.completedSequence = next.Pending, next.LastSequence
+	if hasRollbackFile && errors.Is(err, syscall.ENOSPC) && !errors.Is(err, atomicfile.ErrNotDurable) {
+		// The upload may need the disk space of the rollback file.
+		file.removeRollbackFile()
+		hasRollbackFile = false
+		err = c.saveState(next)
+	}
+	switch {
+	case err == nil:
+	case isFileStore && !errors.Is(err, atomicfile.ErrNotDurable): // The file was not replaced.
+	case hasRollbackFile && file.restoreRollbackFile() == nil:
+	case c.saveState(c.state) != nil:
+		// If the store lacks the upload now, an equal one that it holds later is another Client's.
+		if stored, loadErr := c.options.Store.LoadState(); loadErr != nil || stored.holdsUpload(next.LastSequence, next.Pending) {
+			c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
+		}
 	}
 	return err
 }
