@@ -202,3 +202,21 @@ func TestUploadThatSecondClientReportedAsPendingSurvivesFailedRollback(t *testin
 		require.True(xfail.Mark(h.T), err == nil || isSent, "the pending upload was dropped after the error %v", err)
 	})
 }
+
+func TestFileStoreIsNotRestoredIfItWasNotReplaced(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store, writeCount := h.newFileStore(), 0
+		device := h.newClient(store)
+		assignment := h.checkIn(device)
+		defer func() { writeThrough = atomicfile.WriteThrough }()
+		writeThrough = func(temporary *os.File, target string, _ func(io.Writer) error) error {
+			if target == store.Path {
+				writeCount++
+			}
+			return errors.Join(temporary.Close(), syscall.EIO)
+		}
+		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+		require.ErrorIs(h, err, syscall.EIO)
+		require.True(h, writeCount == 1, "writeCount = %d, expected 1", writeCount)
+	})
+}

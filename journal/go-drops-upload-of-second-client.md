@@ -1,4 +1,4 @@
-# A Go client dropped another one's pending upload
+# A Go client dropped another one's pending upload (partly open)
 
 **Found by** the independent tester `outbox` (a model). It is a regression of the rollback of a failed save.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The first one remembers its unsaved upload by sequence number, ticket and body, which the repetition shares.
 
-**Fix.** It remembers the upload only if the save's error shows that the file was replaced, and [the rollback](go-rollback-needs-fsync.md) has failed.
+**Fix.** After a failed [rollback](go-rollback-needs-fsync.md) it remembers the upload only if the store holds it, or cannot be read. A plain `FileStore` skips both if the save's error shows that the file was not replaced.
 
-**Failed attempt.** Reading the file after the two failed writes left the two uploads indistinguishable if that read failed too.
+**Open.** With a `Store` that embeds `FileStore`, the two uploads are indistinguishable if that read fails too. Trusting the error of such a `Store` [applied updates twice](go-rollback-bypasses-custom-store.md).
 
-**Tests.** `TestUnwrittenSaveDoesNotDropUploadOfSecondClient`, `TestFailedRollbackDoesNotDropUploadOfSecondClient`.
+**Tests.** `TestUnwrittenSaveDoesNotDropUploadOfSecondClient`. `TestFailedRollbackDoesNotDropUploadOfSecondClient` is an expected failure.

@@ -12,4 +12,4 @@
 
 **Test.** `TestUpdateIsAppliedOnceAfterFailedSave`. On real processes, all 18 combinations of storage and network faults apply the update once. `TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart` is an expected failure.
 
-[A later fix](go-rollback-needs-fsync.md) replaced the second write by a rename, which removes most of that cost.
+[A later fix](go-rollback-needs-fsync.md) replaced the second write of a plain `FileStore` by a rename, which removes most of that cost.

@@ -6,7 +6,7 @@
 
 **Cause.** The rollback was another `SaveState`, which stops at the fsync of its temporary file. The update stayed in the file, which each call reads again. The second `Client` sent it or reported it as pending, and the first one then removed it.
 
-**Fix.** `Upload` first stores the previous state durably as `PATH.rollback`. The rollback renames that file, which needs no fsync, disk space or file descriptor. The read after a failed rollback and the second remembered upload are gone.
+**Fix.** `Upload` first stores the previous state durably as `PATH.rollback`. The rollback renames that file, which needs no fsync, disk space or file descriptor. This applies [only to a plain `FileStore`](go-rollback-bypasses-custom-store.md).
 
 **Cost.** Two more fsyncs for each upload with a `FileStore`, six instead of four. The median of 200 uploads to a local node was 7.0, 6.2 and 6.4 ms before, and 8.7, 9.5 and 7.8 ms after, on a shared machine.
 
@@ -22,7 +22,7 @@
 
 **Rejected designs.** A digest as the update's identifier cannot tell a repetition from a new, equal update, and a packed body differs at each encoding. Deleting the file loses the version floor. A hard link needs no fsync, but some file systems have none. `ErrUploadPending` for an update that is not durable [lost updates](go-reports-unsaved-upload-as-pending.md).
 
-**Open.** If the rename fails too, or the power fails before it is durable, the file equals one whose save succeeded, so no other `Client` can tell them apart. A commit marker only moves that ambiguity to the marker's fsync.
+**Open.** Any other `Store` still needs a successful second `SaveState`. If the rename and that fallback fail too, or the power fails before it is durable, the file equals one whose save succeeded, so no other `Client` can tell them apart. A commit marker only moves that ambiguity to the marker's fsync.
 If the first `Client` did not remove the update, it would never be lost, but the common case of a single `Client` would apply it twice, which 0.3.0 does not.
 `TestUnsavedUpdateIsNotSentAfterFailedRollbackAndRestart` and `TestUploadThatSecondClientReportedAsPendingSurvivesFailedRollback` are expected failures.
 
