@@ -6,7 +6,7 @@
 
 **Cause.** Such a checkpoint lists no clients. Without a confirmation, or a release of several clients, its centroid can be one client's, so every erasure made it random.
 
-**Fix.** The erasure still removes the centroid, but first uses it to select the stored samples of its remaining clients. If there are at least two, their mean replaces it, also in the retained model's coverage.
+**Fix.** The erasure still removes the centroid, but first uses it to select the stored samples of its remaining clients. If there are at least two, their mean replaces it. A retained model's coverage gets [its own estimate](erasure-moves-retained-coverage.md).
 If the successor's saved centroid is random nevertheless, a rollback keeps the live one.
 
 **Rejected.** No stored number proves several clients: one that reports rarely gains full weight each time, and its signatures can vary. An estimate at the rollback could no longer tell the two sides' samples apart.

@@ -45,24 +45,53 @@ func (s *State) estimateSavedCentroid(ctx context.Context, id uint64, checkpoint
 	if err != nil {
 		return err
 	}
-	estimate := estimateCentroid(func(clientGroup uint64, signature []float32) bool {
-		if clientGroup != id && !s.Lineage.IsDescendant(s.Pool.GetSeed(clientGroup), id, checkpoints[0].Version) {
-			return false
-		}
+	estimateFromSources := func(isSelected func(signature []float32) bool) *grouping.Estimate {
+		return estimateCentroid(func(clientGroup uint64, signature []float32) bool {
+			return (clientGroup == id || s.Lineage.IsDescendant(s.Pool.GetSeed(clientGroup), id, checkpoints[0].Version)) && isSelected(signature)
+		})
+	}
+	estimate := estimateFromSources(func(signature []float32) bool {
 		nearest := slices.MinFunc(sources, func(left, right *grouping.Seed) int {
 			return cmp.Compare(tensor.SquaredDistance(signature, left.GetCentroid()), tensor.SquaredDistance(signature, right.GetCentroid()))
 		})
 		return nearest.ID == saved.ID && !isOutsideCommunity(signature, nearest)
 	})
-	seed, err := saved.LoadSeed(ctx)
-	if err != nil || estimate == nil {
-		return err
-	}
-	if err := s.Pool.ReplaceLostCentroid(seed, estimate); err != nil {
+	erased := *saved
+	seed, err := s.loadEstimatedSeed(ctx, erased, estimate)
+	if seed == nil {
 		return err
 	}
 	*saved = SaveSeed(seed)
+
+	// The retained model can have passed for only some of the seed's clients, as after an earlier merge, so its coverage needs its own estimate.
+	_, coverageName := formatRetainedNames(saved.ID)
+	reader := &vectorReader{ctx: ctx}
+	former := coverage(reader.readVector(s.Groups[id].Vectors[coverageName]))
+	if former == nil {
+		return reader.err
+	}
+	estimate = estimateFromSources(func(signature []float32) bool {
+		squaredDistance := tensor.SquaredDistance(signature, former.getCentroid())
+		return former.measureSimilarity(signature) >= check.DefaultThreshold && !slices.ContainsFunc(sources, func(other *grouping.Seed) bool {
+			return other.ID != saved.ID && tensor.SquaredDistance(signature, other.GetCentroid()) < squaredDistance
+		})
+	})
+	if seed, err = s.loadEstimatedSeed(ctx, erased, estimate); seed == nil {
+		return err
+	}
 	return group.restoreRetainedModel(ctx, s.Layout, s.Groups[id], seed)
+}
+
+// loadEstimatedSeed returns the seed of erased with the centroid of estimate. The seed is nil after an error, or if estimate is nil.
+func (s *State) loadEstimatedSeed(ctx context.Context, erased SavedSeed, estimate *grouping.Estimate) (*grouping.Seed, error) {
+	seed, err := erased.LoadSeed(ctx)
+	if err != nil || estimate == nil {
+		return nil, err
+	}
+	if err := s.Pool.ReplaceLostCentroid(seed, estimate); err != nil {
+		return nil, err
+	}
+	return seed, nil
 }
 
 // isOutsideCommunity reports whether signature is nearer to the origin than to the centroid of seed, and too distant for the seed's radius.
