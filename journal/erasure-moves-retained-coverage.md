@@ -10,7 +10,8 @@
 
 **Rejected.** The former coverage cannot stay, since it can be the erased client's signature.
 
-**Elsewhere.** The [discard of a lost coverage](discard-moves-coverage.md) and the [rollback to a checkpoint of 0.3.0](rollback-moves-coverage.md) also center a coverage on a centroid. Both are open, and a rollback of these two merges still shows the latter, with or without the erasure.
+**Elsewhere.** The [discard of a lost coverage](discard-moves-coverage.md) and the [rollback to a checkpoint of 0.3.0](rollback-moves-coverage.md) also center a coverage on a centroid. Both are open.
+The rollback of the later merge still shows the latter: the large community gets the small one's model (about 1.9), with or without the erasure. The small one kept its model in the control and in 1 of 3 runs with the erasure, and otherwise got the initial one.
 
 **Cost.** One more pass over the fetched samples, and one read of a coverage, for each such retained model at the first erasure.
 
