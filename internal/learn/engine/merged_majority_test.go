@@ -43,3 +43,14 @@ func TestSuccessorClientsKeepTrainedModelAfterMergeOfLargeMajority(t *testing.T)
 	c, own := mergeDistantMajority(t, 30)
 	c.requireTrainedModel(xfail.Mark(t), own)
 }
+
+func TestMergeRetainsModelOfGroupWhoseClientsASpareWins(t *testing.T) {
+	c := newRoutedTraining(t, []float32{0, 10}, []float32{-1e-6, 0})
+	c.Pool.GetSeed(2).GetState().CentroidMass = 0
+	c.addCommunity(1, 6, nil, 0, 10)
+	merged := c.addCommunity(2, 6, nil, 10, 0)
+	c.runRoutedEpochs(20)
+	c.expectModelOf(merged, 2)
+	c.mergeGroups(2, 1)
+	c.requireTrainedModel(xfail.Mark(t), merged)
+}
