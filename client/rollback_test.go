@@ -147,6 +147,12 @@ func TestStaleRollbackFileIsNotRestored(t *testing.T) {
 }
 
 func TestUploadSucceedsWithoutDiskSpaceForRollbackFile(t *testing.T) {
+	for _, failure := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		expectUploadWithoutRollbackFile(t, failure)
+	}
+}
+
+func expectUploadWithoutRollbackFile(t *testing.T, failure error) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		store := h.newFileStore()
 		device := h.newClient(store)
@@ -154,7 +160,7 @@ func TestUploadSucceedsWithoutDiskSpaceForRollbackFile(t *testing.T) {
 		defer func() { writeThrough = atomicfile.WriteThrough }()
 		writeThrough = func(temporary *os.File, target string, write func(io.Writer) error) error {
 			if _, err := os.Stat(store.Path + rollbackSuffix); err == nil {
-				return errors.Join(temporary.Close(), syscall.ENOSPC)
+				return errors.Join(temporary.Close(), failure)
 			}
 			return atomicfile.WriteThrough(temporary, target, write)
 		}
@@ -218,5 +224,24 @@ func TestFileStoreIsNotRestoredIfItWasNotReplaced(t *testing.T) {
 		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
 		require.ErrorIs(h, err, syscall.EIO)
 		require.True(h, writeCount == 1, "writeCount = %d, expected 1", writeCount)
+	})
+}
+
+func TestFileStoreIsRestoredIfFailedRenameTookEffect(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		store := h.newFileStore()
+		device := h.newClient(store)
+		assignment := h.checkIn(device)
+		defer func() { writeThrough = atomicfile.WriteThrough }()
+		writeThrough = func(temporary *os.File, target string, write func(io.Writer) error) error {
+			if err := atomicfile.WriteThrough(temporary, target, write); err != nil || target != store.Path {
+				return err
+			}
+			return syscall.EIO
+		}
+		_, err := device.Upload(h.Context(), assignment, h.newUpdate())
+		require.ErrorIs(h, err, syscall.EIO)
+		writeThrough = atomicfile.WriteThrough
+		h.assertResumeSendsNothing(device)
 	})
 }

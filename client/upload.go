@@ -80,7 +80,8 @@ func (c *Client) savePending(next State) error {
 		hasRollbackFile = file.saveRollbackFile(c.state) == nil
 	}
 	err := c.saveState(next)
-	if hasRollbackFile && errors.Is(err, syscall.ENOSPC) && !errors.Is(err, atomicfile.ErrNotDurable) {
+	isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if hasRollbackFile && isDiskFull && !errors.Is(err, atomicfile.ErrNotDurable) {
 		// The upload may need the disk space of the rollback file.
 		file.removeRollbackFile()
 		hasRollbackFile = false
@@ -88,15 +89,21 @@ func (c *Client) savePending(next State) error {
 	}
 	switch {
 	case err == nil:
-	case isFileStore && !errors.Is(err, atomicfile.ErrNotDurable): // The file was not replaced.
+	case isFileStore && !errors.Is(err, atomicfile.ErrNotDurable) && !c.mayHoldUpload(next): // A failed rename can take effect.
 	case hasRollbackFile && file.restoreRollbackFile() == nil:
 	case c.saveState(c.state) != nil:
 		// If the store lacks the upload now, an equal one that it holds later is another Client's.
-		if stored, loadErr := c.options.Store.LoadState(); loadErr != nil || stored.holdsUpload(next.LastSequence, next.Pending) {
+		if c.mayHoldUpload(next) {
 			c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
 		}
 	}
 	return err
+}
+
+// mayHoldUpload reports whether the store is unreadable, or holds the pending upload of next.
+func (c *Client) mayHoldUpload(next State) bool {
+	stored, err := c.options.Store.LoadState()
+	return err != nil || stored.holdsUpload(next.LastSequence, next.Pending)
 }
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.

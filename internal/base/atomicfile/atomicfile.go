@@ -13,7 +13,7 @@ import (
 var ErrNotDurable = errors.New("the replacement is not durable")
 
 // Write replaces the file at path with the output of write.
-// Only the owner may read it. After an error other than ErrNotDurable the previous file is unchanged.
+// Only the owner may read it. After an error other than ErrNotDurable or a failed rename, the previous file is unchanged.
 func Write(path string, write func(io.Writer) error) error {
 	// The rename would replace a device such as /dev/stdout instead of writing to it.
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
