@@ -8,4 +8,4 @@
 
 **Cost.** One more read after a failed save.
 
-**Tests.** `TestFileStoreIsRestoredIfFailedRenameTookEffect` and the quota case of `TestUploadSucceedsWithoutDiskSpaceForRollbackFile` failed before.
+**Tests.** `TestFileStoreIsRestoredIfFailedRenameTookEffect` and the quota case of `TestUploadSucceedsWithoutDiskSpaceForRollbackFile` failed before. The tester's script now applies each update once, as does its control.
