@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
@@ -51,44 +50,6 @@ func (r *recovery) recordMembership(membership *wire.Membership) map[uint64]stri
 		}
 	}
 	return addresses
-}
-
-// pollConfiguredAddresses asks for the membership at each configured address that differs from the known one,
-// for as long as the first round of polls is incomplete. Peers of release 0.3.0 do not send theirs unasked.
-// Such an address may be that of a replaced machine, so its reply does not count as that node's answer.
-func (r *recovery) pollConfiguredAddresses() {
-	for isFenced := false; !isFenced && syncutil.Sleep(r.ctx, recoveryGrace); {
-		request, addresses := &wire.PollRequest{RaftId: r.raftID, Incarnation: r.incarnation}, map[uint64]string{}
-		if r.runOnLoop(r.ctx, func() error {
-			isFenced, request.Membership, request.History = r.isFenced, r.membership, r.history.describeHistory()
-			for nodeID, known := range r.listPeerAddresses() {
-				if configured := r.options.Peers[nodeID]; !isFenced && configured != "" && configured != known {
-					addresses[nodeID] = configured
-				}
-			}
-			return nil
-		}) != nil {
-			return
-		}
-		for nodeID, address := range addresses {
-			r.pollAddress(nodeID, address, request)
-		}
-	}
-}
-
-func (r *recovery) pollAddress(nodeID uint64, address string, request *wire.PollRequest) {
-	ctx, cancel := context.WithTimeout(r.ctx, recoveryGrace)
-	defer cancel()
-	encoded, err := proto.Marshal(request)
-	if err == nil {
-		encoded, err = r.options.Transport.CallAddress(ctx, nodeID, address, pollMethod, encoded)
-	}
-	if reply := new(wire.PollReply); err == nil && proto.Unmarshal(encoded, reply) == nil {
-		_ = r.runOnLoop(r.ctx, func() error {
-			r.adoptVoterMembership(reply.RaftId, reply.Membership, reply.History)
-			return nil
-		})
-	}
 }
 
 // callPeers calls nodeIDs concurrently and returns the replies that arrive in time.

@@ -22,7 +22,10 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 			r.stop(err)
 			return err
 		}
-		r.adoptVoterMembership(request.RaftId, request.Membership, request.History)
+		// A node that missed membership changes may know the address of no present member.
+		if !r.hasReachableLeader() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
+			r.loop.adoptMembership(request.Membership)
+		}
 		member := r.newest.FindMember(fromNodeID)
 		mayBeMember := member.GetVoterId() == request.RaftId || member.GetLearnerId() == request.RaftId || request.Membership.GetIndex() > r.newest.Index
 		needsConfirmation = mayBeMember && r.isNewIncarnation(request)
@@ -35,13 +38,6 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 		return nil, err
 	}
 	return r.answerPoll(ctx, request)
-}
-
-// adoptVoterMembership is for a node that missed membership changes, and may know the address of no present member.
-func (r *recovery) adoptVoterMembership(raftID uint64, membership *wire.Membership, history *wire.History) {
-	if !r.hasReachableLeader() && isVoterIn(membership, raftID) && !r.history.isConflicting(history) {
-		r.loop.adoptMembership(membership)
-	}
 }
 
 func isVoterIn(membership *wire.Membership, raftID uint64) bool {

@@ -69,7 +69,6 @@ func (s *session) runUntilStopped() error {
 	s.log.startLoop(s.lifetime, s.log.runAppendJobs)
 	s.applier.startLoop(s.lifetime, s.applier.applyMessages)
 	s.tasks.Go(s.recovery.runPolls)
-	s.tasks.Go(s.recovery.pollConfiguredAddresses)
 	s.tasks.Go(s.promoter.runPromotion)
 	s.tasks.Go(s.auditor.runAudits)
 	s.tasks.Go(s.auditor.runScrubs)

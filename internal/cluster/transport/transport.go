@@ -313,19 +313,6 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	return reply, err
 }
 
-// CallAddress calls m on node to at address, on a connection for this call alone. The peers of SetPeers are unaffected.
-func (t *Transport) CallAddress(ctx context.Context, to uint64, address string, m Method, request []byte) ([]byte, error) {
-	p := t.newPeer(to, address)
-	defer p.remove()
-	p.mutex.Lock()
-	lane := p.openLane(discoveryLane)
-	p.mutex.Unlock()
-	if lane == nil {
-		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, ErrUnreachable)
-	}
-	return lane.callMethod(ctx, m, [][]byte{request})
-}
-
 // Send queues a one-way message without blocking, and returns false if it was
 // dropped. Messages arrive in order, except across a connection failure, which
 // can also lose them.
