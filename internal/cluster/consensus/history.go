@@ -26,6 +26,12 @@ func (h *historyChecker) hasConflict(raftID uint64) bool {
 	return h.conflicts[extractNodeID(raftID)] == raftID
 }
 
+// isMember reports whether an unrequested conflict with raftID counts. Any other sender can be a former disk on another host.
+// If it is a member that this node does not know yet, the reply from its registered address shows the conflict.
+func (h *historyChecker) isMember(raftID uint64) bool {
+	return h.membership.FindMember(extractNodeID(raftID)).HasRaftID(raftID)
+}
+
 func (h *historyChecker) describeHistory() *wire.History {
 	history := &wire.History{Applied: h.applied.Position, ConflictingRaftIds: slices.Collect(maps.Values(h.conflicts))}
 	if entry := h.findEntry(h.applied.Position.GetIndex()); entry != nil {
@@ -67,13 +73,15 @@ func (h *historyChecker) compareHistory(raftID uint64, history *wire.History) {
 	}
 }
 
-// verifyMessage returns false, and records a conflict with the sender, if message shows one.
+// verifyMessage returns false, and records a conflict with a sender that is a member, if message shows one.
 func (h *historyChecker) verifyMessage(message *raftpb.Message) bool {
 	// Only the leader of this or a later term must hold every applied entry.
 	if !h.isMessageConflicting(message) || message.GetTerm() < h.raft.BasicStatus().GetTerm() {
 		return true
 	}
-	h.conflicts[extractNodeID(message.GetFrom())] = message.GetFrom()
+	if h.isMember(message.GetFrom()) {
+		h.conflicts[extractNodeID(message.GetFrom())] = message.GetFrom()
+	}
 	return false
 }
 

@@ -26,8 +26,7 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 		if !r.hasReachableLeader() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
 			r.loop.adoptMembership(request.Membership)
 		}
-		member := r.newest.FindMember(fromNodeID)
-		mayBeMember := member.GetVoterId() == request.RaftId || member.GetLearnerId() == request.RaftId || request.Membership.GetIndex() > r.newest.Index
+		mayBeMember := r.newest.FindMember(fromNodeID).HasRaftID(request.RaftId) || request.Membership.GetIndex() > r.newest.Index
 		needsConfirmation = mayBeMember && r.isNewIncarnation(request)
 		return nil
 	})
@@ -70,7 +69,7 @@ func (r *recovery) answerPoll(ctx context.Context, request *wire.PollRequest) (*
 		if isNewer {
 			r.fences[request.RaftId] = request.Incarnation
 		}
-		if proto.Equal(r.fences[request.RaftId], request.Incarnation) {
+		if proto.Equal(r.fences[request.RaftId], request.Incarnation) && r.history.isMember(request.RaftId) {
 			r.history.compareHistory(request.RaftId, request.History)
 		}
 		status := r.raft.Status()

@@ -69,3 +69,8 @@ func (m *Membership) BuildConfState() *raftpb.ConfState {
 	}
 	return state
 }
+
+// HasRaftID reports whether raftID is the voter or the learner of m, which may be nil.
+func (m *Member) HasRaftID(raftID uint64) bool {
+	return m.GetVoterId() == raftID || m.GetLearnerId() == raftID
+}
