@@ -10,12 +10,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func installEmptyState(s *Store, staging *Staging, contents *Contents) error {
@@ -44,7 +46,8 @@ func TestInstallReturnsAfterAnyDiskError(t *testing.T) {
 }
 
 // listInstallImages returns the disk as a power loss would leave it before each write of the manifest during an Install.
-func listInstallImages(t *testing.T) (images []*vfs.MemFS) {
+// If logsIngestion is set, Pebble has the options of release 0.3.0.
+func listInstallImages(t *testing.T, logsIngestion bool) (images []*vfs.MemFS) {
 	var mutex sync.Mutex
 	disk, isInstalling := vfs.NewCrashableMem(), false
 	target, contents := createStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -56,6 +59,11 @@ func listInstallImages(t *testing.T) (images []*vfs.MemFS) {
 		return nil
 	})))
 	defer target.Close()
+	if logsIngestion {
+		require.NoError(t, target.db.Close())
+		target.options.Experimental.DisableIngestAsFlushable = func() bool { return false }
+		target.db = require.Value(pebble.Open(testDirectory, target.options))
+	}
 	require.NoError(t, appendEntries(target, 2, 2, 9, 1))
 	staging := require.Value(target.NewStaging())
 	mutex.Lock()
@@ -95,20 +103,64 @@ func requireOpenReturns(t *testing.T, disk vfs.FS, damage string) {
 	}
 }
 
-// Pebble's Open repeats a failed flush forever, so no flush of a replayed log may have to read a table.
-func TestOpenReturnsAfterFlippedBitDuringInstall(t *testing.T) {
+// visitTableOffsets calls visit with a copy of each image of listInstallImages, for a sample of the offsets in each of its tables.
+func visitTableOffsets(t *testing.T, logsIngestion bool, visit func(disk *vfs.MemFS, path string, offset int64)) {
 	const offsetStride = 32
-	openCount := 0
-	for _, image := range listInstallImages(t) {
+	visitCount := 0
+	for _, image := range listInstallImages(t, logsIngestion) {
 		for _, name := range require.Value(image.List(testDirectory)) {
 			path := image.PathJoin(testDirectory, name)
 			for offset := int64(0); strings.HasSuffix(name, ".sst") && offset < require.Value(image.Stat(path)).Size(); offset += offsetStride {
-				disk := image.CrashClone(vfs.CrashCloneCfg{})
-				require.Value(disk.UnsafeGetFileDataBuffer(path))[offset] ^= 1
-				requireOpenReturns(t, disk, fmt.Sprintf("a flipped bit at offset %d of %s", offset, name))
-				openCount++
+				visit(image.CrashClone(vfs.CrashCloneCfg{}), path, offset)
+				visitCount++
 			}
 		}
 	}
-	require.True(t, openCount > 0, "no image has a table")
+	require.True(t, visitCount > 0, "no image has a table")
+}
+
+// Pebble's Open repeats a failed flush forever, so no flush of a replayed log may have to read a table.
+func TestOpenReturnsAfterFlippedBitDuringInstall(t *testing.T) {
+	visitTableOffsets(t, false, func(disk *vfs.MemFS, path string, offset int64) {
+		require.Value(disk.UnsafeGetFileDataBuffer(path))[offset] ^= 1
+		requireOpenReturns(t, disk, fmt.Sprintf("a flipped bit at offset %d of %s", offset, path))
+	})
+}
+
+// countReadsOfDamagedTable flips a bit at offset of the table at path, and returns how often Open reads that table.
+// The bit is restored at maxReadCount reads, so that Open returns even if it repeats a failed read without a limit.
+func countReadsOfDamagedTable(t *testing.T, disk *vfs.MemFS, path string, offset, maxReadCount int64) int64 {
+	data := require.Value(disk.UnsafeGetFileDataBuffer(path))
+	original := []byte{data[offset]}
+	data[offset] ^= 1
+	table := require.Value(disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	defer table.Close()
+	var readCount atomic.Int64
+	healingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path && readCount.Add(1) == maxReadCount {
+			require.Value(table.WriteAt(original, offset))
+		}
+		return nil
+	}))
+	s, _, err := Open(healingDisk, testDirectory, slog.New(slog.DiscardHandler))
+	if err == nil {
+		s.Close()
+	}
+	require.True(t, err == nil || errors.Is(err, ErrDamaged), "Open returned the error %v, expected nil or ErrDamaged", err)
+	return readCount.Load()
+}
+
+func TestOpenReturnsAfterFlippedBitDuringLegacyInstall(t *testing.T) {
+	const maxReadCount = 300
+	findLargestReadCount := func(logsIngestion bool) (largestCount int64) {
+		visitTableOffsets(t, logsIngestion, func(disk *vfs.MemFS, path string, offset int64) {
+			if largestCount < maxReadCount {
+				largestCount = max(largestCount, countReadsOfDamagedTable(t, disk, path, offset, maxReadCount))
+			}
+		})
+		return largestCount
+	}
+	readCount := findLargestReadCount(false)
+	require.True(t, readCount > 0 && readCount < maxReadCount, "without a logged ingestion, Open read a damaged table %d times", readCount)
+	require.True(xfail.Mark(t), findLargestReadCount(true) < maxReadCount, "Open read a damaged table %d times, until its bit was restored", maxReadCount)
 }
