@@ -22,6 +22,6 @@ On processes, starts with 650, 750 and 800 ms served within 20 s. With 650 and 7
 | 650 ms | 26 s, 77 s | 10 s, 16 s |
 | 780 ms | 21 s, 74 s | 10 s, 20 s |
 
-On processes, failovers took 19 s with 650 ms and 28 s with 750 ms. Before the fix, one with 550 ms exceeded 45 s.
+On processes, failovers took 19 s with 650 ms and 28 s with 750 ms. Before the fix, one with 550 ms exceeded 45 s. That is [an open bug](split-votes-delay-failover.md).
 
 **Tests.** `TestClusterStartsWithRoundTripAboveElectionTimeout` fails without the fix, and `TestNewLeaderThatReceivesNoReplyStepsDown` without the limit of 1 s.
