@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 import torch
+from known_issue import expect_failure
 
 from acfl.torch import TorchLearner, prepare_optimizer
 
@@ -14,9 +15,39 @@ def compute_token_losses(module, tokens):
     return -module.weight[0].log_softmax(0)[tokens]
 
 
+class IndirectAdam(torch.optim.Adam):
+    def step(self, closure=None):
+        return self.apply_update(closure)
+
+    def apply_update(self, closure):
+        return super().step(closure)
+
+
+class ReimplementedAdam(torch.optim.Adam):
+    @torch.no_grad()
+    def step(self, closure=None):
+        (group,) = self.param_groups
+        beta1, beta2 = group["betas"]
+        for weight in group["params"]:
+            if not (state := self.state[weight]):
+                state["step"] = torch.tensor(0.0)
+                state.update(exp_avg=torch.zeros_like(weight), exp_avg_sq=torch.zeros_like(weight))
+            state["step"] += 1
+            mean = state["exp_avg"].lerp_(weight.grad, 1 - beta1) / (1 - beta1 ** state["step"])
+            square = state["exp_avg_sq"].lerp_(weight.grad.square(), 1 - beta2)
+            deviation = (square / (1 - beta2 ** state["step"])).sqrt()
+            weight -= group["lr"] * mean / (deviation + group["eps"])
+
+
 @pytest.mark.parametrize(
     "create_optimizer",
-    [torch.optim.Adam, torch.optim.AdamW, partial(torch.optim.AdamW, amsgrad=True, fused=True)],
+    [
+        torch.optim.Adam,
+        torch.optim.AdamW,
+        partial(torch.optim.AdamW, amsgrad=True, fused=True),
+        pytest.param(IndirectAdam, marks=expect_failure("^the mean update lowers")),
+        pytest.param(ReimplementedAdam, marks=expect_failure("^the mean update lowers")),
+    ],
 )
 def test_mean_update_raises_a_token_that_most_clients_lack(create_optimizer):
     module, initial = torch.nn.Embedding(1, 100), {"weight": np.zeros((1, 100), np.float32)}
@@ -25,7 +56,8 @@ def test_mean_update_raises_a_token_that_most_clients_lack(create_optimizer):
         for tokens in torch.arange(10).split(1)
     ]
     mean = np.mean([learner.train(initial, {})[0]["weight"][0] for learner in learners], axis=0)
-    assert mean[10:].max() < 0 < mean[:10].min()
+    assert mean[10:].max() < 0
+    assert mean[:10].min() > 0, "the mean update lowers a token that one client has"
 
 
 def test_step_follows_each_gradient_at_the_learning_rate():
