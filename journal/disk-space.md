@@ -102,7 +102,7 @@ The ledger's reserve assumed two write-ahead logs. Pebble has six, of 35 MiB eac
 
 ## What is not guaranteed
 
-- The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies.
+- The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies. [A later measurement](long-epoch-exceeds-reserve.md) has an expected failure.
 - Merges and splits have no reserve. The reviewer's are dropped if their blobs cannot be stored; an operator's are repeated.
 - A seed that changes its owner between attempts, or whose owner restarts, is stepped again and leaves a second set of blobs.
   `TestReserveCoversEpochWhoseOwnerRestarts` is an expected failure: on one node with little more than the reserve, about 10 crashes before a private release is committed fill the disk.

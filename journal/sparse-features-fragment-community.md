@@ -21,6 +21,7 @@ On a real node, three runs of the first workload ended with 1, 2 and 5 groups, s
 
 - Stronger features still get groups: 18 with a share of 25%, and 38 in `TestPersonalVocabulariesDoNotFragmentCommunity`, an expected failure. A sample of under about 400 clients also shows too few features.
 - One strong topic for each client gives disjoint sets, so this rule cannot apply. No rule on signatures or losses can: the same data also describes 200 dialects, each with its own phrases, and each saving more than `group_cost`. `max_groups` bounds the count.
+  `TestOneTopicForEachClientDoesNotFragmentCommunity` is an expected failure: 30 topics give 30 groups.
 
 ## The cost narrows a promise
 

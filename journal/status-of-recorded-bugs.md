@@ -13,7 +13,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K3 | A private restore drops updates | Fixed | [private-restore-drops-updates.md](private-restore-drops-updates.md). Impossible for backups of 0.3.0, whose original spent the whole budget |
 | K4 | Small dialects with little data get no group | Limit | They share their parent's model, and the run met `no_harm` |
 | K5 | A close dialect among topics gets no group | Limit | It shares its parent's model |
-| K6 | One strong topic for each client raises the group count | Open | [No rule can tell such topics from dialects](sparse-features-fragment-community.md). `TestPersonalVocabulariesDoNotFragmentCommunity` and `TestFaintDialectIsSplitFromClientsWithManySparseFeatures` show the related case of vocabularies; topics have no test of their own |
+| K6 | One strong topic for each client raises the group count | Open | [No rule can tell such topics from dialects](sparse-features-fragment-community.md). `TestPersonalVocabulariesDoNotFragmentCommunity` and `TestFaintDialectIsSplitFromClientsWithManySparseFeatures` show the related case of vocabularies, and `TestOneTopicForEachClientDoesNotFragmentCommunity` the topics |
 | K7 | An elongated community's tail fills other groups | Fixed in a synthetic copy | [elongated-community-tail.md](elongated-community-tail.md). A group gets a boundary against one such community only |
 | K8 | No release check or routing without loss reports | Open | [Routing was tried and undone](foreign-clients.md). `TestUncheckedModelIsNotServedToUnrelatedClients` |
 | K9 | A served loss rises above its earlier best | Limit | The worst case, Norwegian, was never above the initial model. K10 and K26 have the cases that are bugs |
@@ -30,7 +30,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K20 | Regression over releases isolates an update | Impossible without noise | [limits-without-a-fix.md](limits-without-a-fix.md). `TestRegressionOverReleasesDoesNotIsolateUpdate` |
 | K21 | Regional dialects are partly separated | Limit | Norwegian gets 64% of the true regions' gain |
 | K22 | Flower signatures without `backward` merge communities | Partly fixed; open | [Fixed for `torch.autograd.backward`](flower-client-without-pytorch.md). `test_signature_follows_training_data` |
-| K23 | Unprepared Adam sends biased deltas | Partly fixed; open | Fixed for a step with a closure. Other frameworks: `test_mean_numpy_update_raises_rare_token` |
+| K23 | Unprepared Adam sends biased deltas | Partly fixed; open | Fixed for a step with a closure. Other frameworks: `test_mean_numpy_update_raises_rare_token`. [Some subclasses](adam-subclass-is-not-prepared.md): `test_mean_update_raises_a_token_that_most_clients_lack` |
 | K24 | Nothing detects overfitting without loss reports | Reduced; open | [unchecked-overfitting.md](unchecked-overfitting.md). The smallest case of `TestUncheckedGroupsDoNotOverfit` |
 | K25 | Harmful deltas of ordinary norm are applied | Open | [limits-without-a-fix.md](limits-without-a-fix.md). `TestBiasedFifthWithinClippingLimitDoesNotMoveModel` |
 | K26 | A minority has no veto | Fixed from 5 clients on | [Such a minority gets a group](harm-without-a-group.md). A smaller one shares its language's model: `TestDisjointMinorityBelowMinGroupClientsLearns` |
@@ -49,11 +49,11 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Cycle not reproduced; the lead's likely cause is fixed | [Below](#merges-in-quick-succession-k40). Skewed tails and a signature of 8 values were not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md). `TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease`, `TestParallelDeltasOfLegacyBufferDoNotDominateRelease` |
+| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md). `TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease`, `TestParallelDeltasOfLegacyBufferDoNotDominateRelease`. [Buffers of 0.2.0](migrated-buffer-amplifies-rows.md): `TestClientWithItsOwnRowsDoesNotDominateReleaseOfMigratedBuffer`. [A small group's moves](small-group-reveals-update.md): `TestModelOfSmallGroupDoesNotRevealDirectionOfOneUpdate` |
 | K43 | An erased signature stays in a checkpoint | Partly fixed; open for state of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md), [legacy-signature-after-setting-change.md](legacy-signature-after-setting-change.md). `TestErasureRemovesLegacyCoverageOfReleasedGroup` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Fixed for certificates, with limits | For a [removed member](removed-member-certificate.md) and a [replaced machine](replaced-machine-certificate.md). Tokens and a blocked client's downloads are as documented |
-| K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md); long epochs were not examined |
+| K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md). [Long epochs](long-epoch-exceeds-reserve.md): `TestReserveCoversLongEpoch` |
 | K47 | Membership changes fill full disks | Not reproduced | 5 nodes with 15 to 30 MiB free removed a member, after an addition or with a node down (3 runs). They kept their quorum, with all updates applied. In the worst run the command timed out after 120 s, although the member was removed; that took 75 epochs and 3 MiB |
 | K48 | A new base model restarts every group, and some clients change their group | Restart: no bug. Changes: limit | acfl cannot tell whether a parameter has kept its meaning. [A staged rollout](staged-rollout-mixes-groups.md) is fixed. In one run of `dialects-hard` on 3 nodes, all 30 communities kept their group IDs. Of 12,000 clients, 89 left their community's group and lost 0.18 nats, and 57 joined it and gained 0.20. So 1.5% were misassigned, against 1.3% before. They were not compared with local-only training |
 | K49 | A reset drops acknowledged updates | Now reported; impossible to avoid | [The honest part cannot be taken out of a diverged sum](reset-drops-updates.md) |
@@ -89,7 +89,6 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 ## Without an expected-failure test
 
-- **Open:** topics in K6, buffers of 0.2.0 and a small group's moves in K42, and long epochs in K46.
 - **Open, but gaps in testing that no test can show:** K61, K63, K65 and K67.
 - **Not examined:** parts of K40, K64, K66 and K70.
 

@@ -107,23 +107,32 @@ func TestDepartedClientsDelayNoRelease(t *testing.T) {
 	}
 }
 
+// sharedRowsLength is the number of leading parameters that trainSharedRows changes.
+const sharedRowsLength = trainingParameterCount / 4
+
+func (c *training) trainSharedRows() []testUpdate {
+	updates := c.trainClients(5, 1)
+	for index := range updates {
+		clear(updates[index].delta.(Values)[sharedRowsLength:])
+		updates[index].scaleDelta(1)
+	}
+	return updates
+}
+
+// newTrainingOnSharedRows returns a group whose optimizer amplifies the other rows, which no client has used.
+func newTrainingOnSharedRows(t *testing.T) *training {
+	c := newTraining(t, []float32{1})
+	c.clientRate, c.clientNoise = 1e-6, 300
+	for range 20 {
+		c.runEpoch(c.trainSharedRows())
+	}
+	return c
+}
+
 func TestClientWithItsOwnRowsDoesNotDominateAServedChange(t *testing.T) {
-	const sharedLength = trainingParameterCount / 4
 	for _, isCancelling := range []bool{false, true} {
-		c := newTraining(t, []float32{1})
-		c.clientRate, c.clientNoise = 1e-6, 300
-		trainSharedRows := func() []testUpdate {
-			updates := c.trainClients(5, 1)
-			for index := range updates {
-				clear(updates[index].delta.(Values)[sharedLength:])
-				updates[index].scaleDelta(1)
-			}
-			return updates
-		}
-		for range 20 {
-			c.runEpoch(trainSharedRows())
-		}
-		updates, before := trainSharedRows(), c.readVector(1, ServedModel)
+		c := newTrainingOnSharedRows(t)
+		updates, before := c.trainSharedRows(), c.readVector(1, ServedModel)
 		slices.Reverse(updates[4].delta.(Values))
 		for index := 0; isCancelling && index < 2; index++ {
 			copy(updates[index].delta.(Values), updates[index+2].delta.(Values))
@@ -131,7 +140,7 @@ func TestClientWithItsOwnRowsDoesNotDominateAServedChange(t *testing.T) {
 		}
 		c.runEpoch(updates)
 		after := c.readVector(1, ServedModel)
-		if share := tensor.SquaredDistance(after[sharedLength:], before[sharedLength:]) / tensor.SquaredDistance(after, before); !(share > 0.01 && share <= 0.4) {
+		if share := tensor.SquaredDistance(after[sharedRowsLength:], before[sharedRowsLength:]) / tensor.SquaredDistance(after, before); !(share > 0.01 && share <= 0.4) {
 			t.Errorf("cancelling deltas %t: the client supplies %.3f of the change's squared norm, expected 0.01 to 0.4", isCancelling, share)
 		}
 	}

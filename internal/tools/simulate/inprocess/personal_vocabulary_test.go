@@ -11,18 +11,32 @@ import (
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// Each client overuses a few of the community's tokens, and each token has a direction in signature space.
-func TestPersonalVocabulariesDoNotFragmentCommunity(t *testing.T) {
-	const signatureSize, tokenCount, personalTokenCount = 256, 64, 3
+// countGroupsOfOneCommunity returns the group count of a community in which each client has personalFeatureCount of featureCount features.
+// Each feature has a direction in signature space.
+func countGroupsOfOneCommunity(t *testing.T, featureCount, personalFeatureCount int) int {
+	const signatureSize = 256
 	p := newPopulation(t, grouping.DefaultConfig(), signatureSize)
-	directions := tensor.DrawNormal(p.random, tokenCount*signatureSize, math.Sqrt(1.0/signatureSize))
+	directions := tensor.DrawNormal(p.random, featureCount*signatureSize, math.Sqrt(1.0/signatureSize))
 	p.addPersonalShift = func(client int, signature []float32) {
-		for _, token := range rand.New(rand.NewPCG(uint64(client), 0)).Perm(tokenCount)[:personalTokenCount] {
-			tensor.Axpy(1, directions[token*signatureSize:][:signatureSize], signature)
+		for _, feature := range rand.New(rand.NewPCG(uint64(client), 0)).Perm(featureCount)[:personalFeatureCount] {
+			tensor.Axpy(1, directions[feature*signatureSize:][:signatureSize], signature)
 		}
 	}
 	p.uploadRounds(p.addCommunity(nil, 1, 1000), 3)
 	groupCount := len(p.backend.state.Groups)
 	require.True(t, groupCount < grouping.DefaultConfig().InitialSeeds, "the reviewer has removed no initial group")
+	return groupCount
+}
+
+// Each client overuses a few of the community's tokens.
+func TestPersonalVocabulariesDoNotFragmentCommunity(t *testing.T) {
+	const tokenCount, personalTokenCount = 64, 3
+	groupCount := countGroupsOfOneCommunity(t, tokenCount, personalTokenCount)
 	require.True(xfail.Mark(t), groupCount == 1, "one community has %d groups", groupCount)
+}
+
+func TestOneTopicForEachClientDoesNotFragmentCommunity(t *testing.T) {
+	const topicCount = 30
+	groupCount := countGroupsOfOneCommunity(t, topicCount, 1)
+	require.True(xfail.Mark(t), groupCount == 1, "one community with %d topics has %d groups", topicCount, groupCount)
 }
