@@ -13,3 +13,8 @@ Preparing every subclass would undo the earlier fix, and the code of `step` does
 The cases `IndirectAdam` and `ReimplementedAdam` of `test_mean_update_raises_a_token_that_most_clients_lack` are expected failures. Their assertions hold with the library of 0.3.0.
 
 **Tests.** `test_subclass_that_calls_the_standard_step_is_prepared` failed before. `test_subclass_with_its_own_step_and_state_is_unchanged` keeps the earlier fix. In the tester's script the loss is now 0.00, 0.00 and 0.07 above that of 0.3.0, and the control's 0.01 below.
+
+**Regressions of the fix.** The independent tester `fixes` (a model) found that a model passed to `step` was taken for a closure, and that an override which reads the step count raised `KeyError`. A module is now no closure, and an override that names `state` is not prepared.
+`test_module_that_is_passed_to_step_is_no_closure` and `test_subclass_that_reads_the_step_count_is_unchanged` failed before.
+
+**Open, as in 0.3.0.** An override that divides the gradients by 1,024 hardly learns, since the floor precedes it. PyTorch has no public hook between an override and its base. `test_subclass_that_unscales_gradients_keeps_its_step_size` is the expected failure.

@@ -4,8 +4,11 @@
 
 **Cause.** [The recovery from a stored divergence](diverged-local-tensors.md) took any value beyond 1e12 for one, and reset every local tensor.
 
-**Fix.** Only a tensor with a NaN is reset at once. Other values beyond the limit stay, and validation skips them. If the training diverges, the round is repeated with the initial values of those tensors, and the state file changes only if that succeeds.
+**Fix.** Only a tensor with a NaN is reset. Other stored values beyond the limit stay, and validation skips them.
 
-**Cost.** Such a round checks in and trains twice. A finite value that diverged under 0.3.0, but from which training succeeds, stays as it did under 0.3.0, since nothing tells it from the application's.
+**Undone attempt.** After a diverged training, the round was repeated without such tensors, and replaced them if it succeeded. The independent tester `fixes` (a model) showed that one unrelated overflow then deleted a mask.
+It also showed that real divergences of 0.3.0 stay below 2e6, so the rule missed them: 11 of 24 devices failed every round, against 10 under 0.3.0.
 
-**Tests.** `test_stored_mask_is_kept` and `test_stored_tensor_from_which_training_diverges_is_replaced` failed before. The tester's script keeps both tensors for `-inf` and `finfo.min`, as do its two controls.
+**Open.** A finite tensor that diverged under 0.3.0 can fail every round, until the application saves another. Nothing tells it from a value that the application chose, and deleting that is worse. `test_device_recovers_from_stored_tensor_that_makes_training_diverge` is the expected failure.
+
+**Tests.** `test_stored_mask_is_kept` failed before, and `test_stored_mask_is_kept_after_one_diverged_training` with the attempt. The tester's script keeps both tensors for `-inf` and `finfo.min`, as do its two controls.

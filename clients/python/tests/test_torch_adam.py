@@ -6,9 +6,9 @@ from functools import partial
 import numpy as np
 import pytest
 import torch
-from known_issue import expect_failure
 
 from acfl.torch import TorchLearner, prepare_optimizer
+from known_issue import expect_failure
 
 
 def compute_token_losses(module, tokens):
@@ -162,3 +162,46 @@ def test_subclass_with_its_own_step_and_state_is_unchanged(optimizer_type):
     optimizer.step()
     assert parameter.tolist() == [-1, 1]
     assert optimizer.param_groups[0]["betas"][0] == 0.9
+
+
+class ProximalAdam(torch.optim.Adam):
+    def step(self, global_model):
+        self.param_groups[0]["params"][0].grad += global_model.weight[0]
+        return super().step()
+
+
+class AveragingAdam(torch.optim.Adam):
+    def step(self, closure=None):
+        super().step(closure)
+        for weight, state in self.state.items():
+            if state["step"] == 1:
+                state["average"] = weight.detach().clone()
+            state["average"].lerp_(weight.detach(), 0.1)
+
+
+class UnscalingAdam(torch.optim.Adam):
+    def step(self, closure=None):
+        self.param_groups[0]["params"][0].grad /= 1024
+        return super().step(closure)
+
+
+def run_prepared_step(optimizer_type, *arguments):
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    parameter.grad = torch.tensor([1.0, 7.0])
+    prepare_optimizer(optimizer_type([parameter], lr=0.1)).step(*arguments)
+    return parameter.detach().numpy()
+
+
+def test_module_that_is_passed_to_step_is_no_closure():
+    values = run_prepared_step(ProximalAdam, torch.nn.Embedding.from_pretrained(torch.zeros(1, 2)))
+    np.testing.assert_allclose(values, [-0.02, -0.14], atol=1e-3)
+
+
+def test_subclass_that_reads_the_step_count_is_unchanged():
+    np.testing.assert_allclose(run_prepared_step(AveragingAdam), [-0.1, -0.1], atol=1e-3)
+
+
+@expect_failure("^the step is")
+def test_subclass_that_unscales_gradients_keeps_its_step_size():
+    values = run_prepared_step(UnscalingAdam)
+    assert np.abs(values).max() > 0.05, f"the step is {values}"

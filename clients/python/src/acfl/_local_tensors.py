@@ -48,12 +48,6 @@ class LocalTensors:
                 change = np.where(is_outlier & ~np.isnan(change), 0, change)
             check_change(name, change, self._limit)
 
-    def reset_outliers(self) -> list[str]:
-        """Start from the initial value of each tensor beyond the limit, and return their names."""
-        names, self._outlier_masks = list(self._outlier_masks), {}
-        self.values = {**self.values, **{name: self._initial[name].view() for name in names}}
-        return names
-
     def _compute_change(self, name: str, values: Array) -> Array:
         """Return values minus the initial tensor name, with 0 wherever the limit does not apply."""
         if not np.issubdtype(values.dtype, np.floating):

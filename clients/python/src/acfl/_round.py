@@ -18,7 +18,7 @@ from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
 from acfl._parameters import copy_parameters
 from acfl._signature import Signature
-from acfl._task import DivergenceError, Task
+from acfl._task import Task
 
 ModelSource = Literal["served", "fine_tuned", "local"]
 
@@ -63,22 +63,14 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             device. Their values stay in the client's state file and replace the served ones.
     """
     with learner.preserve_model():
-        local_names = _get_local_names(client.cluster.get_task(), local_tensors)
-        receipt = _resume_interrupted_upload(client)
-        local = LocalTensors(client, local_names)
-        try:
-            return _run_steps(client, learner, local, receipt)
-        except DivergenceError as error:
-            # The stored tensors are replaced only if a training without them succeeds.
-            if not (names := local.reset_outliers()):
-                raise
-            _logger.warning("repeating the round without the stored tensors %s: %s", names, error)
-        return _run_steps(client, learner, local, receipt)
+        return _run_steps(client, learner, local_tensors)
 
 
-def _run_steps(
-    client: Client, learner: Learner, local: LocalTensors, receipt: Receipt | None
-) -> RoundResult:
+def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str]) -> RoundResult:
+    local_names = _get_local_names(client.cluster.get_task(), local_tensors)
+    receipt = _resume_interrupted_upload(client)
+    local = LocalTensors(client, local_names)
+
     def evaluate_model(parameters: Parameters) -> float | None:
         model = {**parameters, **copy_parameters(local.values)}
         return learner.evaluate(model, _copy_config(client))
@@ -131,7 +123,7 @@ def _run_steps(
                 loss = evaluate_copy(learner, models[source], _copy_config(client))
                 if loss is not None:
                     losses[source] = loss
-        if not _have_local_tensors_diverged(client, learner, local.values, models, losses):
+        if not _have_local_tensors_diverged(client, learner, local_names, models, losses):
             stored_model = trained
         if receipt is None and not assignment.next_upload_seconds:
             receipt = client.upload(

@@ -167,15 +167,11 @@ class Task:
                 yield schema, delta
 
 
-class DivergenceError(ValueError):
-    """A training gave a NaN, or a change beyond the task's limit."""
-
-
 def check_change(name: str, delta: Array, limit: float) -> None:
-    """Raise DivergenceError if delta, the change of tensor name, has a NaN or exceeds limit."""
+    """Raise ValueError if delta, the change of tensor name, has a NaN or exceeds limit."""
     magnitude = np.maximum(delta.max(initial=0), -delta.min(initial=0))
     if not magnitude <= limit:
-        raise DivergenceError(
+        raise ValueError(
             f"training diverged: tensor {name!r} changed by {magnitude}, and the limit is {limit}"
         )
 

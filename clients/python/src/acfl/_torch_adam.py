@@ -25,8 +25,8 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Call it before the first step. Any other optimizer, a subclass whose step does not call that of
-    its base, and one with the state of an unprepared optimizer are returned unchanged.
+    Call it before the first step. Any other optimizer, a subclass whose step uses the state or
+    does not call that of its base, and one with an unprepared state are returned unchanged.
     """
     if (
         optimizer in _prepared_optimizers
@@ -56,7 +56,7 @@ class _Preparer(StepObserver):
 def _calls_standard_step(optimizer_type: type) -> bool:
     """Report whether optimizer_type is an Adam in which each override of step names another step.
 
-    An override that computes the update itself can have a state with other keys.
+    An override that computes the update itself, or uses the state, can expect other keys or counts.
     """
     standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
     for base in optimizer_type.__mro__:
@@ -64,7 +64,8 @@ def _calls_standard_step(optimizer_type: type) -> bool:
             step = inspect.unwrap(vars(base)["step"])
             if step in standard_steps:
                 return True
-            if not inspect.isfunction(step) or "step" not in step.__code__.co_names:
+            names = step.__code__.co_names if inspect.isfunction(step) else ()
+            if "step" not in names or "state" in names:
                 return False
     return False
 
@@ -79,7 +80,8 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
 def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
     """Return the arguments of a step that raises the second moments once it has its gradients."""
     closure = args[1] if len(args) > 1 else kwargs.get("closure")
-    if not callable(closure):
+    # The step of a subclass can take a model instead, as in FedProx.
+    if not callable(closure) or isinstance(closure, torch.nn.Module):
         _raise_second_moments(optimizer)
         return args, kwargs
 
