@@ -49,9 +49,11 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 		staleness = max(staleness-update.BaseMass, 0)
 	}
 	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging)
+	// The step takes the candidate as the base of every update from a substitute, whatever the lag of the substitute's group.
+	isBaseLagging := update.IsBaseLagging && update.BaseMass != substituteMass
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
-		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: update.IsBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
+		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: isBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),
 		IsBaseInitial: isBaseInitial,
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,

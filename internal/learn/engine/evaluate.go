@@ -5,6 +5,9 @@ import "github.com/acfl/acfl/internal/learn/grouping"
 // initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
 const initialModelMass = -1
 
+// substituteMass is the Base.Mass of a substitute. An update from it is maximally stale in every group.
+const substituteMass = -2
+
 // IsInitialMass reports whether a Base with that Mass is the initial model.
 func IsInitialMass(mass float64) bool { return mass == initialModelMass }
 
@@ -13,7 +16,7 @@ type Base struct {
 	Group, Version uint64
 	// Mass is the absorbed mass that the model holds, from which staleness is counted.
 	Mass float64
-	// IsLagging is set for a served model that differs from the candidate. Any other base is the candidate.
+	// IsLagging is set for a served or a pinned model that differs from the candidate of Group. Any other base is the candidate.
 	IsLagging bool
 	// IsEvaluator is set if the client offered to evaluate.
 	IsEvaluator bool

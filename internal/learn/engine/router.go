@@ -136,7 +136,9 @@ func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
 	}
 	switch route.Deployed {
 	case check.SubstituteSource:
-		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version}
+		// The update can still be assigned to the substitute's group, whose running statistics count only deltas from its candidate.
+		source := r.state.Groups[route.Substitute]
+		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version, Mass: substituteMass, IsLagging: source != nil && source.Check.Lag != nil}
 		if pin := group.Check.FindPin(route.Substitute); r.isPinValid[pin] && !route.IsForeign {
 			r.applyPin(group, pin, &deployment)
 		}
@@ -154,6 +156,7 @@ func (r *Router) applyPin(group *Group, pin *check.Pin, deployment *Deployment) 
 	}
 	pinnedName, pendingName := formatPinNames(pin.Group)
 	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedName]
+	deployment.Base.IsLagging = true
 	if pin.PendingVersion != 0 {
 		deployment.route.Deployed = check.PinnedSource
 		deployment.models[check.PinnedSource], deployment.models[check.SubstituteSource] = group.Vectors[pinnedName], group.Vectors[pendingName]
