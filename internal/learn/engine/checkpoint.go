@@ -70,12 +70,12 @@ func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {
 }
 
 // addPeriodicCheckpoint saves model, which the group served at version, unless the hour of taskTime has a checkpoint.
-// If the checkpoint of a fold has that version, it waits for the next release, since a rollback selects by version.
+// If the checkpoint of a fold has that version or a later one, it waits for the next release, since a rollback selects by version and undoes the folds that follow.
 // It returns the new checkpoint, or nil.
 func (g *Group) addPeriodicCheckpoint(model Vector, version uint64, taskTime float64) *Checkpoint {
 	hasCheckpoint := slices.ContainsFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool {
 		if checkpoint.Fold != nil {
-			return checkpoint.Version == version
+			return checkpoint.Version >= version
 		}
 		return int(checkpoint.TaskTime/secondsPerHour) == int(taskTime/secondsPerHour)
 	})

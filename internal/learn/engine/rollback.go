@@ -35,7 +35,8 @@ type rollback struct {
 }
 
 func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event, error) {
-	checkpoints := e.state.Groups[id].Checkpoints
+	// Release 0.3.0 stored the checkpoint of an approval after that of a fold in the same epoch, which has a later version.
+	checkpoints := slices.SortedStableFunc(slices.Values(e.state.Groups[id].Checkpoints), func(left, right *Checkpoint) int { return cmp.Compare(left.Version, right.Version) })
 	index := slices.IndexFunc(checkpoints, func(checkpoint *Checkpoint) bool { return checkpoint.Version == version })
 	if index < 0 {
 		return nil, newRejection("group %d has no checkpoint of version %d", id, version)
