@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
@@ -90,6 +92,10 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	catalog.BindTask(state.Task, taskName)
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
 	_, err = replica.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}}, membershipIndex)
+	// If a snapshot has brought the command's commit, this node has seen only the rejection of a second copy.
+	if errors.Is(err, ledger.ErrRejected) && replica.GetView().Control.Task.GetNamespace() == namespace {
+		err = nil
+	}
 	return restored.EventCount + 1, err
 }
 
