@@ -33,12 +33,15 @@ type outcome struct {
 	snapshot Snapshot
 	// isOutdated: the command required an earlier membership, and had no effect.
 	isOutdated bool
+	// isRepeated: the command was proposed more than once.
+	isRepeated bool
 }
 
 type proposal struct {
 	command       *wire.Command
 	needsSnapshot bool
 	sentAt        time.Time // zero while in proposalTable.unsent
+	sendCount     int
 
 	// isSettled is set by whichever comes first, the loop with an outcome or
 	// the caller with an error, so that a snapshot always has one owner.
@@ -69,6 +72,12 @@ func (r *Replica) ProposeInMembership(ctx context.Context, command []byte, membe
 		return nil, ErrMembershipChanged
 	}
 	return result.value, err
+}
+
+// ProposeAndDetectRepetition is Propose that also reports whether the log can get another copy of command, or has one.
+func (r *Replica) ProposeAndDetectRepetition(ctx context.Context, command []byte) (_ any, isRepeated bool, _ error) {
+	result, err := r.submitProposal(ctx, &wire.Command{Data: command}, false)
+	return result.value, result.isRepeated, err
 }
 
 // ProposeAndSnapshot is Propose that also returns the state exactly after
@@ -157,6 +166,7 @@ func (t *proposalTable) deliverOutcome(result outcome) {
 	p := t.pending[result.sequence]
 	delete(t.pending, result.sequence)
 	if p != nil && p.isSettled.CompareAndSwap(false, true) {
+		result.isRepeated = p.sendCount > 1
 		p.outcome = result
 		close(p.done)
 	} else if result.snapshot != nil {
@@ -175,6 +185,7 @@ func (t *proposalTable) takeEntries(proposer uint64) ([]*raftpb.Entry, error) {
 		for byteCount := 0; len(unsent) > 0 && byteCount < targetEntryBytes && !batch.CaptureSnapshot; unsent = unsent[1:] {
 			p := unsent[0]
 			p.sentAt = now
+			p.sendCount++
 			batch.Commands, batch.CaptureSnapshot = append(batch.Commands, p.command), p.needsSnapshot
 			byteCount += len(p.command.Data)
 		}

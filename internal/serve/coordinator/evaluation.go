@@ -80,7 +80,7 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 	for _, loss := range report.Losses {
 		record.Losses = append(record.Losses, convertLoss(loss))
 	}
-	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: record}})
+	err = c.Ledger.ProposeReport(ctx, record)
 	if errors.Is(err, ledger.ErrRejected) {
 		return newBlockedProblem()
 	}

@@ -164,6 +164,24 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 	return result, result.Rejection
 }
 
+// ProposeReport is Propose for report. The block that rejects one copy of the command need not hold for another,
+// so the rejection of a repeated proposal leaves the outcome unknown.
+func (l *Ledger) ProposeReport(ctx context.Context, report *ledgerpb.Report) error {
+	encoded, err := l.GetView().EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Report{Report: report}})
+	if err != nil {
+		return err
+	}
+	applied, isRepeated, err := l.Replica.ProposeAndDetectRepetition(ctx, encoded)
+	if err != nil {
+		return err
+	}
+	rejection := applied.(ledger.Result).Rejection
+	if rejection != nil && isRepeated {
+		return errors.New("the ledger rejected one copy of the report, and may apply another")
+	}
+	return rejection
+}
+
 // proposeParts commits an encoded command that exceeds a Raft entry. Nothing bounds the size of a catalog.
 func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipIndex uint64) (result ledger.Result, err error) {
 	for _, part := range ledger.SplitCommand([]byte(rand.Text()), encoded, consensus.MaxCommandBytes/4) {
