@@ -54,24 +54,6 @@ func (s *State) harmsMajority(low, high float32) bool {
 	return estimate.Mean < 0 && 2*estimate.BetterCount > max(estimate.ClientCount, minGainClientCount)
 }
 
-// HelpsDissimilarVoters reports whether the winner of trial, which has passed at task time now, is as good as the initial model
-// for its voters with a similarity below DefaultThreshold. The gains of other clients describe an earlier model.
-func (s *State) HelpsDissimilarVoters(trial *Trial, now float64) bool {
-	var gains []*Gain
-	for _, gain := range s.InitialGains {
-		index := slices.IndexFunc(trial.Votes, func(vote *Vote) bool { return vote.Client == gain.Client })
-		if index < 0 || gain.Similarity >= DefaultThreshold {
-			continue
-		}
-		// DecideTrial has advanced only the gains of the votes that it counted.
-		if vote := trial.Votes[index]; s.isVoteDeferred(vote, now) {
-			gain = &Gain{Value: gain.Value - vote.Differences[slices.Index(Fractions[:], s.LastResult.Fraction)]}
-		}
-		gains = append(gains, gain)
-	}
-	return len(gains) > 0 && estimateGain(gains).Mean >= 0
-}
-
 // MoveCoverage records that the served model has passed for a centroid that its former one did not cover.
 // Its trial compared it with a model for other clients, so it can still be worse than the initial model.
 func (s *State) MoveCoverage() {

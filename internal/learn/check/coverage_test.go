@@ -152,25 +152,3 @@ func TestRetainedModelIsSupersededAmongManyNeighbors(t *testing.T) {
 		t.Errorf("that the model is superseded is %t, with %d gains", state.IsSuperseded(retained), len(state.SubstituteGains))
 	}
 }
-
-func TestGainOfDissimilarVotersDescribesTheWinner(t *testing.T) {
-	const now = 100
-	for name, test := range map[string]struct {
-		gain        *Gain
-		requestedAt float64
-		expected    bool
-	}{
-		"counted and helped":  {gain: &Gain{Client: 1, Value: 1}, expected: true},
-		"counted and harmed":  {gain: &Gain{Client: 1, Value: -1}},
-		"deferred and helped": {gain: &Gain{Client: 1, Value: -1}, requestedAt: now, expected: true},
-		"deferred and harmed": {gain: &Gain{Client: 1, Value: -3}, requestedAt: now},
-		"similar":             {gain: &Gain{Client: 1, Value: 1, Similarity: DefaultThreshold}},
-		"without a vote":      {gain: &Gain{Client: 2, Value: 1}},
-	} {
-		state := &State{InitialGains: []*Gain{test.gain}, MedianLatency: 1, LastResult: &Result{Fraction: 0.5}}
-		trial := &Trial{Votes: []*Vote{{Client: 1, RequestedAt: test.requestedAt, Differences: []float32{0, -2, -4}}}}
-		if actual := state.HelpsDissimilarVoters(trial, now); actual != test.expected {
-			t.Errorf("%s: HelpsDissimilarVoters returned %v, expected %v", name, actual, test.expected)
-		}
-	}
-}

@@ -41,15 +41,10 @@ type poll struct {
 	probabilityLimit        float64
 }
 
-// isVoteDeferred reports whether vote is too recent to count at task time now.
-// Otherwise the fastest clients, and those that evaluate nothing, would make each decision of a busy group.
-func (s *State) isVoteDeferred(vote *Vote, now float64) bool {
-	return now < vote.RequestedAt+2*min(s.MedianLatency, maxLatencySeconds)
-}
-
 // newPoll returns nil if too few of votes count for any decision. repeatCount is the number of reports since the last vote.
 func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population, now float64) *poll {
-	votes = slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return s.isVoteDeferred(vote, now) })
+	// Otherwise the fastest clients, and those that evaluate nothing, would make each decision of a busy group.
+	votes = slices.DeleteFunc(slices.Clone(votes), func(vote *Vote) bool { return now < vote.RequestedAt+2*min(s.MedianLatency, maxLatencySeconds) })
 	if len(votes) == 0 {
 		return nil
 	}

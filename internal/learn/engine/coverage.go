@@ -49,23 +49,14 @@ func (c coverage) measureSimilarity(signature []float32) float64 {
 	return -1
 }
 
-func (c coverage) coversCentroid(seed *grouping.Seed) bool {
-	return c.measureSimilarity(seed.GetCentroid()) >= check.DefaultThreshold
-}
-
 // stepCoverage follows the releases of an epoch. It gives a new served model its coverage, and drops outdated gains and retained models.
-// passedTrial is nil unless a trial of the group has passed in this epoch.
-func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, population check.Population, isChecked bool, passedTrial *check.Trial) error {
+func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Group, population check.Population, isChecked bool) error {
 	state, pool := group.Check, e.previous.Pool
 	if group.ReleasedVersion == 0 {
 		state.Trailing = true
 	}
 	if isChecked {
-		formerCoverage := e.previous.Groups[seed.ID].Vectors[servedCoverage]
-		if err := e.keepCompositeCoverage(ctx, seed, group, formerCoverage, passedTrial); err != nil {
-			return err
-		}
-		if err := group.addCoverage(ctx, e.previous.Layout, seed, formerCoverage); err != nil {
+		if err := group.addCoverage(ctx, e.previous.Layout, seed, e.previous.Groups[seed.ID].Vectors[servedCoverage]); err != nil {
 			return err
 		}
 	} else if group.ReleasedVersion == e.version {
@@ -83,20 +74,6 @@ func (e *Epoch) stepCoverage(ctx context.Context, seed *grouping.Seed, group *Gr
 		return state.IsSuperseded(retained) || e.taskTime-retained.FoldedAt > pool.GetConfig().RetireAfterSeconds
 	})
 	return nil
-}
-
-// keepCompositeCoverage gives the winner of passedTrial formerCoverage, if a merge of distant groups has moved the centroid of seed
-// out of it and the merged clients do not gain yet. A moved coverage would be unproven, and so exclude the successor's clients too.
-// Those still gain: on the segment between two optima, no model is farther from both than the initial model is.
-func (e *Epoch) keepCompositeCoverage(ctx context.Context, seed *grouping.Seed, group *Group, formerCoverage Vector, passedTrial *check.Trial) error {
-	if !seed.GetState().Composite || formerCoverage == nil || passedTrial == nil || group.Check.HelpsDissimilarVoters(passedTrial, e.taskTime) {
-		return nil
-	}
-	values, err := formerCoverage.ReadValues(ctx)
-	if err == nil && !coverage(values).coversCentroid(seed) {
-		group.Vectors[servedCoverage] = formerCoverage
-	}
-	return err
 }
 
 // findHolder returns the group that retains the model of the folded group id, or 0.
@@ -139,7 +116,7 @@ func (g *Group) addCoverage(ctx context.Context, layout Layout, seed *grouping.S
 	if reader.err != nil {
 		return reader.err
 	}
-	if former != nil && !former.coversCentroid(seed) {
+	if former != nil && former.measureSimilarity(centroid) < check.DefaultThreshold {
 		// A merge can move the centroid away from all clients that have reported.
 		if len(g.Check.InitialGains) == 0 {
 			g.Vectors[servedCoverage] = formerCoverage

@@ -84,14 +84,10 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	}
 	population := e.describePopulation(seed)
 	e.finishComparison(seed, group, population)
-	var passedTrial *check.Trial
 	if trial := state.Trial; trial != nil {
 		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
 				return err
-			}
-			if result.Verdict == check.Result_VERDICT_PASSED {
-				passedTrial = trial
 			}
 		}
 	}
@@ -109,7 +105,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 			checkpoint.Coverage = former.saveCoverage()
 		}
 	}
-	return e.stepCoverage(ctx, seed, group, population, isChecked, passedTrial)
+	return e.stepCoverage(ctx, seed, group, population, isChecked)
 }
 
 // confirmOffers skips the updates whose reports went to another group, or were dropped by a rollback.
