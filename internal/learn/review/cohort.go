@@ -132,6 +132,10 @@ func computeInitialSquaredRadii(signatures matrix) []float64 {
 		squaredRadii[index] = min(float64(tensor.SquaredDistance(signature, center)), math.MaxFloat32)
 	}
 	limit := grouping.OutlierSquaredRatio * applyRadiusFloor(squaredRadii)
+	if len(signatures) == 2 {
+		// The median radius is the center's own, so the estimate would be one client's signature, which no erasure finds.
+		limit = max(limit, grouping.OutlierSquaredRatio*float64(tensor.Dot(center, center)))
+	}
 	for index, squaredRadius := range squaredRadii {
 		squaredRadii[index] = max(squaredRadius/limit, 1)
 	}
