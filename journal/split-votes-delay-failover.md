@@ -2,7 +2,7 @@
 
 **Found by** the developers, while they fixed [another bug of long round trips](long-round-trip-elects-no-leader.md).
 
-**Symptom.** In simulated time, with 3 nodes and a constant round trip of 650 ms, the leader crashed and stayed down. In 25 of 100 runs the next write took at least 60 s, and at most 170 s.
+**Symptom.** In simulated time, with 3 nodes and a constant round trip of 650 ms, the leader crashed and stayed down. In 25 of 100 runs the next write took at least 60 s, and the longest about 170 s.
 If the leader restarted at once, it took 3 to 8 s in 100 runs.
 
 **Why it is a bug.** A side with a majority is promised to serve (F02), and a peer counts as reachable up to a round trip of about 0.8 s. That promise has no deadline, so the test takes the minute that `acfl verify` allows for a recovery.

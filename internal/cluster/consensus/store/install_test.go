@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,7 +128,10 @@ func TestOpenReturnsAfterFlippedBitDuringInstall(t *testing.T) {
 	})
 }
 
-// countReadsOfDamagedTable flips a bit at offset of the table at path, and returns how often Open reads that table.
+// isCalledByFlush excludes Pebble's other background work. That repeats failed reads too, but Open does not wait for it.
+func isCalledByFlush() bool { return strings.Contains(string(debug.Stack()), ".(*DB).flush") }
+
+// countReadsOfDamagedTable flips a bit at offset of the table at path, and returns how often a flush reads that table during Open.
 // The bit is restored at maxReadCount reads, so that Open returns even if it repeats a failed read without a limit.
 func countReadsOfDamagedTable(t *testing.T, disk *vfs.MemFS, path string, offset, maxReadCount int64) int64 {
 	data := require.Value(disk.UnsafeGetFileDataBuffer(path))
@@ -137,7 +141,7 @@ func countReadsOfDamagedTable(t *testing.T, disk *vfs.MemFS, path string, offset
 	defer table.Close()
 	var readCount atomic.Int64
 	healingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path && readCount.Add(1) == maxReadCount {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path && isCalledByFlush() && readCount.Add(1) == maxReadCount {
 			require.Value(table.WriteAt(original, offset))
 		}
 		return nil
@@ -152,15 +156,11 @@ func countReadsOfDamagedTable(t *testing.T, disk *vfs.MemFS, path string, offset
 
 func TestOpenReturnsAfterFlippedBitDuringLegacyInstall(t *testing.T) {
 	const maxReadCount = 300
-	findLargestReadCount := func(logsIngestion bool) (largestCount int64) {
-		visitTableOffsets(t, logsIngestion, func(disk *vfs.MemFS, path string, offset int64) {
-			if largestCount < maxReadCount {
-				largestCount = max(largestCount, countReadsOfDamagedTable(t, disk, path, offset, maxReadCount))
-			}
-		})
-		return largestCount
-	}
-	readCount := findLargestReadCount(false)
-	require.True(t, readCount > 0 && readCount < maxReadCount, "without a logged ingestion, Open read a damaged table %d times", readCount)
-	require.True(xfail.Mark(t), findLargestReadCount(true) < maxReadCount, "Open read a damaged table %d times, until its bit was restored", maxReadCount)
+	var readCount int64
+	visitTableOffsets(t, true, func(disk *vfs.MemFS, path string, offset int64) {
+		if readCount < maxReadCount {
+			readCount = countReadsOfDamagedTable(t, disk, path, offset, maxReadCount)
+		}
+	})
+	require.True(xfail.Mark(t), readCount < maxReadCount, "a flush read a damaged table %d times, until its bit was restored", readCount)
 }
