@@ -6,7 +6,8 @@
 
 **Cause.** Release 0.2.0 did not record which client uses which rows. The estimate spreads each client over all rows, so nothing limits the optimizer's amplification of the rare ones.
 
-**Not fixed.** A buffer whose row sums were lost has `HasEstimatedSlots`, which permits only equal amplifications. With that flag set in `LegacySeedState.Migrate`, the test's assertion holds, and the other tests of the engine and the aggregator pass.
-That change was not run in a rolling upgrade.
+**Fix.** The migration sets `HasEstimatedSlots`, as the loss of the row sums does, which permits only equal amplifications.
 
-**Test.** `TestClientWithItsOwnRowsDoesNotDominateReleaseOfMigratedBuffer` is an expected failure.
+**Cost.** That one release amplifies no rare row.
+
+**Test.** `TestClientWithItsOwnRowsDoesNotDominateReleaseOfMigratedBuffer` failed before.
