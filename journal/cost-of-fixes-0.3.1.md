@@ -72,6 +72,18 @@ The same method with 806dd81:
 
 The median processor time is 11% higher, and the median p99 12 ms. No check-in took over 250 ms. The cause was not isolated.
 
+## The release
+
+The same method with 8fe0851:
+
+| | 0.3.0 | 8fe0851 |
+|---|---|---|
+| p50, ms | 12.0, 10.8, 11.2 | 12.1, 12.4, 12.1 |
+| p99, ms | 24.3, 20.9, 18.8 | 21.2, 21.2, 20.1 |
+| Processor time, s | 139.7, 123.9, 130.2 | 129.5, 134.1, 141.2 |
+
+The median processor time is 3% higher, within the range of 0.3.0's runs, and the median p50 0.9 ms. The higher p99 of 806dd81 did not repeat.
+
 ## Learning
 
 Before the fixes, the table of docs/results.md was:

@@ -11,3 +11,5 @@
 **Cost.** A conflict with a member that the node does not know yet shows one poll later.
 
 **Tests.** Both cases of `TestConflictsOfFormerDisksStopNoMember` failed before. The tester's script leaves the live cluster ready in both its variants and its control.
+
+**Regression of the fix.** The independent tester `former` (a model) showed that a diverged follower whose peers had both been wiped stayed `serving`: it had a reachable leader, so it never polled. An uncounted conflict now starts a round of polls. The test asserts that round, and in the tester's script the node stops within 1.5 s.

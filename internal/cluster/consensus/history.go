@@ -18,6 +18,8 @@ type historyChecker struct {
 	*core
 	// conflicts maps a node ID to its Raft ID with a conflicting history.
 	conflicts map[uint64]uint64
+	// hasUnconfirmedConflict is set by a conflict with a sender that is no member, until the next round of polls.
+	hasUnconfirmedConflict bool
 	// lastAppendedIndex is the end of a leader's log, including entries that are not yet durable.
 	lastAppendedIndex uint64
 }
@@ -73,6 +75,15 @@ func (h *historyChecker) compareHistory(raftID uint64, history *wire.History) {
 	}
 }
 
+// compareRequesterHistory is compareHistory for the sender of a poll.
+func (h *historyChecker) compareRequesterHistory(raftID uint64, history *wire.History) {
+	if h.isMember(raftID) {
+		h.compareHistory(raftID, history)
+	} else if h.isConflicting(history) {
+		h.hasUnconfirmedConflict = true
+	}
+}
+
 // verifyMessage returns false, and records a conflict with a sender that is a member, if message shows one.
 func (h *historyChecker) verifyMessage(message *raftpb.Message) bool {
 	// Only the leader of this or a later term must hold every applied entry.
@@ -81,6 +92,8 @@ func (h *historyChecker) verifyMessage(message *raftpb.Message) bool {
 	}
 	if h.isMember(message.GetFrom()) {
 		h.conflicts[extractNodeID(message.GetFrom())] = message.GetFrom()
+	} else {
+		h.hasUnconfirmedConflict = true
 	}
 	return false
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,7 +24,7 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 			return err
 		}
 		// A node that missed membership changes may know the address of no present member.
-		if !r.hasReachableLeader() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
+		if r.isCutOff() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
 			r.loop.adoptMembership(request.Membership)
 		}
 		mayBeMember := r.newest.FindMember(fromNodeID).HasRaftID(request.RaftId) || request.Membership.GetIndex() > r.newest.Index
@@ -37,6 +38,14 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 		return nil, err
 	}
 	return r.answerPoll(ctx, request)
+}
+
+// isCutOff reports whether this node reaches neither a leader nor a majority of the known voters, one of which would know of any change.
+// Only then does it take a membership from an unconfirmed process, which can belong to a copy of the cluster.
+func (r *recovery) isCutOff() bool {
+	return time.Since(r.startTime) > recoveryGrace && !r.hasReachableLeader() && !r.newest.HasMajority(func(member *wire.Member) bool {
+		return member.NodeId == r.options.NodeID || r.options.Transport.IsReachable(member.NodeId)
+	})
 }
 
 func isVoterIn(membership *wire.Membership, raftID uint64) bool {
@@ -69,8 +78,8 @@ func (r *recovery) answerPoll(ctx context.Context, request *wire.PollRequest) (*
 		if isNewer {
 			r.fences[request.RaftId] = request.Incarnation
 		}
-		if proto.Equal(r.fences[request.RaftId], request.Incarnation) && r.history.isMember(request.RaftId) {
-			r.history.compareHistory(request.RaftId, request.History)
+		if proto.Equal(r.fences[request.RaftId], request.Incarnation) {
+			r.history.compareRequesterHistory(request.RaftId, request.History)
 		}
 		status := r.raft.Status()
 		reply.Term, reply.LeaderNodeId = status.GetTerm(), extractNodeID(status.Lead)

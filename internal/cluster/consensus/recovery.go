@@ -165,7 +165,8 @@ func (r *recovery) listSilentPeers() []uint64 {
 // listPollTargets returns every peer while this node lacks a leader that it
 // can call, since it may have missed a membership change, is behind the floor, is removed, or knows of a conflicting history.
 func (r *recovery) listPollTargets() []uint64 {
-	if !r.hasReachableLeader() || r.store.GetLastPosition().IsBehind(r.floor) || r.isRemoved() || len(r.history.listConflicts(r.newest)) > 0 {
+	if !r.hasReachableLeader() || r.store.GetLastPosition().IsBehind(r.floor) || r.isRemoved() || len(r.history.listConflicts(r.newest)) > 0 || r.history.hasUnconfirmedConflict {
+		r.history.hasUnconfirmedConflict = false
 		return slices.Collect(maps.Keys(r.listPollAddresses()))
 	}
 	targets := r.listSilentPeers()
