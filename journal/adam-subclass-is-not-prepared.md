@@ -18,3 +18,6 @@ The cases `IndirectAdam` and `ReimplementedAdam` of `test_mean_update_raises_a_t
 `test_module_that_is_passed_to_step_is_no_closure` and `test_subclass_that_reads_the_step_count_is_unchanged` failed before.
 
 **Open, as in 0.3.0.** An override that divides the gradients by 1,024 hardly learns, since the floor precedes it. PyTorch has no public hook between an override and its base. `test_subclass_that_unscales_gradients_keeps_its_step_size` is the expected failure.
+
+**Further regressions.** The independent tester `last` (a model) showed the same two errors with the step count in a helper method, and with a function that takes an argument. Every method of the subclass now counts, and a wrapped function keeps its arguments.
+A step hook that waits for the count 1 still fails, although 0.3.0 ran it, because the prepared state starts at a high count. `test_hook_can_create_its_state_at_the_first_step` is the expected failure.

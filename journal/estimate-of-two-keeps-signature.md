@@ -4,10 +4,8 @@
 
 **Cause.** The estimate discounts outliers against the median radius around one of the signatures. For two, that median is the center's own 0, so the other got no weight. An estimate has no owner, so no erasure found it.
 
-**Fix.** Of two signatures, the larger is an outlier only at four times the smaller's norm from it. If it is one, a lost centroid gets no estimate.
+**Fix.** Of two signatures, the larger is an outlier only at four times the smaller's norm from it. A lost centroid gets no estimate if one signature has 90% of the weight, which the independent tester `last` (a model) also showed with three of unequal norms.
 
-**Cost.** Such a pair counts as fewer than two samples.
+**Cost.** Such a group counts as fewer than two samples.
 
-**Tests.** `TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier` and `TestLostCentroidIsNotTheSignatureBesideAnOutlier` failed before. In the tester's scripts the cosines are now 0.94 to 0.95, as in the control, in 6 of 6 runs.
-
-**Lead.** Twice, a signature from state of 0.3.0 remained in a vector that the tester did not identify, possibly a spare's.
+**Tests.** `TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier`, `TestLostCentroidIsNotDominatedByOneOfThreeSignatures` and `TestLostCentroidIsNotTheSignatureBesideAnOutlier` failed before. In the tester's scripts the cosines are now 0.94 to 0.95, as in the control, in 6 of 6 runs.

@@ -15,3 +15,5 @@ The flag also selects the base of the model step, in whichever group gets the up
 **Cost.** None measured. A ticket that a node issued before its upgrade has no flag.
 
 **Rejected.** Marking the ticket only by its mass: a node of release 0.3.0 would count the update and an upgraded one would not, so they would add different clients to one slot.
+
+**During an upgrade.** A leader of 0.3.0 also applies the mark to the model's step. The independent tester `last` (a model) measured a candidate of 2.79 instead of 2.85, with the optimum at 3.

@@ -9,6 +9,6 @@
 **Undone attempt.** After a diverged training, the round was repeated without such tensors, and replaced them if it succeeded. The independent tester `fixes` (a model) showed that one unrelated overflow then deleted a mask.
 It also showed that real divergences of 0.3.0 stay below 2e6, so the rule missed them: 11 of 24 devices failed every round, against 10 under 0.3.0.
 
-**Open.** A finite tensor that diverged under 0.3.0 can fail every round, until the application saves another. Nothing tells it from a value that the application chose, and deleting that is worse. `test_device_recovers_from_stored_tensor_that_makes_training_diverge` is the expected failure.
+**Open.** A tensor that diverged under 0.3.0 without a NaN can fail every round, until the application saves another. Nothing tells it from a value that the application chose, and deleting that is worse. `test_device_recovers_from_stored_tensor_that_makes_training_diverge` is the expected failure.
 
 **Tests.** `test_stored_mask_is_kept` failed before, and `test_stored_mask_is_kept_after_one_diverged_training` with the attempt. The tester's script keeps both tensors for `-inf` and `finfo.min`, as do its two controls.

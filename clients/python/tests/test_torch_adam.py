@@ -205,3 +205,41 @@ def test_subclass_that_reads_the_step_count_is_unchanged():
 def test_subclass_that_unscales_gradients_keeps_its_step_size():
     values = run_prepared_step(UnscalingAdam)
     assert np.abs(values).max() > 0.05, f"the step is {values}"
+
+
+class HelperAveragingAdam(torch.optim.Adam):
+    def step(self, closure=None):
+        super().step(closure)
+        self.update_averages()
+
+    def update_averages(self):
+        for weight, state in self.state.items():
+            if state["step"] == 1:
+                state["average"] = weight.detach().clone()
+            state["average"].lerp_(weight.detach(), 0.1)
+
+
+class PenaltyAdam(torch.optim.Adam):
+    def step(self, compute_penalty):
+        (weight,) = self.param_groups[0]["params"]
+        weight.grad += compute_penalty(weight)
+        return super().step()
+
+
+def test_subclass_whose_helper_reads_the_step_count_is_unchanged():
+    np.testing.assert_allclose(run_prepared_step(HelperAveragingAdam), [-0.1, -0.1], atol=1e-3)
+
+
+def test_function_that_is_passed_to_step_keeps_its_arguments():
+    values = run_prepared_step(PenaltyAdam, torch.zeros_like)
+    np.testing.assert_allclose(values, [-0.02, -0.14], atol=1e-3)
+
+
+@expect_failure("average", KeyError)
+def test_hook_can_create_its_state_at_the_first_step():
+    def create_optimizer(parameters, lr):
+        optimizer = torch.optim.Adam(parameters, lr)
+        optimizer.register_step_post_hook(lambda *_: HelperAveragingAdam.update_averages(optimizer))
+        return optimizer
+
+    assert run_prepared_step(create_optimizer).max() < 0

@@ -27,3 +27,9 @@ func TestLostCentroidIsNotTheSignatureBesideAnOutlier(t *testing.T) {
 		t.Error("two similar signatures have no estimate")
 	}
 }
+
+func TestLostCentroidIsNotDominatedByOneOfThreeSignatures(t *testing.T) {
+	if estimate := EstimateLostCentroid([][]float32{{6, 0}, {10, 0}, {22, 0}}); estimate != nil && math.Abs(float64(estimate.Centroid[0]-10)) < 0.4 {
+		t.Errorf("the centroid is %v, which is nearly the second signature", estimate.Centroid)
+	}
+}

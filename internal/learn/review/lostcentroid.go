@@ -7,13 +7,17 @@ import (
 )
 
 // EstimateLostCentroid returns the centroid of signatures, which are of distinct clients.
-// It returns nil for fewer than two, or for one and an outlier, since an erasure would not find the copy of one client's signature.
+// It returns nil for fewer than two, or if one dominates the others, since an erasure would not find the copy of one client's signature.
 func EstimateLostCentroid(signatures [][]float32) *grouping.Estimate {
 	if len(signatures) < 2 {
 		return nil
 	}
 	estimate, squaredRadii := estimateCentroid(signatures)
-	if len(signatures) == 2 && slices.Max(squaredRadii) > grouping.OutlierSquaredRatio*slices.Min(squaredRadii) {
+	totalWeight := 0.0
+	for _, squaredRadius := range squaredRadii {
+		totalWeight += 1 / squaredRadius
+	}
+	if 1/slices.Min(squaredRadii) >= grouping.MinDominantShare*totalWeight {
 		return nil
 	}
 	return estimate

@@ -25,8 +25,8 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Call it before the first step. Any other optimizer, a subclass whose step uses the state or
-    does not call that of its base, and one with an unprepared state are returned unchanged.
+    Call it before the first step. Any other optimizer, a subclass that uses the state or whose
+    step skips that of its base, and one with an unprepared state are returned unchanged.
     """
     if (
         optimizer in _prepared_optimizers
@@ -60,14 +60,21 @@ def _calls_standard_step(optimizer_type: type) -> bool:
     """
     standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
     for base in optimizer_type.__mro__:
-        if "step" in vars(base):
-            step = inspect.unwrap(vars(base)["step"])
-            if step in standard_steps:
-                return True
-            names = step.__code__.co_names if inspect.isfunction(step) else ()
-            if "step" not in names or "state" in names:
-                return False
+        if base in (torch.optim.Adam, torch.optim.AdamW):
+            return True
+        step = inspect.unwrap(vars(base)["step"]) if "step" in vars(base) else None
+        if step is not None and step not in standard_steps and "step" not in _list_names(step):
+            return False
+        methods = [method for method in vars(base).values() if inspect.isfunction(method)]
+        overrides = set(map(inspect.unwrap, methods)).difference(standard_steps)
+        if any("state" in _list_names(method) for method in overrides):
+            return False
     return False
+
+
+def _list_names(function: object) -> tuple[str, ...]:
+    """Return the attributes and globals that the code of function names."""
+    return function.__code__.co_names if inspect.isfunction(function) else ()
 
 
 def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
@@ -85,8 +92,8 @@ def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> A
         _raise_second_moments(optimizer)
         return args, kwargs
 
-    def run_closure() -> Any:
-        loss = closure()
+    def run_closure(*arguments: Any, **keywords: Any) -> Any:
+        loss = closure(*arguments, **keywords)
         _raise_second_moments(optimizer)
         return loss
 
