@@ -29,6 +29,20 @@ With larger models or 12 nodes the processors were saturated, and even a run wit
 
 **Cost.** A node gets no work for up to 40 s after its last reset, instead of 10 s. Three restarts in 30 s count as resets.
 
+**Cost if all links are reset.** The independent tester `resets` (a model) found that the check then excludes nodes that are no worse than the others, or makes the leader resign without a gain.
+The probable causes are that only the links that have reached three resets are divided, and that a link without a probe result counts as fast. Each result is one run of the tester:
+
+| Fault on every link | Before | After |
+|---|---|---|
+| 5 nodes, a reset about every 12 s and one burst, for 90 s | 68 versions, a gap of 8.6 s, no node excluded at the end | 75, 5.5 s, 2 excluded, 1 resignation |
+| 7 nodes, likewise, for 120 s | 46, 12.9 s, none | 82, 7.1 s, 3 excluded, 1 resignation |
+| 5 nodes, a reset about every second, for 60 s | 32, 4.9 s, no resignation | 35, 4.9 s, 3 resignations |
+| 5 nodes, about every 0.5 s, for 50 s | 17, 13.8 s, no resignation | 13, 18.8 s, 3 resignations |
+
+This breaks no promise, so it is no known issue: publication continued, every receipt was applied exactly once, and an excluded node still votes, stores fragments and serves.
+In three further runs, two of which excluded nodes, none was excluded 45 s after the last reset. The remaining nodes do the excluded ones' work; the loss of capacity at saturation was not measured.
+To avoid the cost, the probe would have to report each link's count of resets, so that the leader compares counts instead of applying a threshold. That was not attempted.
+
 **Limit.** Resets that are over 15 s apart exclude no node. Each fails one attempt.
 
 **Attempted, not merged.** An owner made up to three calls for a failed fetch, and named the worker in its reply. The leader suspected a worker that two owners had reported.

@@ -26,4 +26,6 @@ The leader grants one request between two seals of its own, since only those cou
 
 **Cost.** After a backup or a `flush --advance` has lost a seal, two epochs can each stay open for 3 s, and operations wait for them.
 
+**What remains.** [Concurrent flushes](concurrent-flushes-starve-backup.md) ignore both pauses.
+
 **Tests.** `TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs` and `TestBackupFinishesIfItsLeaseOutlastsSeveralEpochs`.

@@ -14,7 +14,7 @@ An earlier series is void: its proxy looked up each connection in a table of 50,
 
 **Cost.** One new peer method. A caller with an unknown certificate costs one round trip before the dial, or instead of it.
 
-**What remains.** A peer of release 0.3.0 lacks the method, so its renewal still needs a dial.
+**What remains.** A peer of release 0.3.0 lacks the method, so its renewal still needs a dial. After the address has moved, the connection [leads to the former machine](moved-address-keeps-former-machine.md).
 
 **Tests.** `TestRenewalIsConfirmedWithoutDial` fails without the fix. `TestNoHandlerRunsForReplacedMachine` fails if any answer confirms the caller.
 `TestNodeThatCannotDialAfterRenewalOfLegacyPeerIsUnreachable` asserted the bug for every peer, and now has a peer without the method.

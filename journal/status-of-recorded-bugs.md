@@ -49,7 +49,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K39 | More groups than communities on real text | Limit | The entry records neither growth nor harm. K6 has the growing count |
 | K40 | Repeated splits and merges after operator merges | Cycle not reproduced; the lead's likely cause is fixed | [Below](#merges-in-quick-succession-k40). Skewed tails and a signature of 8 values were not rerun |
 | K41 | A colluding fifth passes a bad candidate | Open | [No sample excludes it](limits-without-a-fix.md). `TestColludingFifthPassesNoFirstBadCandidate` |
-| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md). `TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease`, `TestParallelDeltasOfLegacyBufferDoNotDominateRelease`. [Buffers of 0.2.0 are fixed](migrated-buffer-amplifies-rows.md). [A small group's moves](small-group-reveals-update.md): `TestModelOfSmallGroupDoesNotRevealDirectionOfOneUpdate` |
+| K42 | The dominance bound is approximate | Partly fixed; open | [parallel-deltas-dominate-release.md](parallel-deltas-dominate-release.md), [lost-sketch-exceeds-share.md](lost-sketch-exceeds-share.md). `TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease`, `TestParallelDeltasOfLegacyBufferDoNotDominateRelease`. [Buffers of 0.2.0](migrated-buffer-amplifies-rows.md): `TestClientWithItsOwnRowsDoesNotDominateReleaseOfMigratedBuffer`. [A small group's moves](small-group-reveals-update.md): `TestModelOfSmallGroupDoesNotRevealDirectionOfOneUpdate` |
 | K43 | An erased signature stays in a checkpoint | Partly fixed; open for state of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md), [legacy-signature-after-setting-change.md](legacy-signature-after-setting-change.md). `TestErasureRemovesLegacyCoverageOfReleasedGroup` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Fixed for certificates, with limits | For a [removed member](removed-member-certificate.md) and a [replaced machine](replaced-machine-certificate.md). Tokens and a blocked client's downloads are as documented |

@@ -123,7 +123,7 @@ func (t *Transport) handleGetCertificate(context.Context, uint64, []byte) ([]byt
 }
 
 // confirmRenewal reports whether p names certificate as its current one on the established control connection.
-// That connection leads to the registered address, and still works if new connections are dropped.
+// That connection was dialed to the registered address, and still works if new connections are dropped.
 func (p *peer) confirmRenewal(certificate *x509.Certificate) bool {
 	p.mutex.Lock()
 	lane := p.lanes[controlLane]

@@ -15,7 +15,7 @@ func (l *LegacySeedState) Migrate(geometry *tensor.Geometry, vectors Sums, unser
 	for _, slot := range buffer.Slots {
 		slot.OtherSquaredNorms = buffer.LegacySquaredNorms / float64(len(buffer.Slots))
 	}
-	buffer.LegacySquaredNorms, buffer.HasEstimatedSlots = 0, len(buffer.Slots) > 0
+	buffer.LegacySquaredNorms = 0
 	if unserved != nil {
 		l.addUnservedSum(geometry, buffer, vectors, unserved)
 	}

@@ -383,7 +383,7 @@ type Buffer struct {
 	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
 	// Set by an operator's discard if a majority of the voters lacks a vector of the group. It allows a later epoch to replace that vector.
 	IsLost bool `protobuf:"varint,12,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// Set if a discard or a migration has replaced SlotSums with an estimate, or a discard has removed ParallelSums.
+	// Set if a discard has replaced SlotSums with an estimate, or removed ParallelSums.
 	HasEstimatedSlots bool `protobuf:"varint,20,opt,name=has_estimated_slots,json=hasEstimatedSlots,proto3" json:"has_estimated_slots,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

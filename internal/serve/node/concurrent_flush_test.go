@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+const concurrentFlushDuration = 10 * time.Second
+
+// runWithConcurrentFlushes calls test while a flush waits on the leader at each publication. ctx ends after concurrentFlushDuration.
+func runWithConcurrentFlushes(t *testing.T, test func(ctx context.Context, c *testCluster, leaderID uint64)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, testNodeCount)
+		for id, options := range c.options {
+			options.EpochInterval = time.Second
+			c.options[id] = options
+		}
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.network.SetDelay(20*time.Millisecond, 20*time.Millisecond)
+		leaderID := c.nodes[1].ledger.Replica.GetStatus().LeaderID
+		flushContext, cancelFlushes := context.WithCancel(c.ctx)
+		var flushes sync.WaitGroup
+		defer flushes.Wait()
+		defer cancelFlushes()
+		flushes.Go(func() {
+			for syncutil.Sleep(flushContext, 43*time.Millisecond) {
+				flushes.Go(func() {
+					if _, err := c.getCoordinator(leaderID).Flush(flushContext, api.FlushRequest{}); err != nil && flushContext.Err() == nil {
+						c.Error(err)
+					}
+				})
+			}
+		})
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(c.ctx, concurrentFlushDuration)
+		defer cancel()
+		test(ctx, c, leaderID)
+	})
+}
+
+func TestFollowerFinishesBackupUnderConcurrentFlushes(t *testing.T) {
+	runWithConcurrentFlushes(t, func(ctx context.Context, c *testCluster, leaderID uint64) {
+		err := c.getCoordinator(leaderID%testNodeCount+1).WriteBackup(ctx, io.Discard)
+		require.True(c, err == nil || errors.Is(err, context.DeadlineExceeded), "the backup failed: %v", err)
+		require.NoError(xfail.Mark(c.T), err)
+	})
+}
+
+func TestTaskTimeAdvancesUnderConcurrentFlushes(t *testing.T) {
+	runWithConcurrentFlushes(t, func(ctx context.Context, c *testCluster, leaderID uint64) {
+		getTaskTime := func() time.Duration {
+			return time.Duration(c.nodes[leaderID].ledger.GetView().Catalog.TaskTimeMilliseconds) * time.Millisecond
+		}
+		startTime := getTaskTime()
+		<-ctx.Done()
+		elapsed := getTaskTime() - startTime
+		require.True(xfail.Mark(c.T), elapsed >= concurrentFlushDuration/2, "the task time advanced by %v in %v", elapsed, concurrentFlushDuration)
+	})
+}
