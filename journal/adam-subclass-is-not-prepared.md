@@ -21,3 +21,6 @@ The cases `IndirectAdam` and `ReimplementedAdam` of `test_mean_update_raises_a_t
 
 **Further regressions.** The independent tester `last` (a model) showed the same two errors with the step count in a helper method, and with a function that takes an argument. Every method of the subclass now counts, and a wrapped function keeps its arguments.
 A step hook that waits for the count 1 still fails, although 0.3.0 ran it, because the prepared state starts at a high count. `test_hook_can_create_its_state_at_the_first_step` is the expected failure.
+
+The independent tester `final` (a model) found two more, both fixed with a test: a subclass without its own `step` was skipped for another method, and a callable argument lost its attributes. Only a parameter named `closure` or `args` is now wrapped.
+A module-level function that waits for the count 1 fails as the hook does. The fix stays, because that error is loud and rare, whereas the old bug silently trained a worse model.

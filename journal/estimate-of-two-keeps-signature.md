@@ -9,3 +9,5 @@
 **Cost.** Such a group counts as fewer than two samples.
 
 **Tests.** `TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier`, `TestLostCentroidIsNotDominatedByOneOfThreeSignatures` and `TestLostCentroidIsNotTheSignatureBesideAnOutlier` failed before. In the tester's scripts the cosines are now 0.94 to 0.95, as in the control, in 6 of 6 runs.
+
+**Regression of the fix.** The share was first computed from the radii after the last pass, so 76% counted as 90%. The independent tester `final` (a model) found that. It now comes from the weights that were used, and `TestLostCentroidIsEstimatedBelowTheDominantShare` failed before.

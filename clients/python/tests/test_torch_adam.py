@@ -243,3 +243,20 @@ def test_hook_can_create_its_state_at_the_first_step():
         return optimizer
 
     assert run_prepared_step(create_optimizer).max() < 0
+
+
+class LoadingAdam(torch.optim.Adam):
+    def load_state_dict(self, state_dict):
+        self.state.clear()
+        super().load_state_dict(state_dict)
+
+
+def test_subclass_that_keeps_the_standard_step_is_prepared():
+    np.testing.assert_allclose(run_prepared_step(LoadingAdam), [-0.02, -0.14], atol=1e-3)
+
+
+def test_callable_that_is_passed_to_step_keeps_its_attributes():
+    global_model = partial(print)
+    global_model.weight = torch.zeros(1, 2)
+    values = run_prepared_step(ProximalAdam, global_model)
+    np.testing.assert_allclose(values, [-0.02, -0.14], atol=1e-3)

@@ -33,3 +33,9 @@ func TestLostCentroidIsNotDominatedByOneOfThreeSignatures(t *testing.T) {
 		t.Errorf("the centroid is %v, which is nearly the second signature", estimate.Centroid)
 	}
 }
+
+func TestLostCentroidIsEstimatedBelowTheDominantShare(t *testing.T) {
+	if EstimateLostCentroid([][]float32{{8, 2, 0, 0}, {10, 0, 1, 0}, {11, 0, 0, 2}}) == nil {
+		t.Error("three signatures have no estimate, although none has 90% of the weight")
+	}
+}

@@ -1,10 +1,6 @@
 package review
 
-import (
-	"slices"
-
-	"github.com/acfl/acfl/internal/learn/grouping"
-)
+import "github.com/acfl/acfl/internal/learn/grouping"
 
 // EstimateLostCentroid returns the centroid of signatures, which are of distinct clients.
 // It returns nil for fewer than two, or if one dominates the others, since an erasure would not find the copy of one client's signature.
@@ -12,12 +8,8 @@ func EstimateLostCentroid(signatures [][]float32) *grouping.Estimate {
 	if len(signatures) < 2 {
 		return nil
 	}
-	estimate, squaredRadii := estimateCentroid(signatures)
-	totalWeight := 0.0
-	for _, squaredRadius := range squaredRadii {
-		totalWeight += 1 / squaredRadius
-	}
-	if 1/slices.Min(squaredRadii) >= grouping.MinDominantShare*totalWeight {
+	estimate, _, largestShare := estimateCentroidAndShare(signatures)
+	if largestShare >= grouping.MinDominantShare {
 		return nil
 	}
 	return estimate

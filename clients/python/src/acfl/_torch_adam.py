@@ -3,6 +3,7 @@
 import inspect
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from typing import Any
 from weakref import WeakSet
 
@@ -25,8 +26,8 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Call it before the first step. Any other optimizer, a subclass that uses the state or whose
-    step skips that of its base, and one with an unprepared state are returned unchanged.
+    Call it before the first step. Any other optimizer, a subclass whose own step skips that of
+    its base or may use the state, and one with an unprepared state are returned unchanged.
     """
     if (
         optimizer in _prepared_optimizers
@@ -58,18 +59,21 @@ def _calls_standard_step(optimizer_type: type) -> bool:
 
     An override that computes the update itself, or uses the state, can expect other keys or counts.
     """
-    standard_steps = [inspect.unwrap(base.step) for base in (torch.optim.Adam, torch.optim.AdamW)]
-    for base in optimizer_type.__mro__:
-        if base in (torch.optim.Adam, torch.optim.AdamW):
-            return True
-        step = inspect.unwrap(vars(base)["step"]) if "step" in vars(base) else None
-        if step is not None and step not in standard_steps and "step" not in _list_names(step):
-            return False
-        methods = [method for method in vars(base).values() if inspect.isfunction(method)]
-        overrides = set(map(inspect.unwrap, methods)).difference(standard_steps)
-        if any("state" in _list_names(method) for method in overrides):
-            return False
-    return False
+    standard_types = (torch.optim.Adam, torch.optim.AdamW)
+    if not issubclass(optimizer_type, standard_types):
+        return False
+    subclasses = takewhile(lambda base: base not in standard_types, optimizer_type.__mro__)
+    standard_steps = [inspect.unwrap(base.step) for base in standard_types]
+    methods = [
+        (name, _list_names(inspect.unwrap(method)))
+        for base in subclasses
+        for name, method in vars(base).items()
+        if (name == "step" or inspect.isfunction(method))
+        and inspect.unwrap(method) not in standard_steps
+    ]
+    overrides = [names for name, names in methods if name == "step"]
+    uses_state = any("state" in names for _, names in methods)
+    return all("step" in names and not uses_state for names in overrides)
 
 
 def _list_names(function: object) -> tuple[str, ...]:
@@ -84,16 +88,20 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
     )
 
 
+def _takes_closure(optimizer_type: type[torch.optim.Optimizer]) -> bool:
+    """Report whether the first argument of step is a closure, and not a model as in FedProx."""
+    return list(inspect.signature(optimizer_type.step).parameters)[1:2] in (["closure"], ["args"])
+
+
 def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
     """Return the arguments of a step that raises the second moments once it has its gradients."""
     closure = args[1] if len(args) > 1 else kwargs.get("closure")
-    # The step of a subclass can take a model instead, as in FedProx.
-    if not callable(closure) or isinstance(closure, torch.nn.Module):
+    if not callable(closure) or (len(args) > 1 and not _takes_closure(type(optimizer))):
         _raise_second_moments(optimizer)
         return args, kwargs
 
-    def run_closure(*arguments: Any, **keywords: Any) -> Any:
-        loss = closure(*arguments, **keywords)
+    def run_closure() -> Any:
+        loss = closure()
         _raise_second_moments(optimizer)
         return loss
 
