@@ -24,3 +24,4 @@ A step hook that waits for the count 1 still fails, although 0.3.0 ran it, becau
 
 The independent tester `final` (a model) found two more, both fixed with a test: a subclass without its own `step` was skipped for another method, and a callable argument lost its attributes. Only a parameter named `closure` or `args` is now wrapped.
 A module-level function that waits for the count 1 fails as the hook does. The fix stays, because that error is loud and rare, whereas the old bug silently trained a worse model.
+An override that adds a penalty to the gradients took steps 1.4 times as large as without the preparation, for the same reason as the one that divides them.
