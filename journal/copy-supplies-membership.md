@@ -4,10 +4,13 @@
 
 **Cause.** A node without a leader [adopted the membership of any poll](absent-node-learns-members.md). It then polled the copy's address and believed its fence. A compacted log hid the conflict between the histories.
 
-**Fix.** A node adopts an unrequested membership only if it has run for 5 s, and reaches neither a leader nor a majority of the voters that it knows. Such a majority would know of any change.
+**Undone attempt.** A node adopted an unrequested membership only after 5 s, and only if it reached no majority of its known voters. The tester's script then passed. But the independent tester `guard` (a model) found two worse bugs, which 0.3.0 has too:
 
-**Cost.** A node that missed the replacement of its peers rejoins up to 5 s later.
+- An absent node and one old disk image formed their former majority within those 5 s, and lost acknowledged updates, in 8 of 8 runs.
+- Empty disks and removed processes counted as reachable, so a returning node never rejoined, in 17 of 17 runs.
 
-**Open.** A node that reaches no majority still believes the copy, and can discard its ledger. It cannot tell the copy from peers that have moved in its absence. `TestIsolatedNodeIgnoresMembershipOfCopy` is the expected failure.
+That tester's patch, which counts only peers that report a membership, still lost updates in one case. The guard is reverted.
 
-**Tests.** `TestLeaderlessMajorityIgnoresMembershipOfCopy` failed before. The tester's script passed after the leader's crash, twice after a restart of all nodes, and as its control.
+**Why the adoption stays.** Without it, both of those bugs return, and they need only membership changes and an old or empty disk. This one needs a second cluster with the same certificates on the same network. A node cannot tell that copy from peers that have moved in its absence.
+
+**Tests.** `TestLeaderlessMajorityIgnoresMembershipOfCopy` and `TestIsolatedNodeIgnoresMembershipOfCopy` are expected failures.

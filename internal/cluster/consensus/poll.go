@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +23,7 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 			return err
 		}
 		// A node that missed membership changes may know the address of no present member.
-		if r.isCutOff() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
+		if !r.hasReachableLeader() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
 			r.loop.adoptMembership(request.Membership)
 		}
 		mayBeMember := r.newest.FindMember(fromNodeID).HasRaftID(request.RaftId) || request.Membership.GetIndex() > r.newest.Index
@@ -38,14 +37,6 @@ func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *w
 		return nil, err
 	}
 	return r.answerPoll(ctx, request)
-}
-
-// isCutOff reports whether this node reaches neither a leader nor a majority of the known voters, one of which would know of any change.
-// Only then does it take a membership from an unconfirmed process, which can belong to a copy of the cluster.
-func (r *recovery) isCutOff() bool {
-	return time.Since(r.startTime) > recoveryGrace && !r.hasReachableLeader() && !r.newest.HasMajority(func(member *wire.Member) bool {
-		return member.NodeId == r.options.NodeID || r.options.Transport.IsReachable(member.NodeId)
-	})
 }
 
 func isVoterIn(membership *wire.Membership, raftID uint64) bool {
