@@ -22,6 +22,7 @@ The cases `IndirectAdam` and `ReimplementedAdam` of `test_mean_update_raises_a_t
 **Further regressions.** The independent tester `last` (a model) showed the same two errors with the step count in a helper method, and with a function that takes an argument. Every method of the subclass now counts, and a wrapped function keeps its arguments.
 A step hook that waits for the count 1 still fails, although 0.3.0 ran it, because the prepared state starts at a high count. `test_hook_can_create_its_state_at_the_first_step` is the expected failure.
 
-The independent tester `final` (a model) found two more, both fixed with a test: a subclass without its own `step` was skipped for another method, and a callable argument lost its attributes. Only a parameter named `closure` or `args` is now wrapped.
+The independent tester `final` (a model) found that a subclass without its own `step` was skipped for another method, which is fixed, and that a callable argument loses its attributes.
+Wrapping only a parameter named `closure` is undone: the independent tester `review` (a model) showed that a closure of another name then silently hardly trained. `test_closure_of_a_subclass_precedes_the_floor` covers that, and a closure that follows a model. `test_callable_that_is_passed_to_step_keeps_its_attributes` is an expected failure.
 A module-level function that waits for the count 1 fails as the hook does. The fix stays, because that error is loud and rare, whereas the old bug silently trained a worse model.
 An override that adds a penalty to the gradients took steps 1.4 times as large as without the preparation, for the same reason as the one that divides them.

@@ -4,10 +4,8 @@
 
 **Cause.** The estimate discounts outliers against the median radius around one of the signatures. For two, that median is the center's own 0, so the other got no weight. An estimate has no owner, so no erasure found it.
 
-**Fix.** Of two signatures, the larger is an outlier only at four times the smaller's norm from it. A lost centroid gets no estimate if one signature has 90% of the weight, which the independent tester `last` (a model) also showed with three of unequal norms.
+**Fix.** Of two signatures, the larger is an outlier only at four times the smaller's norm from it. In the tester's scripts the cosines are now 0.94 to 0.95, as in the control, in 6 of 6 runs. `TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier` failed before.
 
-**Cost.** Such a group counts as fewer than two samples.
+**Open.** With such an outlier, or with three signatures of unequal norms, one client still has over 90% of the weight. The independent tester `last` (a model) measured 93.5%. `TestLostCentroidIsNotDominatedByOneOfThreeSignatures` is the expected failure.
 
-**Tests.** `TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier`, `TestLostCentroidIsNotDominatedByOneOfThreeSignatures` and `TestLostCentroidIsNotTheSignatureBesideAnOutlier` failed before. In the tester's scripts the cosines are now 0.94 to 0.95, as in the control, in 6 of 6 runs.
-
-**Regression of the fix.** The share was first computed from the radii after the last pass, so 76% counted as 90%. The independent tester `final` (a model) found that. It now comes from the weights that were used, and `TestLostCentroidIsEstimatedBelowTheDominantShare` failed before.
+**Undone attempt.** Such an estimate was refused. The independent tester `review` (a model) showed that an unrelated erasure then removed a small merged community's model in 13 of 15 runs, whose loss rose from 30% of the initial model's to between 100% and 214%. A cap on the share might avoid both, and was not tried.

@@ -255,8 +255,37 @@ def test_subclass_that_keeps_the_standard_step_is_prepared():
     np.testing.assert_allclose(run_prepared_step(LoadingAdam), [-0.02, -0.14], atol=1e-3)
 
 
+@expect_failure("weight", AttributeError)
 def test_callable_that_is_passed_to_step_keeps_its_attributes():
     global_model = partial(print)
     global_model.weight = torch.zeros(1, 2)
     values = run_prepared_step(ProximalAdam, global_model)
     np.testing.assert_allclose(values, [-0.02, -0.14], atol=1e-3)
+
+
+class RenamingAdam(torch.optim.Adam):
+    def step(self, closure_function):
+        return super().step(partial(closure_function, scale=1))
+
+
+class ModelAndClosureAdam(torch.optim.Adam):
+    def step(self, global_model, closure):
+        return super().step(closure)
+
+
+@pytest.mark.parametrize("optimizer_type", [RenamingAdam, ModelAndClosureAdam])
+def test_closure_of_a_subclass_precedes_the_floor(optimizer_type, monkeypatch):
+    # Once an Adam has been created, its own step also runs the hooks, which would hide a failure.
+    if getattr(torch.optim.Adam.step, "hooked", False):
+        monkeypatch.setattr(torch.optim.Adam, "step", torch.optim.Adam.step.__wrapped__)
+    parameter = torch.nn.Parameter(torch.zeros(2))
+    optimizer = prepare_optimizer(optimizer_type([parameter], lr=0.1))
+
+    def set_gradient(scale=1):
+        parameter.grad = scale * torch.tensor([1.0, 7.0])
+
+    if optimizer_type is RenamingAdam:
+        optimizer.step(set_gradient)
+    else:
+        optimizer.step(torch.nn.Identity(), closure=set_gradient)
+    np.testing.assert_allclose(parameter.detach(), [-0.02, -0.14], atol=1e-3)

@@ -3,8 +3,8 @@ package grouping
 import "math"
 
 const (
-	// MinDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
-	MinDominantShare = 0.9
+	// minDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
+	minDominantShare = 0.9
 	// unknownClient dominates a centroid of release 0.3.0 that can be the signature of one client. Any erasure removes that centroid.
 	unknownClient = math.MaxUint64
 )
@@ -27,7 +27,7 @@ func (m *MainClient) mixWith(other *MainClient, share float64) *MainClient {
 	}
 }
 
-func (m *MainClient) isDominant() bool { return m.GetShare() >= MinDominantShare }
+func (m *MainClient) isDominant() bool { return m.GetShare() >= minDominantShare }
 
 // addClientValue is addValue for a mean that an erasure must clear if it holds only the values of client.
 func (m *RunningMean) addClientValue(client ClientKey, value, weight float64) *RunningMean {

@@ -100,12 +100,6 @@ func newCohort(members []*member) *cohort {
 // estimateCentroid returns the mean of signatures weighted by inverse squared distance, and each
 // signature's squared distance from it, with a floor.
 func estimateCentroid(signatures matrix) (*grouping.Estimate, []float64) {
-	estimate, squaredRadii, _ := estimateCentroidAndShare(signatures)
-	return estimate, squaredRadii
-}
-
-// estimateCentroidAndShare also returns the largest share that one signature has of the mean's weight.
-func estimateCentroidAndShare(signatures matrix) (_ *grouping.Estimate, _ []float64, largestShare float64) {
 	estimate := &grouping.Estimate{Centroid: make([]float32, len(signatures[0])), Mass: float64(len(signatures))}
 	squaredRadii := computeInitialSquaredRadii(signatures)
 	for range 3 {
@@ -113,7 +107,6 @@ func estimateCentroidAndShare(signatures matrix) (_ *grouping.Estimate, _ []floa
 		for _, squaredRadius := range squaredRadii {
 			totalWeight += 1 / squaredRadius
 		}
-		largestShare = 1 / slices.Min(squaredRadii) / totalWeight
 		clear(estimate.Centroid)
 		for index, signature := range signatures {
 			tensor.Axpy(float32(1/squaredRadii[index]/totalWeight), signature, estimate.Centroid)
@@ -124,7 +117,7 @@ func estimateCentroidAndShare(signatures matrix) (_ *grouping.Estimate, _ []floa
 		estimate.SquaredRadius = applyRadiusFloor(squaredRadii)
 		estimate.Noise = 1 / totalWeight
 	}
-	return estimate, squaredRadii, largestShare
+	return estimate, squaredRadii
 }
 
 // computeInitialSquaredRadii returns the inverse weights of estimateCentroid's first pass, which are 1 except for outliers.

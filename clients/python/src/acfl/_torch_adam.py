@@ -88,24 +88,21 @@ def _has_prepared_state(optimizer: torch.optim.Optimizer) -> bool:
     )
 
 
-def _takes_closure(optimizer_type: type[torch.optim.Optimizer]) -> bool:
-    """Report whether the first argument of step is a closure, and not a model as in FedProx."""
-    return list(inspect.signature(optimizer_type.step).parameters)[1:2] in (["closure"], ["args"])
-
-
 def _prepare_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
     """Return the arguments of a step that raises the second moments once it has its gradients."""
-    closure = args[1] if len(args) > 1 else kwargs.get("closure")
-    if not callable(closure) or (len(args) > 1 and not _takes_closure(type(optimizer))):
+    is_positional = len(args) > 1 and "closure" not in kwargs
+    closure = args[1] if is_positional else kwargs.get("closure")
+    # The step of a subclass can take a model instead, as in FedProx.
+    if not callable(closure) or isinstance(closure, torch.nn.Module):
         _raise_second_moments(optimizer)
         return args, kwargs
 
-    def run_closure() -> Any:
-        loss = closure()
+    def run_closure(*arguments: Any, **keywords: Any) -> Any:
+        loss = closure(*arguments, **keywords)
         _raise_second_moments(optimizer)
         return loss
 
-    if len(args) > 1:
+    if is_positional:
         return (args[0], disable_compilation(run_closure), *args[2:]), kwargs
     return args, {**kwargs, "closure": disable_compilation(run_closure)}
 
