@@ -42,7 +42,8 @@ func GenerateAuthority(clusterID string) (KeyPair, error) {
 
 // LoadAuthority reads the files that GenerateAuthority returned. In a bundle, the first certificate is the issuer.
 func LoadAuthority(certificateFile, keyFile string) (*Authority, error) {
-	certificate, err := parsePEMFile(certificateFile, pemCertificate, x509.ParseCertificate)
+	parsers := map[string]func([]byte) (*x509.Certificate, error){pemCertificate: x509.ParseCertificate}
+	certificate, err := parsePEMFile(certificateFile, parsers)
 	if err != nil {
 		return nil, err
 	}

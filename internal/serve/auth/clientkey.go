@@ -17,6 +17,13 @@ import (
 
 const minRSAKeyBits = 2048
 
+// ed25519Algorithm is the name that RFC 9864 gives to EdDSA with that curve.
+const ed25519Algorithm = "Ed25519"
+
+func init() {
+	jwt.RegisterSigningMethod(ed25519Algorithm, func() jwt.SigningMethod { return jwt.SigningMethodEdDSA })
+}
+
 // clientKey verifies client tokens. Keys are asymmetric, so a compromised node cannot issue tokens.
 type clientKey struct {
 	public crypto.PublicKey
@@ -69,7 +76,7 @@ func GenerateSigner() (*Signer, error) {
 	return newSigner(key)
 }
 
-// LoadSigner reads a PKCS #8 private key.
+// LoadSigner reads a PEM private key.
 func LoadSigner(path string) (*Signer, error) {
 	key, err := loadPrivateKey(path)
 	if err != nil {

@@ -6,8 +6,10 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
-	"errors"
 	"fmt"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/acfl/acfl/internal/base/textfile"
@@ -19,57 +21,59 @@ const (
 	pemPublicKey   = "PUBLIC KEY"
 )
 
+var privateKeyPattern = regexp.MustCompile(`-(BEGIN|END) [A-Z0-9 ]*` + pemPrivateKey)
+
 func encodePEM(blockType string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})
 }
 
-// parsePEMFile parses the first block of the file at path, which must have blockType.
-func parsePEMFile[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
+func decodePEMBlocks(text []byte) (blocks []*pem.Block) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// parsePEMFile parses the first block of the file at path whose type has a parser.
+func parsePEMFile[T any](path string, parsers map[string]func([]byte) (T, error)) (value T, err error) {
 	content, err := textfile.Read(path)
 	if err != nil {
 		return value, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil || block.Type != blockType {
-		return value, fmt.Errorf("%s does not start with a PEM block of type %s", path, blockType)
+	for _, block := range decodePEMBlocks(content) {
+		if parse := parsers[block.Type]; parse != nil && len(block.Headers) == 0 {
+			if value, err = parse(block.Bytes); err != nil {
+				return value, fmt.Errorf("%s: %w", path, err)
+			}
+			return value, nil
+		}
 	}
-	if value, err = parse(block.Bytes); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
-	}
-	return value, nil
+	blockTypes := strings.Join(slices.Sorted(maps.Keys(parsers)), " or ")
+	return value, fmt.Errorf("%s has no unencrypted PEM block of type %s", path, blockTypes)
 }
 
-// parsePublicKeyPEM returns the key in the first block of text. A certificate only carries its key: its dates and issuer are not checked.
-func parsePublicKeyPEM(text []byte) (crypto.PublicKey, error) {
-	switch block, _ := pem.Decode(text); {
-	case block == nil:
-		return nil, errors.New("got no PEM block")
-	case strings.HasSuffix(block.Type, pemPrivateKey):
-		return nil, errSecretKey
-	case block.Type == pemPublicKey:
+// parsePublicKeyBlock returns the key in block. The dates and the issuer of a certificate are not checked.
+func parsePublicKeyBlock(block *pem.Block) (crypto.PublicKey, error) {
+	switch block.Type {
+	case pemPublicKey:
 		return x509.ParsePKIXPublicKey(block.Bytes)
-	case block.Type == "RSA "+pemPublicKey:
+	case "RSA " + pemPublicKey:
 		return x509.ParsePKCS1PublicKey(block.Bytes)
-	case block.Type == pemCertificate:
+	case pemCertificate:
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, err
 		}
 		return certificate.PublicKey, nil
-	default:
-		return nil, fmt.Errorf("got a PEM block of type %.40q, expected %s or %s", block.Type, pemPublicKey, pemCertificate)
 	}
+	return nil, fmt.Errorf("got a PEM block of type %.40q, expected %s or %s", block.Type, pemPublicKey, pemCertificate)
 }
 
 // These are the object identifiers of the supported key types. That of a curve follows a slash.
 const rsaIdentifier, ecdsaP256Identifier, ed25519Identifier = "1.2.840.113549.1.1.1", "1.2.840.10045.2.1/1.2.840.10045.3.1.7", "1.3.101.112"
 
-// parsePEMKeyFields returns the fields of the SubjectPublicKeyInfo (RFC 5280) in the first block of text, a public key or a certificate.
-func parsePEMKeyFields(text []byte) keyFields {
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return keyFields{}
-	}
+// parsePEMKeyFields returns the fields of the SubjectPublicKeyInfo (RFC 5280) in block, a public key or a certificate.
+func parsePEMKeyFields(block *pem.Block) keyFields {
 	var certificate struct {
 		Body struct {
 			Version                                            int `asn1:"optional,explicit,tag:0"`
@@ -105,7 +109,11 @@ func encodePrivateKey(key crypto.Signer) ([]byte, error) {
 }
 
 func loadPrivateKey(path string) (crypto.Signer, error) {
-	key, err := parsePEMFile(path, pemPrivateKey, x509.ParsePKCS8PrivateKey)
+	key, err := parsePEMFile(path, map[string]func([]byte) (any, error){
+		pemPrivateKey:          x509.ParsePKCS8PrivateKey,
+		"RSA " + pemPrivateKey: func(der []byte) (any, error) { return x509.ParsePKCS1PrivateKey(der) },
+		"EC " + pemPrivateKey:  func(der []byte) (any, error) { return x509.ParseECPrivateKey(der) },
+	})
 	if err != nil {
 		return nil, err
 	}

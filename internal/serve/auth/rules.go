@@ -15,9 +15,9 @@ func (v *Verifier) DescribeRules() map[string]string {
 	}
 	keys := v.keys.Load()
 	var clientKeys, operatorTokens []string
-	for keyID, key := range keys.clientKeys {
+	for name, key := range keys.clientKeys {
 		encoded, _ := x509.MarshalPKIXPublicKey(key.public) // It supports every key type that selectSigningMethod accepts.
-		clientKeys = append(clientKeys, fmt.Sprintf("%q %x", keyID, encoded))
+		clientKeys = append(clientKeys, fmt.Sprintf("%q %x", name.keyID, encoded))
 	}
 	for digest, role := range keys.operatorRoles {
 		operatorTokens = append(operatorTokens, fmt.Sprintf("%s %x", role, digest))

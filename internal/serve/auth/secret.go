@@ -27,9 +27,9 @@ func loadOperatorRoles(path string) (map[tokenDigest]Role, error) {
 	}
 	roles := map[tokenDigest]Role{}
 	for index, line := range lines {
-		name, digestText, _ := strings.Cut(line, " ")
+		name := strings.Fields(line)[0]
 		role := Role(name)
-		digest, err := hex.DecodeString(strings.TrimSpace(digestText))
+		digest, err := hex.DecodeString(strings.TrimSpace(line[len(name):]))
 		if err != nil || len(digest) != sha256.Size || !role.IsOperator() {
 			return nil, fmt.Errorf(`%s: entry %d is not "admin SHA256" or "viewer SHA256"`, path, index+1)
 		}

@@ -7,17 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -30,8 +26,6 @@ const (
 	maxCachedTokenCount = 1 << 16
 	// clockLeeway is the tolerated clock difference between a token's issuer and this node.
 	clockLeeway = time.Minute
-	// maxDateSeconds is far from any real date, and from an overflow of time.Time.
-	maxDateSeconds = 1 << 53
 )
 
 // Role is the class of endpoints that a token may call.
@@ -71,36 +65,6 @@ type tokenDigest = [sha256.Size]byte
 type cachedToken struct {
 	identity Identity
 	expiry   time.Time
-}
-
-// clientClaims matches claim names case-sensitively, as RFC 7519 requires. With encoding/json, a private claim "Sub" would replace sub.
-type clientClaims struct {
-	jwt.RegisteredClaims
-	IsCohortMember bool `json:"acfl_grouping,omitzero"`
-}
-
-func (c *clientClaims) UnmarshalJSON(data []byte) error {
-	type plainClaims clientClaims
-	return json.Unmarshal(data, (*plainClaims)(c), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), dateUnmarshaler)
-}
-
-// dateUnmarshaler clamps exp, nbf and iat. In package jwt, a date near or beyond the range of int64 overflows into the past.
-var dateUnmarshaler = json.WithUnmarshalers(json.UnmarshalFunc(func(data []byte, date *jwt.NumericDate) error {
-	if err := date.UnmarshalJSON(data); err != nil {
-		return err
-	}
-	// Package jwt also accepts a number in quotes.
-	if seconds, err := strconv.ParseFloat(strings.Trim(string(data), `"`), 64); err == nil && math.Abs(seconds) > maxDateSeconds {
-		date.Time = time.Unix(int64(math.Copysign(maxDateSeconds, seconds)), 0)
-	}
-	return nil
-}))
-
-// HasCohortClaim reads Identity.IsCohortMember from a token without verifying it, for a node without authentication.
-func HasCohortClaim(token string) bool {
-	var claims clientClaims
-	_, _, err := jwt.NewParser().ParseUnverified(token, &claims)
-	return err == nil && claims.IsCohortMember
 }
 
 // keySet is the result of one load. The cache belongs to it, so that removing a key revokes cached tokens too.
@@ -175,7 +139,7 @@ func (v *Verifier) Verify(token string) (Identity, error) {
 	var claims clientClaims
 	if _, err := v.parser.ParseWithClaims(token, &claims, keys.findClientKey); err != nil {
 		if errors.Is(err, jwt.ErrTokenMalformed) {
-			return Identity{}, errors.New("token is neither a known operator token nor a well-formed JWT")
+			return Identity{}, fmt.Errorf("token is neither a known operator token nor a well-formed JWT: %w", err)
 		}
 		return Identity{}, err
 	}
@@ -201,18 +165,25 @@ func (v *Verifier) validateClaims(claims clientClaims) error {
 	return nil
 }
 
-// findClientKey selects the key by kid. The key's type fixes the algorithm; the token's header cannot.
+// findClientKey selects the key by kid and alg. A key has the one algorithm of its type, whatever a token names.
 func (k *keySet) findClientKey(token *jwt.Token) (any, error) {
 	if _, found := token.Header["crit"]; found {
 		return nil, errors.New("the crit header requires an extension, and none is supported")
 	}
-	keyID, _ := token.Header["kid"].(string)
-	key, ok := k.clientKeys[keyID]
-	if !ok {
+	keyID, isString := token.Header["kid"].(string)
+	if !isString {
+		return nil, errors.New("the kid header must be a string that names a key")
+	}
+	if key, found := k.clientKeys[keyName{keyID, token.Method.Alg()}]; found {
+		return key.public, nil
+	}
+	var algorithms []string
+	for _, key := range k.clientKeys.listKeys(keyID) {
+		algorithms = append(algorithms, key.method.Alg())
+	}
+	if algorithms == nil {
 		return nil, fmt.Errorf("unknown kid %.64q", keyID)
 	}
-	if token.Method != key.method {
-		return nil, fmt.Errorf("kid %q requires alg %s", keyID, key.method.Alg())
-	}
-	return key.public, nil
+	slices.Sort(algorithms)
+	return nil, fmt.Errorf("kid %q requires alg %s", keyID, strings.Join(algorithms, " or "))
 }

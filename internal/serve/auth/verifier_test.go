@@ -33,7 +33,7 @@ func installKey(t *testing.T, settings config.Auth, signer *Signer) {
 func createSettings(t *testing.T) (settings config.Auth, signer *Signer, adminToken string) {
 	directory := t.TempDir()
 	adminToken, line := GenerateOperatorToken(RoleAdmin)
-	settings = config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: writeEditedFile(t, filepath.Join(directory, "tokens"), "# comment\n\n"+line+"\n")}
+	settings = config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: writeEditedFile(t, filepath.Join(t.TempDir(), "tokens"), "# comment\n\n"+line+"\n")}
 	signer = require.Value(GenerateSigner())
 	installKey(t, settings, signer)
 	return settings, signer, adminToken
