@@ -122,3 +122,22 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 	}
 	requests.Wait()
 }
+
+func TestNginxAcceptsWhatNodeAccepts(t *testing.T) {
+	requireSuccess(t, "nginx", "-v")
+	nodes, _ := startActiveNode(t)
+	p := startProxy(t, nodes)
+	token, padding := nodes.Credentials.AdminToken, strings.Repeat("a", 15<<10)
+	p.expectReply(200, "", strings.Repeat(" ", len(padding))+token, "GET /v1/task")
+	p.expectReply(200, "MISS", strings.Repeat(" ", len(padding))+token, "GET /v1/task/reference")
+	p.expectReply(200, "", token, "GET /v1/groups/search?text="+padding[:9<<10])
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		connection := tls.Client(require.Value(p.transport.DialContext(t.Context(), "", "")),
+			&tls.Config{RootCAs: nodes.Credentials.RootCAs, ServerName: "127.0.0.1", MinVersion: version, MaxVersion: version})
+		// A load balancer's health check has no Host.
+		require.Value(io.WriteString(connection, "GET /readyz HTTP/1.0\r\n\r\n"))
+		reply, _ := io.ReadAll(connection)
+		require.True(t, strings.HasPrefix(string(reply), "HTTP/1.1 200"), "%s: the reply is %.100q", tls.VersionName(version), reply)
+		require.NoError(t, connection.NetConn().Close())
+	}
+}

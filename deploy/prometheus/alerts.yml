@@ -41,7 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.instance }} reports an alarm in task {{ or $labels.task "default" }}.
-          description: Read it with "acfl status --task NAME" or on that node's dashboard.
+          description: Read it with "acfl status --task {{ or $labels.task "default" }}" or on that node's dashboard.
 
       - alert: AcflPublicationStalled
         # A node without a leader may have missed the epoch's seal or its publication.
@@ -79,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Task {{ or $labels.task "default" }} has been refusing requests beyond its quota for an hour.
-          description: Raise it with "acfl settings set", or let its clients train less often.
+          description: Raise it with "acfl settings set --task {{ or $labels.task "default" }}", or let its clients train less often.
 
       - alert: AcflStorageFailures
         expr: |
@@ -126,7 +126,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most clients of group {{ $labels.group }} in task {{ or $labels.task "default" }} would do better training alone.
-          description: Inspect its events, then consider "acfl group split" or "acfl group rollback".
+          description: Inspect its events, then consider "acfl group split" or "acfl group rollback", with --task {{ or $labels.task "default" }}.
 
       - alert: AcflGroupNotLearning
         # A healthy private task clips most deltas, and releases only once in a window.
@@ -149,7 +149,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The candidates of group {{ $labels.group }} in task {{ or $labels.task "default" }} keep diverging, so its releases are held.
-          description: Clients still get the last checked model. Run "acfl release status", and check recent changes to client_config and the clients' training.
+          description: Clients still get the last checked model. Run "acfl release status --task {{ or $labels.task "default" }}", and check recent changes to client_config and the clients' training.
 
       - alert: AcflCertificateExpiring
         expr: acfl_certificate_expiry_timestamp_seconds - time() < 14 * 86400

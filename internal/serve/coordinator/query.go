@@ -53,7 +53,10 @@ func (c *Coordinator) GetGroupHistory(ctx context.Context, group uint64) (api.Gr
 	samples, releases, err := view.ReadHistory(snapshot, group)
 	history := api.GroupHistory{Group: view.GetLabel(group), Samples: convertSamples(samples), Releases: convertSamples(releases)}
 	if live.Id != group {
-		history.Successor, history.RestoredAs = view.GetLabel(live.Id), view.GetLabel(view.FindRestoration(group))
+		history.Successor = view.GetLabel(live.Id)
+		if present := view.ResolveFormerGroup(group); present != live.Id || present == view.FindRestoration(group) {
+			history.RestoredAs = view.GetLabel(present)
+		}
 	}
 	return history, errors.Join(err, snapshot.Close())
 }

@@ -79,6 +79,7 @@ func TestPageOnRealNodes(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"node failures": testNodeFailures, "recreated cluster": testRecreatedCluster, "200 groups": testManyGroups, "tokens": testTokens,
 		"several tasks": testSeveralTasks, "new base model": testNewBaseModel,
+		"back/forward cache": testBackForwardCache, "commands": testCommandsNameTask, "restored clients": testRestoredClients,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -316,6 +317,7 @@ func testNewBaseModel(t *testing.T, executable string) {
 	p.runActions(chromedp.SendKeys("#task", "v"))
 	p.waitForMatch("#alarms", `1 of 1 groups are in transition.*from task "default"`)
 	p.waitForMatch("#groups tr", "in transition")
+	p.waitForMatch("#no-updates", `The groups below come from task "default"\.$`)
 	p.expectReadableLayout()
 	p.runActions(chromedp.Click("#groups tr:first-child a"))
 	p.waitForMatch("body", "0 of 1 required clients have migrated")

@@ -108,7 +108,7 @@ func TestPageShowsClusterState(t *testing.T) {
 	p.waitForTexts("#nodes li", "node 1", "node 2 leader", "node 3 unreachable", "node 4 learner")
 	p.waitForTexts("#groups tr", "9 75% 70 3.500 4.250 13% 1.5 h 2 s", "3 pinned 25% 20 – – – 0 s 0 s")
 	p.waitForTexts("#map text", "9", "3")
-	p.waitForTexts("#tiles strong", "2", "1,234", "0 /s", "199 ms", "7", "0 /s")
+	p.waitForTexts("#tiles strong", "2", "1,234", "0 /s", "199 ms", "7", "0 /s", "0")
 	p.waitForTexts("#lineage a:has(.ended)", "group 1")
 	p.waitForTexts("#lineage text", "3", "9")
 
@@ -120,7 +120,7 @@ func TestPageShowsClusterState(t *testing.T) {
 
 	node.isOverloaded.Store(true)
 	p.waitForTexts("#alarms .error", "Alarm: "+markup, "Groups and events are out of date. node 1 is overloaded")
-	p.waitForMatch("#tiles > :last-child strong", "[1-9]")
+	p.waitForMatch(fmt.Sprintf("#tiles > :nth-child(%d) strong", refusalTile), "[1-9]")
 	node.isOverloaded.Store(false)
 	p.waitForTexts("#alarms .error", "Alarm: "+markup)
 	p.waitForTexts("#events b", "settings", "merge", "split")
@@ -136,7 +136,8 @@ func TestPageShowsReleaseStatesAndLocales(t *testing.T) {
 		{ID: 9, Locales: locales, Release: api.Release{State: api.ReleaseHeld, Reason: markup, ResetCount: 1, LastTrial: trial}},
 	}}}
 	p := openPage(t, node.startServer(t))
-	p.waitForTexts("#alarms li:has(a)", "Releases are held in 1 of 3 groups: 9. "+markup, "Releases are paused in 1 of 3 groups: 3. An operator paused it.")
+	p.waitForMatch("#alarms li:has(a)",
+		`^Candidates diverge in 1 of 3 groups: 9\. .* Check .*\|Releases are paused in 1 of 3 groups: 3\. .*"acfl release resume"\.$`)
 	p.waitForTexts("#groups td:first-child", "3 paused", "4 de-CH", "9 held")
 	p.runActions(chromedp.Click("#alarms .error a"))
 	p.waitForMatch("#group-state", "de-CH 80% · it 15%$")

@@ -32,19 +32,19 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 				{id: 2, release: {state: "paused", approvable: true, reason: "a model awaits approval"}},
 			], (severity, ...parts) => alarm.append(...parts));
 			return alarm.textContent`, "paused in 2 of 2", "approval"},
-		"a held group that has not diverged is no error": {"release.js", `
-			let text;
-			module.addReleaseAlarms([{id: 1, release: {state: "held", reset_count: 0}}], (severity, title) => text = severity + title);
-			return text`, "held in 1 of 1", "warning"},
+		"a held group that has not diverged is no alarm": {"release.js", `
+			let alarmCount = 0;
+			module.addReleaseAlarms([{id: 1, release: {state: "held", reset_count: 0}}], () => alarmCount++);
+			return "alarms " + alarmCount`, "alarms", "alarms 0"},
 		"a repairing node is no error": {"health.js", `
 			return "classes " + [["repairing", false], ["repairing", true], ["recovering", false]].map(([state, isNodeDown]) => {
 				module.renderHeader({node_id: 1, state, members: []}, isNodeDown);
 				return document.querySelector("#summary span").className || "none";
 			})`, "classes", "none,bad,bad"},
-		"a group without a step size or a release": {"group.js", `
+		"a group without a step size or an update": {"group.js", `
 			const history = {group: {id: 1}, samples: [], releases: []};
-			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, support: 1, step_size: 0, unreleased_update_count: 9}]);
-			return document.querySelector("#group-tiles").textContent`, "Step size", "Step size–times the mean delta"},
+			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, support: 1, step_size: 0, applied_update_count: 0, mean_staleness_s: 0, release: {}}]);
+			return document.querySelector("#group-tiles").textContent`, "Step size", "Staleness–from check-in to uploadStep size–times the mean delta"},
 		"seeds at one position stay together": {"map.js", `
 			document.querySelector("#overview").hidden = document.querySelector("#group-panels").hidden = false;
 			const groups = Array.from({length: 40}, (_, index) => ({id: index + 1, support: index < 2 ? 100 : 0, map_position: index < 2 ? [1 - 2 * index, 1 - 2 * index] : [0, 0]}));

@@ -33,7 +33,7 @@ func openPage(t *testing.T, url string) page {
 	// A secure test cluster has its own certificate authority.
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(executable), chromedp.WSURLReadTimeout(waitTimeout), chromedp.IgnoreCertErrors,
-		chromedp.Flag("disable-component-update", true))...)
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-back-forward-cache", false))...)
 	t.Cleanup(cancelAllocator)
 	ctx, cancelBrowser := chromedp.NewContext(ctx)
 	t.Cleanup(cancelBrowser)
@@ -50,6 +50,20 @@ func (p page) runActions(actions ...chromedp.Action[chromedp.Void]) {
 func (p page) setHash(hash string) {
 	p.t.Helper()
 	require.Value(chromedp.Run(p.ctx, chromedp.Evaluate[string](fmt.Sprintf("location.hash = %q", hash))))
+}
+
+func (p page) runScript(script string) {
+	p.t.Helper()
+	require.Value(chromedp.Run(p.ctx, chromedp.Evaluate[bool](script+"; true")))
+}
+
+// waitForScript waits until script returns expected. It may fail during a navigation.
+func (p page) waitForScript(script string, expected ...string) {
+	p.t.Helper()
+	require.WaitUntil(p.t, waitTimeout, fmt.Sprintf("%s returns %q", script, expected), func() bool {
+		actual, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]string](script))
+		return err == nil && slices.Equal(actual, expected)
+	})
 }
 
 // waitForResult waits until script returns strings that satisfy isExpected. expectation is for the failure message.

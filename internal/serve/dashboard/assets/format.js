@@ -28,6 +28,10 @@ export function formatDuration(seconds) {
   return `${formatNumber(value, { maximumFractionDigits: value < 10 ? 1 : 0 })} ${unit}`;
 }
 
+export function formatStaleness(group) {
+  return group.applied_update_count > 0 ? formatDuration(group.mean_staleness_s) : MISSING;
+}
+
 // Formats an RFC 3339 string or Unix milliseconds in the browser's time zone.
 export function formatTime(time, options = { dateStyle: "medium", timeStyle: "medium" }) {
   return new Date(time).toLocaleString("en-US", { hourCycle: "h23", ...options });

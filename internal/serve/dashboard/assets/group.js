@@ -2,9 +2,9 @@
 
 import { createGroupLink, createHtml, createNumberCell, createTile, getElement, setChildren } from "./elements.js";
 import { renderEvents } from "./events.js";
-import { formatDuration, formatGroupId, formatLoss, formatNumber, formatPercent, formatStatistic, formatTime } from "./format.js";
+import { formatDuration, formatGroupId, formatLoss, formatNumber, formatPercent, formatStaleness, formatStatistic, formatTime } from "./format.js";
 import { renderLossChart } from "./loss.js";
-import { describeRelease, getReleaseState } from "./release.js";
+import { describeRelease } from "./release.js";
 import { computeSizes } from "./table.js";
 
 // selection is null until the group has been read.
@@ -13,9 +13,8 @@ export function renderGroupPage(selection, groups) {
   const live = history && !history.successor && computeSizes(groups).find(({ group }) => group.id === selection.id);
   getElement("group-details").hidden = !history;
   getElement("rename").hidden = getElement("group-tiles").hidden = !live;
-  const release = live && getReleaseState(live.group) && live.group.release;
-  getElement("release-panel").hidden = !release;
-  if (release) setChildren("release", describeRelease(release));
+  getElement("release-panel").hidden = !live;
+  if (live) setChildren("release", describeRelease(live.group));
   setChildren("group-state", history ? describeState(selection, live?.group) : []);
   if (!history) return setChildren("group-title", [selection ? `Group ${selection.reference} does not exist in this cluster` : "Waiting for the group's data"]);
 
@@ -48,7 +47,7 @@ function createTiles({ group, share }) {
     createTile("Updates", formatNumber(group.applied_update_count), `idle for ${formatDuration(group.idle_s)}`),
     createTile("Served loss", formatLoss(group.served_loss), `local training ${formatLoss(group.local_loss)}`),
     createTile("Worse off", formatPercent(group.worse_than_local_share), "than with local training"),
-    createTile("Staleness", formatDuration(group.mean_staleness_s), "from check-in to upload"),
+    createTile("Staleness", formatStaleness(group), "from check-in to upload"),
     createTile("Step size", formatStatistic(group.step_size || null), "times the mean delta"),
     createTile("Clipped", formatPercent(group.clipped_share), `${formatPercent(group.excluded_share)} excluded`),
     createTile("Buffered", formatNumber(group.unreleased_update_count), "updates that no candidate has yet"),

@@ -4,6 +4,7 @@ import { isAnsweringClients } from "./cluster.js";
 import { createHtml, setChildren } from "./elements.js";
 import { formatTime } from "./format.js";
 import { addReleaseAlarms } from "./release.js";
+import { formatCommand } from "./task.js";
 
 // If isNodeDown is set, status is the last one that the node sent.
 export function renderHeader(status, isNodeDown) {
@@ -35,10 +36,12 @@ export function renderAlarms({ status, readings, groups }, { nodeError, queryErr
   }
   if (queryError) addAlarm("error", "Groups and events are out of date.", queryError);
   if (status?.reviewer_paused) {
-    addAlarm("warning", "The reviewer is paused.", 'Training continues, but no group is merged, split or retired until "acfl settings resume".');
+    addAlarm("warning", "The reviewer is paused.",
+      `Training continues, but no group is merged, split or retired until "${formatCommand("settings resume")}".`);
   }
   if (status?.ended) {
-    addAlarm("warning", "This task has ended.", 'It refuses check-ins and new updates until "acfl settings set ended=false".');
+    addAlarm("warning", "This task has ended.",
+      `It refuses check-ins and new updates until "${formatCommand("settings set ended=false")}".`);
   } else if (status?.transition_group_count) {
     addAlarm("warning", `${status.transition_group_count} of ${status.group_count} groups are in transition.`,
       `The reviewer keeps each until enough of its clients have migrated from task "${status.predecessor}".`);

@@ -11,7 +11,7 @@ import { renderMap } from "./map.js";
 import { parseMetrics } from "./metrics.js";
 import { resetRenameForm, submitRename } from "./rename.js";
 import { getFilter, renderTable, selectSortKey } from "./table.js";
-import { openTask, renderTaskSelector, taskName } from "./task.js";
+import { clusterUrl, formatCommand, openSelectedTask, renderTaskSelector, taskName } from "./task.js";
 import { renderTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -21,8 +21,10 @@ let cluster = new ClusterData();
 let errors = {};
 let isSignInRequired = false;
 let tasks = [];
-// Is set while the URL names a task that does not exist, which has no status.
-let isTaskUnknown = false;
+// The refusal of the status, while the task in the URL does not exist or has an invalid name.
+let taskError = null;
+// The scroll positions of the page and of its lists when the overview was left.
+let overviewPositions = new Map();
 // Ends the wait between two polls.
 let wakeUp = Promise.withResolvers();
 
@@ -38,7 +40,7 @@ function getSelectedGroup() {
 
 function selectView() {
   if (isSignInRequired) return "sign-in";
-  if (isTaskUnknown) return "no-task";
+  if (taskError) return taskError.code === "task_not_found" ? "no-task" : "invalid-task";
   if (cluster.status?.task_id) return getSelectedGroup() ? "group-page" : "overview";
   // A node that is not serving may not have received the task yet.
   return isAnsweringClients(cluster.status) ? "no-task" : null;
@@ -51,14 +53,17 @@ function renderPage() {
   getElement("sign-out").hidden = !sessionStorage.getItem(TOKEN_KEY);
   renderAlarms(cluster, errors);
   renderTaskSelector(tasks);
-  for (const id of ["summary", "nodes"]) getElement(id).hidden = isTaskUnknown;
+  for (const id of ["summary", "nodes"]) getElement(id).hidden = Boolean(taskError);
+  getElement("invalid-task-reason").textContent = taskError?.message ?? "";
   if (!status) return;
   document.body.classList.toggle("outdated", Boolean(errors.nodeError || errors.queryError) || !isAnsweringClients(status));
   renderHeader(status, Boolean(errors.nodeError));
   if (view === "group-page") renderGroupPage(cluster.selection?.reference === getSelectedGroup() ? cluster.selection : null, groups ?? []);
   if (view !== "overview") return;
-  getElement("no-updates").hidden = status.accepted_update_count > 0;
-  renderTiles(cluster.readings);
+  getElement("no-updates").hidden = status.accepted_update_count > 0 || Boolean(status.ended);
+  getElement("group-origin").textContent = status.predecessor ? `The groups below come from task "${status.predecessor}".`
+    : "The groups below are the initial seeds; most retire once clients report.";
+  renderTiles(cluster.readings, groups);
   getElement("group-panels").hidden = !groups;
   if (!groups) return;
   renderTable(groups, cluster.endedMatches);
@@ -71,7 +76,7 @@ function renderPage() {
 async function refreshCluster() {
   // The status and the metrics are the node's own, so they stay current without a quorum.
   const [status, metrics] = await Promise.all([requestJson("/v1/status"), requestPath("/metrics").then((reply) => reply.text())]);
-  isTaskUnknown = false;
+  taskError = null;
   if (!cluster.isSameTask(status)) cluster = new ClusterData();
   cluster.addReading(status, parseMetrics(metrics));
   const canQuery = status.task_id && isAnsweringClients(status);
@@ -105,9 +110,9 @@ async function pollNode() {
     try {
       if (!isSignInRequired) await Promise.all([refreshCluster(), refreshTasks()]);
     } catch (error) {
-      isTaskUnknown = error.code === "task_not_found";
-      errors = isTaskUnknown ? {} : { nodeError: error.message };
-      if (isTaskUnknown) cluster = new ClusterData();
+      taskError = ["task_not_found", "invalid_request"].includes(error.code) ? error : null;
+      errors = taskError ? {} : { nodeError: error.message };
+      if (taskError) cluster = new ClusterData();
       if (error.isTokenRefused) requestToken(error);
     }
     renderPage();
@@ -123,7 +128,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   isSignInRequired = false;
   wakeUp.resolve();
 });
-getElement("task").addEventListener("change", ({ target }) => openTask(target.value));
+getElement("task").addEventListener("change", openSelectedTask);
 getElement("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN_KEY);
   location.reload();
@@ -148,18 +153,28 @@ document.addEventListener("click", ({ target }) => {
   const { sequence, sortKey } = target.dataset;
   if (sequence) toggleEvidence(Number(sequence));
   if (sortKey) selectSortKey(sortKey);
-  if (sequence || sortKey) renderPage();
+  if (target.id === "list-attention") [getElement("group-filter").value, getElement("state-filter").value] = ["", "attention"];
+  if (sequence || sortKey || target.id === "list-attention") renderPage();
   if (sequence) document.querySelector("main > :not([hidden]) .selected")?.scrollIntoView({ block: "nearest" });
 });
+// The browser would restore a position while the previous view is still shown.
+history.scrollRestoration = "manual";
 addEventListener("hashchange", () => {
+  if (!getElement("overview").hidden) {
+    const scrollers = [document.scrollingElement, ...document.querySelectorAll("#overview .scroll")];
+    overviewPositions = new Map(scrollers.map((element) => [element, element.scrollTop]));
+  }
   resetRenameForm();
   renderPage();
   scrollTo(0, 0);
+  if (!getSelectedGroup()) for (const [element, position] of overviewPositions) element.scrollTop = position;
   wakeUp.resolve();
 });
-for (const id of ["group-filter", "loss-range"]) getElement(id).addEventListener("input", renderPage);
+for (const id of ["group-filter", "state-filter", "loss-range"]) getElement(id).addEventListener("input", renderPage);
 addEventListener("resize", renderPage);
 for (const element of document.querySelectorAll(".endpoint")) element.textContent = new URL("..", location).href.slice(0, -1);
+for (const element of document.querySelectorAll(".cluster-url")) element.textContent = clusterUrl;
+for (const element of document.querySelectorAll("[data-command]")) element.textContent = formatCommand(element.dataset.command);
 getElement("no-task-title").textContent = `This cluster has no task "${taskName}"`;
 
 pollNode();

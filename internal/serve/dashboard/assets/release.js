@@ -1,31 +1,44 @@
-// The release check: alarms for held and paused groups, and one group's last trial.
+// The release check: the groups that need attention, their alarms, and one group's last trial.
 
 import { createGroupLink, createHtml } from "./elements.js";
 import { formatNumber, formatPercent, formatStatistic } from "./format.js";
+import { formatCommand } from "./task.js";
 
 const MAX_LINK_COUNT = 8;
+// The share of clients worse off than with local training that is shown as a problem.
+const MAX_HEALTHY_WORSE_SHARE = 0.5;
 
-// A node of 0.2.0 behind the same load balancer sends no release.
-export function getReleaseState(group) {
-  return group.release?.state;
+// A group that has converged is held too, and needs nothing.
+function isDiverging({ release }) {
+  return release.state === "held" && release.reset_count > 0;
+}
+
+export function isWorseThanLocal(group) {
+  return group.worse_than_local_share > MAX_HEALTHY_WORSE_SHARE;
+}
+
+export function needsAttention(group) {
+  return isDiverging(group) || Boolean(group.release.approvable) || isWorseThanLocal(group);
 }
 
 export function addReleaseAlarms(groups, addAlarm) {
-  const groupsByState = Map.groupBy(groups, getReleaseState);
-  for (const state of ["held", "paused"]) {
-    // A group whose candidate diverged, or awaits approval, comes first.
-    const needsOperator = ({ release }) => state === "held" ? release.reset_count > 0 : Boolean(release.approvable);
-    const members = groupsByState.get(state)?.toSorted((a, b) => needsOperator(b) - needsOperator(a));
-    if (!members) continue;
-    const severity = state === "held" && needsOperator(members[0]) ? "error" : "warning";
+  const addGroupAlarm = (severity, title, members, action) => {
+    if (members.length === 0) return;
     const links = members.slice(0, MAX_LINK_COUNT).flatMap((group) => [", ", createGroupLink(group)]).slice(1);
-    addAlarm(severity, `Releases are ${state} in ${members.length} of ${groups.length} groups:`,
-      ...links, members.length > MAX_LINK_COUNT ? " and others" : "", members.length > 1 ? ". In the first: " : ". ", members[0].release.reason);
-  }
+    addAlarm(severity, `${title} in ${members.length} of ${groups.length} groups:`,
+      ...links, members.length > MAX_LINK_COUNT ? " and others" : "", `. ${action}`);
+  };
+  const paused = groups.filter(({ release }) => release.state === "paused");
+  addGroupAlarm("error", "Candidates diverge", groups.filter(isDiverging),
+    "Clients keep the last checked model. Check recent changes to client_config and to the clients' training.");
+  addGroupAlarm("warning", "A model awaits approval", paused.filter(({ release }) => release.approvable),
+    `Serve it with "${formatCommand("release approve --group GROUP")}".`);
+  addGroupAlarm("warning", "Releases are paused", paused, `They continue after "${formatCommand("release resume")}".`);
 }
 
-export function describeRelease({ state, reason, last_trial: trial }) {
-  const paragraphs = [createHtml("p", {}, createHtml("b", { class: state === "held" ? "bad" : "" }, `${state}: `), reason)];
+export function describeRelease(group) {
+  const { state, reason, last_trial: trial } = group.release;
+  const paragraphs = [createHtml("p", {}, createHtml("b", { class: isDiverging(group) ? "bad" : "" }, `${state}: `), reason)];
   if (!trial) return paragraphs;
   const point = trial.fraction > 0 && trial.fraction < 1 ? `${formatPercent(trial.fraction)} of the way to the candidate` : "The candidate";
   return [...paragraphs, createHtml("p", { class: "muted" },

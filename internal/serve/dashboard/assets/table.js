@@ -1,16 +1,16 @@
 // The table of groups, with its filter and its sort order.
 
 import { createGroupLink, createHtml, createNumberCell, createScale, createSvg, getElement, getGroupColor, setChildren } from "./elements.js";
-import { formatDuration, formatGroupLabel, formatLoss, formatNumber, formatPercent } from "./format.js";
-import { getReleaseState } from "./release.js";
+import { formatDuration, formatGroupId, formatGroupLabel, formatLoss, formatNumber, formatPercent, formatStaleness } from "./format.js";
+import { isWorseThanLocal, needsAttention } from "./release.js";
 
 const BAR_WIDTH = 44;
 const LOSS_WIDTH = 64;
-// The share of clients worse off than with local training that is shown as a problem.
-const MAX_HEALTHY_WORSE_SHARE = 0.5;
 
 // key is a field of a group.
 let order = { key: "support", isAscending: false };
+// The index of each group's row in the last rendering.
+let rowIndexes = new Map();
 
 export function selectSortKey(key) {
   order = { key, isAscending: key === order.key ? !order.isAscending : key === "id" };
@@ -24,8 +24,9 @@ export function computeSizes(groups) {
   return groups.map((group) => ({ group, share: group.support / totalSupport, relativeSize: group.support / maxSupport }));
 }
 
+// Events name a group as "group 12", so that selects the ID.
 export function getFilter() {
-  return getElement("group-filter").value.trim().toLowerCase();
+  return getElement("group-filter").value.trim().toLowerCase().replace(/^group\s+(?=(r\d+\.)?\d+$)/, "");
 }
 
 export function renderTable(groups, endedMatches) {
@@ -33,19 +34,31 @@ export function renderTable(groups, endedMatches) {
   for (const button of document.querySelectorAll("[data-sort-key]")) {
     button.parentElement.ariaSort = button.dataset.sortKey === key ? (isAscending ? "ascending" : "descending") : null;
   }
-  const isMatch = (label) => formatGroupLabel(label).toLowerCase().includes(getFilter());
+  const [filter, state] = [getFilter(), getElement("state-filter").value];
+  const isMatch = (label) => formatGroupLabel(label).toLowerCase().includes(filter);
+  const isExactMatch = (label) => filter !== "" && [formatGroupId(label), label.name?.toLowerCase()].includes(filter);
+  const hasState = (group) => state === "" || (state === "attention" ? needsAttention(group) : group.release.state === state);
+  // The rows under the pointer keep their order, so that a click opens the intended group.
+  const getHeldIndex = ({ id }) => getElement("groups").matches(":hover") ? rowIndexes.get(id) ?? rowIndexes.size : 0;
   // A group without a value is last in both directions.
-  const entries = computeSizes(groups).filter(({ group }) => isMatch(group))
-    .sort(({ group: a }, { group: b }) => (a[key] === null) - (b[key] === null) || (a[key] - b[key]) * (isAscending ? 1 : -1));
+  const entries = computeSizes(groups).filter(({ group }) => isMatch(group) && hasState(group))
+    .sort(({ group: a }, { group: b }) =>
+      getHeldIndex(a) - getHeldIndex(b) || (a[key] === null) - (b[key] === null) || (a[key] - b[key]) * (isAscending ? 1 : -1));
+  rowIndexes = new Map(entries.map(({ group }, index) => [group.id, index]));
   const toLossX = createScale(groups.flatMap((group) => [group.served_loss, group.local_loss]).filter(Number.isFinite), 4, LOSS_WIDTH - 4);
-  setChildren("groups", [...entries.map((entry) => createRow(entry, toLossX)), ...endedMatches.filter(isMatch).map(createEndedRow)]);
+  const rows = [
+    ...entries.map((entry) => ({ label: entry.group, row: createRow(entry, toLossX) })),
+    ...(state === "" ? endedMatches : []).filter(isMatch).map((label) => ({ label, row: createEndedRow(label) })),
+  ];
+  setChildren("groups", rows.sort((a, b) => isExactMatch(b.label) - isExactMatch(a.label)).map(({ row }) => row));
 }
 
 function createGroupCell(label) {
-  const state = getReleaseState(label);
+  const state = label.release?.state; // An ended group has no release.
   const tags = [["held", "paused"].includes(state) && state, label.pinned && "pinned", label.transition && "in transition"].filter(Boolean);
   const note = tags.join(", ") || (label.locales?.[0].locale ?? "");
-  return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label), createHtml("small", { class: state === "held" ? "bad" : "" }, note)));
+  return createHtml("td", {}, createHtml("div", { class: "group-cell" }, createGroupLink(label),
+    createHtml("small", { class: state && needsAttention(label) ? "bad" : "" }, note)));
 }
 
 function createEndedRow(label) {
@@ -62,8 +75,8 @@ function createRow({ group, share, relativeSize }, toLossX) {
     createNumberCell(formatLoss(group.served_loss)),
     createHtml("td", { class: "optional" }, createLossComparison(group, toLossX)),
     createNumberCell(formatLoss(group.local_loss)),
-    createNumberCell(formatPercent(group.worse_than_local_share), group.worse_than_local_share > MAX_HEALTHY_WORSE_SHARE ? "bad" : ""),
-    createNumberCell(formatDuration(group.mean_staleness_s), "optional"),
+    createNumberCell(formatPercent(group.worse_than_local_share), isWorseThanLocal(group) ? "bad" : ""),
+    createNumberCell(formatStaleness(group), "optional"),
     createNumberCell(formatDuration(group.idle_s), "optional"));
 }
 

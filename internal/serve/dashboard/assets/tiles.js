@@ -1,14 +1,16 @@
 // The overview's key figures, each with its values since the page was opened.
 
 import { isAnsweringClients } from "./cluster.js";
-import { createScale, createSvg, createTile, setChildren } from "./elements.js";
+import { createHtml, createScale, createSvg, createTile, setChildren } from "./elements.js";
 import { formatDuration, formatNumber } from "./format.js";
 import { computeQuantile } from "./metrics.js";
+import { needsAttention } from "./release.js";
 
 // Rates and quantiles cover this many polling intervals.
 const WINDOW_LENGTH = 5;
 
-export function renderTiles(readings) {
+// groups is null until it has been read.
+export function renderTiles(readings, groups) {
   const series = readings.map((_, index) => computeFigures(readings.slice(Math.max(0, index - WINDOW_LENGTH), index + 1)));
   const { status, metrics } = readings.at(-1);
   const formatRate = (rate) => `${formatNumber(rate, { maximumFractionDigits: rate < 10 ? 1 : 0 })} /s`;
@@ -21,7 +23,13 @@ export function renderTiles(readings) {
     ["Refused clients", "refusalRate", formatRate, "429 and 503, this node, all tasks"],
   ].map(([label, key, format, note]) =>
     createTile(label, format(series.at(-1)[key]), note, createSparkline(series.map((figures) => figures[key]).filter(Number.isFinite))));
-  setChildren("tiles", status.privacy ? [...tiles, createPrivacyTile(status.privacy)] : tiles);
+  setChildren("tiles", [...tiles, createAttentionTile(groups), ...status.privacy ? [createPrivacyTile(status.privacy)] : []]);
+}
+
+function createAttentionTile(groups) {
+  const groupCount = groups?.filter(needsAttention).length;
+  return createTile("Need attention", formatNumber(groupCount), "groups that diverge, await approval or trail local training ",
+    groupCount > 0 ? createHtml("button", { id: "list-attention", class: "plain" }, "List them") : "");
 }
 
 function createPrivacyTile({ spent_epsilon, epsilon, window }) {
