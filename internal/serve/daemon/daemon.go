@@ -10,7 +10,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -97,7 +96,7 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	serverOptions := server.Options{
 		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
 	}
-	if serverOptions.Limits.MaxConnections, err = d.computeConnectionLimit(); err != nil {
+	if serverOptions.Limits.MaxConnections, err = computeConnectionLimit(d.Config.Limits.MaxConnections, d.Logger); err != nil {
 		return err
 	}
 	if d.certificates != nil {
@@ -180,20 +179,6 @@ func (d *daemon) drainNode(running *node.Node, httpServer *server.Server) {
 	if err := running.Drain(ctx); err != nil {
 		d.Logger.Warn("drain incomplete", "error", err)
 	}
-}
-
-// computeConnectionLimit leaves half of the process's file descriptors to the stores and the peers,
-// so that idle clients cannot make a disk operation fail.
-func (d *daemon) computeConnectionLimit() (int, error) {
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return 0, fmt.Errorf("read the limit of open files: %w", err)
-	}
-	limit := int(min(uint64(d.Config.Limits.MaxConnections), files.Cur/2))
-	if limit < d.Config.Limits.MaxConnections {
-		d.Logger.Info("limits.max_connections is lowered to half the limit of open files", "max_connections", limit)
-	}
-	return limit, nil
 }
 
 // superviseNode handles reloads until the node fails or ctx ends.

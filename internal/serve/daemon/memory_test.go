@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"log/slog"
 	"math"
 	"runtime/debug"
 	"testing"
 
+	"github.com/acfl/acfl/internal/serve/server"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -18,4 +20,13 @@ func TestSoftMemoryLimitIsBelowAvailableMemory(t *testing.T) {
 	SetSoftMemoryLimit()
 	softBytes, availableBytes := uint64(debug.SetMemoryLimit(-1)), require.Value(readMemoryLimit())
 	require.True(t, availableBytes/2 < softBytes && softBytes < availableBytes, "the soft limit is %d bytes, expected most of %d", softBytes, availableBytes)
+}
+
+func TestConnectionsTakeAtMostQuarterOfMemory(t *testing.T) {
+	defer func(original func() (uint64, error)) { readMemoryLimit = original }(readMemoryLimit)
+	readMemoryLimit = func() (uint64, error) { return 400 * server.MaxConnectionBytes, nil }
+	for maxCount, expected := range map[int]int{20_000: 100, 50: 50} {
+		actual := require.Value(computeConnectionLimit(maxCount, slog.New(slog.DiscardHandler)))
+		require.True(t, actual == expected, "max_connections %d became %d, expected %d", maxCount, actual, expected)
+	}
 }

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/serve/auth"
-	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func measureLiveHeapBytes() int64 {
@@ -26,9 +24,8 @@ func measureLiveHeapBytes() int64 {
 }
 
 // Each connection sends one upload, and stays open. net/http keeps the buffer of its longest frame.
-func TestIdleConnectionsFitInConstantTermOfMemoryFormula(t *testing.T) {
-	// constantTermBytes is the term of docs/operations.md for the whole process, before the garbage collector's factor.
-	const constantTermBytes, connectionCount = 1.2e9, 200
+func TestIdleConnectionFitsInMaxConnectionBytes(t *testing.T) {
+	const connectionCount = 200
 	const settingsFrame, endStream, endHeaders = 4, 1, 4
 	verifier, tokens := createTokens(t)
 	var bytesPerConnection int64
@@ -54,7 +51,6 @@ func TestIdleConnectionsFitInConstantTermOfMemoryFormula(t *testing.T) {
 		time.Sleep(2 * idleTimeout) // Timers can refer to a closed connection.
 		bytesPerConnection = (openBytes - measureLiveHeapBytes()) / connectionCount
 	})
-	maxCount := int64(config.NewDefault().Limits.MaxConnections)
-	require.True(xfail.Mark(t), maxCount*bytesPerConnection <= constantTermBytes,
-		"%d connections hold %d bytes each, expected at most %.0f in total", maxCount, bytesPerConnection, constantTermBytes)
+	require.True(t, maxFrameBytes <= bytesPerConnection && bytesPerConnection <= MaxConnectionBytes,
+		"a connection holds %d bytes, expected its frame and at most %d", bytesPerConnection, MaxConnectionBytes)
 }

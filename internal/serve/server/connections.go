@@ -10,6 +10,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
+// MaxConnectionBytes is the resident memory that one open connection can hold, apart from its request bodies.
+const MaxConnectionBytes = 160 << 10
+
 type (
 	connectionKey       struct{}
 	connectionRecordKey struct{}
@@ -25,7 +28,19 @@ type connectionRecord struct {
 	// isExempt is true once the connection has authenticated, or is known to use HTTP/1.
 	isExempt, isClosed bool
 	// endStall is set while a connection that is not exempt is active.
-	endStall func()
+	endStall     func()
+	refusalCount int
+}
+
+// countAnonymousRefusal records a shed request, and returns their number while the connection is not exempt, or else 0.
+func (r *connectionRecord) countAnonymousRefusal() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isExempt {
+		return 0
+	}
+	r.refusalCount++
+	return r.refusalCount
 }
 
 // stopStallTimer requires mutex.

@@ -101,6 +101,12 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	// Most refusals of an overloaded node are these, and verifying a token would be their main cost.
 	if r.name == checkInRouteName {
 		if err := s.tasks.ShedCheckIn(e.taskName); err != nil {
+			// Repeated refusals would make an anonymous HTTP/2 connection count as stalled, so its second one authenticates it.
+			if getConnectionRecord(e.ctx).countAnonymousRefusal() > 1 {
+				if _, authorizationErr := s.authorizeRequest(r, e); authorizationErr == nil {
+					e.markAuthenticated()
+				}
+			}
 			return err
 		}
 	}
@@ -112,9 +118,8 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		}
 		return err
 	}
-	e.isAuthenticated, e.isOperator, e.isCohortMember = true, identity.Role.IsOperator(), identity.IsCohortMember
-	exemptFromStallLimit(e.ctx)
-	getConnectionRecord(e.ctx).metered.account.markAuthenticated()
+	e.markAuthenticated()
+	e.isOperator, e.isCohortMember = identity.Role.IsOperator(), identity.IsCohortMember
 	if slices.Equal(r.roles, adminRoles) {
 		defer s.connections.pinConnection(e.ctx)()
 	}
@@ -133,6 +138,13 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		}
 		return r.handle(e)
 	})
+}
+
+// markAuthenticated lifts the limits on anonymous callers from the request and its connection.
+func (e *exchange) markAuthenticated() {
+	e.isAuthenticated = true
+	exemptFromStallLimit(e.ctx)
+	getConnectionRecord(e.ctx).metered.account.markAuthenticated()
 }
 
 // delayRefusal waits for rateLimitDelay. An unread HTTP/2 body would hold the connection's flow-control window

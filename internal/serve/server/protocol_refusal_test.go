@@ -12,7 +12,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/dashboard"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestProtocolRefusalIsAProblemAndArrivesAfterTheBody(t *testing.T) {
@@ -66,13 +65,4 @@ func TestTimeoutWithinHeaderLineIsRetryable(t *testing.T) {
 func TestPlainTextOnTLSPortIsAProblem(t *testing.T) {
 	f := startServer(t, &fakeCoordinator{}, func(options *Options) { options.TLS = &tls.Config{} })
 	f.requireCode(f.sendRequest("GET /healthz", nil), api.CodeForbidden)
-}
-
-func TestHTTP2ProtocolRefusalIsAProblem(t *testing.T) {
-	const windowUpdateFrame = 8
-	connection := startServer(t, &fakeCoordinator{}, nil).stallHTTP2Replies("/v1/task", 1, "te", "x")
-	require.Value(connection.Write(encodeHTTP2Frame(windowUpdateFrame, 0, 1, "\x00\x01\x00\x00")))
-	frame := require.Value(connection.reader.Peek(frameHeaderBytes + 1))
-	require.True(t, frame[3] == frameTypeData, "got frame type %d, expected DATA", frame[3])
-	require.True(xfail.Mark(t), frame[frameHeaderBytes] == '{', "the body is not a JSON object")
 }

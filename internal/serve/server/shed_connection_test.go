@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // saturatedCoordinator sheds each check-in before its authentication, and as late as on saturated processors.
@@ -47,5 +46,5 @@ func TestRepeatedlyShedHTTP2ConnectionsGetEveryRefusal(t *testing.T) {
 		err = clients.Wait()
 		time.Sleep(5 * stallDelay) // The handlers return.
 	})
-	require.NoError(xfail.Mark(t), err)
+	require.NoError(t, err)
 }

@@ -35,7 +35,7 @@ func (s *Store) GetDeployedModel(ctx context.Context, state *State, deployment e
 // or nothing if that is served, while all check-ins still share one body. See journal/client-bytes.md.
 func (s *Store) getServedBody(ctx context.Context, state *State, served modelSource) (api.Model, error) {
 	whole, err := s.getWholeModel(ctx, state, served)
-	if err != nil || !whole.IsPacked || len(whole.Body)/2 < minSavedBytes {
+	if err != nil || !whole.IsPacked || state.Privacy != nil || len(whole.Body)/2 < minSavedBytes {
 		return whole, err
 	}
 	s.bodies.bases.addBody(served.name, whole.Body)
@@ -55,8 +55,8 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName string) (api.Model, error) {
 	key, whole := bodyKey{name, baseName}, bodyKey{name: name}
 	source, base := findReleasedModel(state, name), findReleasedModel(state, baseName)
-	// An expired model is cached only if a client requested it, so serving it would reveal that client's group.
-	isWithheld := state.Privacy != nil && (source.vector == nil || baseName != "" && base.vector == nil)
+	// An expired model or a difference is cached only if a client requested it, so it would reveal that client's group.
+	isWithheld := state.Privacy != nil && (source.vector == nil || baseName != "")
 	if model, isCached := s.bodies.findModel(key); isCached && !isWithheld {
 		return model, nil
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // createPrivateState returns a state with two served models, and their names.
@@ -43,8 +42,9 @@ func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
 func TestPrivateModelCacheDoesNotRevealRequestedDifference(t *testing.T) {
 	state, requested, other := createPrivateState(api.EncodingPacked)
 	store := &Store{bodies: newBodyCache(NewBaseCache())}
-	require.Value(store.GetNamedModel(t.Context(), state, requested, other))
+	reply := require.Value(store.GetNamedModel(t.Context(), state, requested, other))
+	require.True(t, reply.Location == api.FormatModelURL(requested, ""), "got %s, expected the whole model", reply.Location)
 	_, isRequestedCached := store.bodies.findModel(bodyKey{requested, other})
 	_, isOtherCached := store.bodies.findModel(bodyKey{other, requested})
-	require.True(xfail.Mark(t), isRequestedCached == isOtherCached, "only the difference that a client requested is cached")
+	require.True(t, isRequestedCached == isOtherCached, "only the difference that a client requested is cached")
 }
