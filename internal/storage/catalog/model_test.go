@@ -26,7 +26,7 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 		for index := range test.unpackedTensorCount {
 			parameters[fmt.Sprint("bias", index)] = make([]float32, 4000)
 		}
-		state := &State{Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
+		state := &State{State: &engine.State{}, Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
 		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
 		served := modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
 		model := require.Value((&Store{bodies: newBodyCache(NewBaseCache())}).getServedBody(t.Context(), state, served))
@@ -39,7 +39,7 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 func TestServedModelIsWholeIfSharedEncodingHasNoBody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		parameters := client.Parameters{"w": make([]float32, 200_000)}
-		state := &State{Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
+		state := &State{State: &engine.State{}, Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
 		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
 		store, served := &Store{bodies: newBodyCache(NewBaseCache())}, modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
 		go func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -29,7 +30,7 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 			digest := require.Value(batch.addVector(parameters))
 			require.NoError(t, s.Replicate(t.Context(), &batch, 0, c.Voters))
 			definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}}))
-			state := &State{Task: require.Value(task.Parse(definition)), View: &ledger.View{
+			state := &State{State: &engine.State{}, Task: require.Value(task.Parse(definition)), View: &ledger.View{
 				Control: &ledgerpb.Control{Task: &ledgerpb.Task{}}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1, ServedModel: digest}, {Id: 2, Spare: true}}},
 			}}
 			s.latest.Store(state)
