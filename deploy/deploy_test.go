@@ -13,6 +13,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/tools/localcluster"
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
@@ -73,14 +74,15 @@ func TestNodeExportsReferencedMetrics(t *testing.T) {
 	}
 }
 
-// startActiveNode returns a secure node that has applied an update with losses from the client "device".
+// startActiveNode returns a secure node that has applied updates with losses from the client "device" and from "other".
 func startActiveNode(t *testing.T) (_ *localcluster.Cluster, taskID string) {
 	ctx := t.Context()
-	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Secure: true})
+	nodes := clustertest.Start(t, localcluster.Options{
+		NodeCount: 1, Secure: true, Configure: func(c *config.Config) { c.Grouping.MinReleaseClients = 2 },
+	})
 	options := client.Options{
 		Endpoints: nodes.GetEndpoints(),
 		RootCAs:   nodes.Credentials.RootCAs,
-		Token:     func(context.Context) (string, error) { return nodes.Credentials.IssueClientToken("device") },
 	}
 	admin, err := client.NewAdmin(options, nodes.Credentials.AdminToken)
 	require.NoError(t, err)
@@ -91,18 +93,15 @@ func startActiveNode(t *testing.T) (_ *localcluster.Cluster, taskID string) {
 	created, err := admin.CreateTask(ctx, task)
 	require.NoError(t, err)
 
-	cluster, err := client.Connect(ctx, options)
-	require.NoError(t, err)
-	defer cluster.Close()
-	device, err := cluster.NewClient("device", client.ClientOptions{})
-	require.NoError(t, err)
-	assignment, err := device.CheckIn(ctx, signature)
-	require.NoError(t, err)
-	loss := float32(1)
-	_, err = device.Upload(ctx, assignment, client.Update{
-		Delta: parameters, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss,
-	})
-	require.NoError(t, err)
+	for _, clientID := range []string{"device", "other"} {
+		options.Token = func(context.Context) (string, error) { return nodes.Credentials.IssueClientToken(clientID) }
+		cluster := require.Value(client.Connect(ctx, options))
+		defer cluster.Close()
+		device, loss := require.Value(cluster.NewClient(clientID, client.ClientOptions{})), float32(1)
+		require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), client.Update{
+			Delta: parameters, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss,
+		}))
+	}
 	_, err = admin.Flush(ctx, api.FlushRequest{})
 	require.NoError(t, err)
 	// A read waits until the node has loaded the published groups.

@@ -21,8 +21,7 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 		if err != nil {
 			return err
 		}
-		// An erasure does not reach the history.
-		statistics := seed.StripClientLosses().Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
+		statistics := seed.Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
 		publish.Samples = append(publish.Samples, &ledgerpb.GroupSample{
 			Group: record.Id, UnixMilliseconds: now.UnixMilli(), Support: statistics.Support,
 			ServedLoss: statistics.ServedLoss, LocalLoss: statistics.LocalLoss, WorseThanLocalShare: statistics.WorseThanLocalShare,

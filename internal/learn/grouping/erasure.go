@@ -29,17 +29,6 @@ func (m *MainClient) mixWith(other *MainClient, share float64) *MainClient {
 
 func (m *MainClient) isDominant() bool { return m.GetShare() >= minDominantShare }
 
-// addClientValue is addValue for a mean that an erasure must clear if it holds only the values of client.
-func (m *RunningMean) addClientValue(client ClientKey, value, weight float64) *RunningMean {
-	next := m.addValue(value, weight)
-	next.MainClient = m.GetMainClient().addValue(client.GetContributorID(), weight/next.Mass)
-	return next
-}
-
-func (s *SeedState) listLossMeans() []**RunningMean {
-	return []**RunningMean{&s.ServedLoss, &s.LocalLoss, &s.WorseThanLocal}
-}
-
 // inferMainClient sets the main client of an initial group or a spare that release 0.3.0 stored with the updates of one client.
 // Any other group has a revision, a boundary or a pin, and its recent updates can lack clients.
 func (s *Seed) inferMainClient() {
@@ -59,11 +48,6 @@ func (s *Seed) inferMainClient() {
 
 func (s *SeedState) setOnlyClient(client uint64) {
 	s.CentroidClient = &MainClient{Client: client, Share: 1}
-	for _, mean := range s.listLossMeans() {
-		if *mean != nil {
-			(*mean).MainClient = &MainClient{Client: client, Share: 1}
-		}
-	}
 }
 
 // InferCheckpointClient sets the main client of a seed from a checkpoint of release 0.3.0, which lists no clients,
@@ -79,18 +63,7 @@ func (s *Seed) InferCheckpointClient(minReleaseClients int) {
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.
 func (s *Seed) HasDominantClient() bool { return s.state.CentroidClient.isDominant() }
 
-// StripClientLosses returns a copy without the mean losses that are essentially one client's, for a record that an erasure cannot reach.
-func (s *Seed) StripClientLosses() *Seed {
-	stripped := s.clone()
-	for _, mean := range stripped.state.listLossMeans() {
-		if (*mean).GetMainClient().isDominant() {
-			*mean = nil
-		}
-	}
-	return stripped
-}
-
-// EraseMainClients removes the references to clients from the seed's centroid and mean losses, and the values that one of them dominates.
+// EraseMainClients removes the references to clients from the seed's centroid, and the centroid if one of them dominates it.
 // It modifies the seed, which must not be in a pool, and leaves Centroid to the caller if isCentroidErased is set.
 func (s *Seed) EraseMainClients(clients []ClientKey) (isChanged, isCentroidErased bool) {
 	s.inferMainClient()
@@ -102,13 +75,6 @@ func (s *Seed) EraseMainClients(clients []ClientKey) (isChanged, isCentroidErase
 			}
 		}
 		return false
-	}
-	for _, mean := range s.state.listLossMeans() {
-		if main := (*mean).GetMainClient(); isErased(main) {
-			if (*mean).MainClient = nil; main.isDominant() {
-				*mean = nil
-			}
-		}
 	}
 	if main := s.state.CentroidClient; isErased(main) {
 		if s.state.CentroidClient, isCentroidErased = (&MainClient{}), main.isDominant(); isCentroidErased {
@@ -132,6 +98,7 @@ func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 			next.Centroid = NewRandomCentroid(seed.ID, len(seed.GetCentroid()))
 		}
 		for _, client := range clients {
+			next.state.eraseLossRows(func(row *ClientValue) bool { return row.Client == client.GetContributorID() })
 			next.state.Aggregator.EraseClient(client.GetContributorID())
 			next.state.eraseLocale(client)
 			if traffic := next.state.Traffic; traffic != nil {

@@ -199,30 +199,10 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 // recordReports updates the operator's statistics and those of the alignment check.
 func (p *Plan) recordReports(seed *seedPlan) {
 	state := seed.next.state
-	// The losses of a young group fall quickly, so their means remember only the end of its history.
-	lossMemory := max(lossMemoryShare*seed.next.GetReleasedMass(), minLossMemory)
 	for _, index := range seed.served {
 		update := &p.updates[index]
-		weight := update.GetWeight()
 		state.recordAlignment(update)
-		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), weight)
-		if update.BaseGroup != seed.next.ID || update.IsBaseDiscarded {
-			continue // ServedLoss describes another model.
-		}
-		// A first update has about 9 times the balance of a later one, and describes the least trained model.
-		weight = math.Sqrt(weight)
-		if update.ServedLoss != nil {
-			state.ServedLoss = state.ServedLoss.limitMass(lossMemory).addClientValue(update.Client, clampStatistic(*update.ServedLoss, -maxStatistic), weight)
-		}
-		if update.LocalLoss != nil {
-			state.LocalLoss = state.LocalLoss.limitMass(lossMemory).addClientValue(update.Client, clampStatistic(*update.LocalLoss, -maxStatistic), weight)
-		}
-		if update.ServedLoss != nil && update.LocalLoss != nil {
-			isWorse := 0.0
-			if *update.ServedLoss > *update.LocalLoss {
-				isWorse = 1
-			}
-			state.WorseThanLocal = state.WorseThanLocal.limitMass(lossMemory).addClientValue(update.Client, isWorse, weight)
-		}
+		state.Staleness = state.Staleness.addValue(clampStatistic(update.StalenessSeconds, 0), update.GetWeight())
 	}
+	p.recordLosses(seed)
 }

@@ -86,15 +86,15 @@ func TestSummaryReportsFadedSupportAndLosses(t *testing.T) {
 	if summary := pool.GetSeed(1).Summarize(0); summary.ServedLoss != nil || summary.WorseThanLocalShare != nil {
 		t.Errorf("the summary is %+v; expected no losses before any is reported", summary)
 	}
-	updates := newFreshUpdates(pool, 4)
-	for index, loss := range []float32{1, 1, 1, 5} {
+	updates := newFreshUpdates(pool, 8)
+	for index, loss := range []float32{1, 1, 1, 5, 1, 1, 1, 5} {
 		updates[index].ServedLoss, updates[index].LocalLoss = new(loss), new(float32(3))
 	}
 	halfLife := pool.config.SupportHalfLifeSeconds
 	pool, _ = advancePool(pool, updates, nil, halfLife)
 	pool, _ = advancePool(pool, nil, nil, 2*halfLife)
 	summary := pool.GetSeed(1).Summarize(2 * halfLife)
-	checkClose(t, "the support", summary.Support, (10/2+4)/2.0)
+	checkClose(t, "the support", summary.Support, (10/2+8)/2.0)
 	checkClose(t, "the idle time", summary.IdleSeconds, halfLife)
 	checkClose(t, "the served loss", *summary.ServedLoss, 2)
 	checkClose(t, "the share that is worse than local", *summary.WorseThanLocalShare, 0.25)

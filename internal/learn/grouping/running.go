@@ -8,8 +8,6 @@ import (
 const (
 	// runningMemory is the mass or count that a running statistic remembers.
 	runningMemory = 100
-	// A mean of losses remembers at most lossMemoryShare of the group's released mass, or minLossMemory.
-	lossMemoryShare, minLossMemory = 0.1, 8
 	// maxStatistic bounds every number that a client can influence, so that products stay finite.
 	maxStatistic = 1e30
 	// minDivisor is the floor of every divisor that a client can influence.
@@ -38,14 +36,6 @@ func ComputeMedian(values []float64) float64 {
 func (m *RunningMean) addValue(value, weight float64) *RunningMean {
 	mass := min(m.GetMass(), runningMemory) + weight
 	return &RunningMean{Value: m.GetValue() + (value-m.GetValue())*weight/mass, Mass: mass}
-}
-
-// limitMass lowers the weight of the values so far to maxMass, and returns the receiver, which may be nil.
-func (m *RunningMean) limitMass(maxMass float64) *RunningMean {
-	if m != nil {
-		m.Mass = min(m.Mass, maxMass)
-	}
-	return m
 }
 
 // getEstimate returns nil if the mean has had no value.

@@ -93,6 +93,7 @@ func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
 	stripped.inferMainClient()
 	stripped.state.stripLocaleClients()
+	stripped.state.eraseLossRows(func(*ClientValue) bool { return true })
 	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Traffic = nil, nil, nil
 	return stripped
 }

@@ -826,8 +826,8 @@ type RunningMean struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Value float64                `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
 	Mass  float64                `protobuf:"fixed64,2,opt,name=mass,proto3" json:"mass,omitempty"`
-	// Set in a mean of reported losses.
-	MainClient    *MainClient `protobuf:"bytes,3,opt,name=main_client,json=mainClient,proto3" json:"main_client,omitempty"`
+	// In a mean of reported losses, the values that wait for more clients. Each client has at most one row.
+	Rows          []*ClientValue `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,11 +876,71 @@ func (x *RunningMean) GetMass() float64 {
 	return 0
 }
 
-func (x *RunningMean) GetMainClient() *MainClient {
+func (x *RunningMean) GetRows() []*ClientValue {
 	if x != nil {
-		return x.MainClient
+		return x.Rows
 	}
 	return nil
+}
+
+type ClientValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Value         float64                `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	Weight        float64                `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientValue) Reset() {
+	*x = ClientValue{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientValue) ProtoMessage() {}
+
+func (x *ClientValue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientValue.ProtoReflect.Descriptor instead.
+func (*ClientValue) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ClientValue) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *ClientValue) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *ClientValue) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // MainClient is the client that may hold most of a mean's weight, with a lower bound of its share.
@@ -894,7 +954,7 @@ type MainClient struct {
 
 func (x *MainClient) Reset() {
 	*x = MainClient{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +966,7 @@ func (x *MainClient) String() string {
 func (*MainClient) ProtoMessage() {}
 
 func (x *MainClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +979,7 @@ func (x *MainClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MainClient.ProtoReflect.Descriptor instead.
 func (*MainClient) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MainClient) GetClient() uint64 {
@@ -947,7 +1007,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1019,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1032,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -1080,12 +1140,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\bBoundary\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +
-	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"s\n" +
+	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"m\n" +
 	"\vRunningMean\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x12\n" +
-	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12:\n" +
-	"\vmain_client\x18\x03 \x01(\v2\x19.acfl.grouping.MainClientR\n" +
-	"mainClient\":\n" +
+	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12.\n" +
+	"\x04rows\x18\x04 \x03(\v2\x1a.acfl.grouping.ClientValueR\x04rowsJ\x04\b\x03\x10\x04\"S\n" +
+	"\vClientValue\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\":\n" +
 	"\n" +
 	"MainClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
@@ -1106,7 +1169,7 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
 	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
@@ -1117,16 +1180,17 @@ var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*StatisticsRound)(nil),    // 6: acfl.grouping.StatisticsRound
 	(*Boundary)(nil),           // 7: acfl.grouping.Boundary
 	(*RunningMean)(nil),        // 8: acfl.grouping.RunningMean
-	(*MainClient)(nil),         // 9: acfl.grouping.MainClient
-	(*RunningMedian)(nil),      // 10: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 11: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 12: acfl.aggregator.State
+	(*ClientValue)(nil),        // 9: acfl.grouping.ClientValue
+	(*MainClient)(nil),         // 10: acfl.grouping.MainClient
+	(*RunningMedian)(nil),      // 11: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 12: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 13: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	10, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	9,  // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
-	11, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	12, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	11, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	10, // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
+	12, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	13, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
 	8,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
 	8,  // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
 	8,  // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
@@ -1141,7 +1205,7 @@ var file_internal_learn_grouping_state_proto_depIdxs = []int32{
 	3,  // 15: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
 	2,  // 16: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
 	1,  // 17: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	9,  // 18: acfl.grouping.RunningMean.main_client:type_name -> acfl.grouping.MainClient
+	9,  // 18: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1162,7 +1226,7 @@ func file_internal_learn_grouping_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

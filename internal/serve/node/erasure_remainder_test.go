@@ -47,8 +47,10 @@ func TestErasureRemovesSignatureOfOnlyClient(t *testing.T) {
 func TestErasureRemovesLossesOfOnlyClient(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group, _ := c.uploadDistinctSignature()
-		require.True(c, c.findLiveGroup(group).ServedLoss != nil, "group %d has no served loss before the erasure", group)
+		loss := require.Value(binary.Append(nil, binary.LittleEndian, 2.5))
+		require.True(c, c.findLiveGroup(group).ServedLoss == nil, "group %d shows the served loss of its only client", group)
+		require.True(c, c.isInBackup(loss), "a backup before the erasure lacks the row with the served loss")
 		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
-		require.True(c, c.findLiveGroup(group).ServedLoss == nil, "group %d has the served loss of its erased client", group)
+		require.True(c, !c.isInBackup(loss), "a backup after the erasure contains the served loss")
 	})
 }
