@@ -34,6 +34,8 @@ type simulation struct {
 	cluster                                  clusterFlags
 	seed                                     uint64
 	epochSeconds, uncheckedShare             float64
+	wrongMergeCount                          uint
+	deploysOffers                            bool
 	encoding                                 string
 	grouping                                 grouping.Config
 	isInProcess, hasBaselines, hasComparison bool
@@ -44,6 +46,7 @@ func newSimulateCommand() *cobra.Command {
 	var source workloadFlags
 	var reportFile, centralFile string
 	var groupingSettings []string
+	var absenceDays float64
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Train simulated clients against a cluster, and score the groups that it finds",
@@ -65,6 +68,13 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 			if err != nil {
 				return err
 			}
+			if absenceDays != 0 {
+				absentNames, err := w.InsertAbsence(absenceDays)
+				if err != nil {
+					return fmt.Errorf("--absence-days: %w", err)
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "Silent for %g days: %q.\n", absenceDays, absentNames)
+			}
 			return s.runSimulation(command.Context(), w, command.ErrOrStderr(), func(report *simulate.Report) error {
 				return errors.Join(report.WriteTable(command.OutOrStdout()), writeReport(reportFile, report))
 			})
@@ -81,6 +91,9 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 	flags.BoolVar(&s.isInProcess, "in-process", false, "run the grouping code without a cluster; the result is then deterministic")
 	flags.Float64Var(&s.epochSeconds, "epoch-seconds", simulate.DefaultEpochSeconds, "simulated time between epochs")
 	flags.Float64Var(&s.uncheckedShare, "unchecked-share", 0, "share of clients that take no part in the release check")
+	flags.BoolVar(&s.deploysOffers, "deploy-offers", false, "turn the device rule off: each client deploys what it is offered")
+	flags.UintVar(&s.wrongMergeCount, "wrong-merges", 0, "times that an operator merges unrelated groups in the second half of the trace")
+	flags.Float64Var(&absenceDays, "absence-days", 0, "days inserted in the middle of the trace, in which every fourth community is silent")
 	flags.StringVar(&s.encoding, "encoding", "", "wire encoding: f32, f16, bf16, i8 or packed (default: the client library's)")
 	flags.StringSliceVar(&groupingSettings, "grouping", nil, "`key=value` settings of the configuration file's [grouping] section")
 	source.registerFlags(command)
@@ -116,7 +129,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 		return err
 	}
 	experiment := baseline.Experiment{
-		Population: population, Config: s.grouping, EpochSeconds: s.epochSeconds, Seed: s.seed,
+		Population: population, Config: s.grouping, EpochSeconds: s.epochSeconds, Seed: s.seed, DeploysOffers: s.deploysOffers,
 		OnStart: func(name string) { fmt.Fprintf(log, "Running the %s...\n", name) },
 	}
 	var backend simulate.Backend = experiment.NewBackend()
@@ -139,7 +152,8 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 		backend = cluster
 	}
 	run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{
-		EpochSeconds: s.epochSeconds, UncheckedShare: s.uncheckedShare, HasLossHistories: true, OnEpoch: simulate.NewProgressPrinter(ctx, backend, log),
+		EpochSeconds: s.epochSeconds, UncheckedShare: s.uncheckedShare, DeploysOffers: s.deploysOffers,
+		WrongMergeCount: int(s.wrongMergeCount), HasLossHistories: true, OnEpoch: simulate.NewProgressPrinter(ctx, backend, log),
 	})
 	if err != nil {
 		return err

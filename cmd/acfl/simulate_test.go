@@ -56,10 +56,24 @@ func TestSimulateReportsGapsToCentralLosses(t *testing.T) {
 	}
 }
 
+func TestWrongMergesRaiseNoDeployedLoss(t *testing.T) {
+	report, output := runSmallSimulation(t, "--in-process", "--wrong-merges", 1, "--unchecked-share", 1, "--community-divergence", 0.8)
+	mergeCount := 0
+	for _, event := range report.Events {
+		if event.Source == "operator" {
+			mergeCount++
+		}
+	}
+	if mergeCount != 1 || report.WorstRise > 0.1 || report.WorstExcess > 0.05 {
+		t.Errorf("expected 1 merge by the operator, a rise of at most 0.1 and an excess of at most 0.05, got %d merges:\n%s", mergeCount, output)
+	}
+}
+
 func TestSimulateRefusesInvalidFlagsBeforeItRuns(t *testing.T) {
 	directory := t.TempDir()
 	for expected, flags := range map[string][]any{
 		"--epoch-seconds is 0":        {"--epoch-seconds", 0},
+		"--absence-days":              {"--communities", 1, "--clients", 30, "--vocabulary", 16, "--absence-days", -1},
 		"--encoding":                  {"--encoding", "f8"},
 		`--grouping "seeds=3"`:        {"--grouping", "seeds=3"},
 		"grouping.initial_seeds is 0": {"--grouping", "initial_seeds=0"},

@@ -12,7 +12,7 @@ import (
 // Replay works in epochs. CheckIn and Upload are called concurrently for distinct clients and in
 // trace order for one client; the other methods are called between epochs, with no concurrent call.
 type Backend interface {
-	// CheckIn returns the model that the client is served. It must not change the groups.
+	// CheckIn returns the models that the client is offered. It must not change the groups.
 	CheckIn(ctx context.Context, checkIn CheckIn) (Assignment, error)
 	// Upload returns once the update is acknowledged.
 	Upload(ctx context.Context, upload Upload) error
@@ -33,14 +33,27 @@ type CheckIn struct {
 	Signature []float32
 	// Evaluate returns the loss that the client reports for a model. It is nil if the client takes no part in the release check.
 	Evaluate func(parameters []float32) float32
+	// Decides is set if the client applies the device rule. Incumbent is then the entry of its deployed model, if it has one.
+	Decides   bool
+	Incumbent string
+	// Received is the client's last Assignment.Received that was not empty.
+	Received string
 }
 
 // Assignment is the reply to a CheckIn.
 type Assignment struct {
 	Group uint64
-	// Parameters are flattened in tensor name order. Waiting clients share and keep the slice,
+	// Parameters are the offer, flattened in tensor name order. Waiting clients share and keep the slice,
 	// so the backend must never modify it afterwards.
 	Parameters []float32
+	Entry      string
+	// Head is the model of the client's group, or nil if that is the offer. It is shared in the same way.
+	Head      []float32
+	HeadEntry string
+	// IsIncumbentWithdrawn is set if a rollback has withdrawn CheckIn.Incumbent.
+	IsIncumbentWithdrawn bool
+	// Received, unless empty, replaces the token that the client echoes.
+	Received string
 	// TrainingParameters, unless nil, replace Parameters as the model to train from. They are shared in the same way.
 	TrainingParameters []float32
 	// Ticket is the backend's own state, handed back in the Upload.

@@ -173,6 +173,11 @@ func (b *ClusterBackend) Flush(ctx context.Context, advanceSeconds float64) erro
 	return err
 }
 
+// Operate implements Operator.
+func (b *ClusterBackend) Operate(ctx context.Context, operation api.Operation) (api.Event, error) {
+	return b.admin.Operate(ctx, operation)
+}
+
 // ListGroups implements Backend.
 func (b *ClusterBackend) ListGroups(ctx context.Context) (api.GroupList, error) {
 	return b.admin.ListGroups(ctx)

@@ -35,10 +35,11 @@ type Population struct {
 // device is a client during one phase. It has no access to the community or the test data.
 type device struct {
 	behavior workload.Behavior
-	// Updates are trained on training alone, so validation stays unseen by every model.
-	training, validation model.Dataset
-	getSignature         func() []float32
-	getLocalLoss         func() float32
+	// data consists of training and validation. Updates are trained on training alone, so validation stays unseen by every model.
+	data, training, validation model.Dataset
+	getInitialLoss             func() float64
+	getSignature               func() []float32
+	getLocalLoss               func() float32
 }
 
 // NewPopulation returns the clients of w.
@@ -52,7 +53,8 @@ func NewPopulation(ctx context.Context, w *workload.Workload) (*Population, erro
 	var tuningSplits []dataSplit
 	for index, client := range w.Clients {
 		for _, phase := range client.Phases {
-			d := &device{behavior: client.Behavior}
+			d := &device{behavior: client.Behavior, data: phase.Train}
+			d.getInitialLoss = sync.OnceValue(func() float64 { return d.data.ComputeLoss(w.InitialParameters) })
 			if d.training, d.validation = model.SplitValidation(phase.Train); d.validation.CountExamples() < minValidationCount {
 				d.training, d.validation = phase.Train, nil
 			} else {

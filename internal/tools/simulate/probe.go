@@ -8,10 +8,10 @@ import (
 	"github.com/acfl/acfl/internal/tools/simulate/workload"
 )
 
-// probedClientCount is the number of clients of each community whose served loss is measured every hour.
+// probedClientCount is the number of clients of each community whose deployed loss is measured every hour.
 const probedClientCount = 8
 
-// LossSample is a community's test loss under the models that its clients were served at one time.
+// LossSample is a community's test loss under the models that its clients had deployed at one time.
 type LossSample struct {
 	AtSeconds float64 `json:"at_s"`
 	Loss      float64 `json:"loss"`
@@ -19,7 +19,7 @@ type LossSample struct {
 	Group uint64 `json:"group"`
 }
 
-// LossHistory is the served loss of a community over time, from its first check-in on.
+// LossHistory is the deployed loss of a community over time, from its first check-in on.
 type LossHistory struct {
 	InitialLoss  float64      `json:"initial_loss"`
 	ServedLosses []LossSample `json:"served_losses"`
@@ -35,9 +35,12 @@ func (h *LossHistory) addSample(sample LossSample) {
 	h.WorstExcess, h.ServedLosses = max(h.WorstExcess, sample.Loss-h.InitialLoss), append(h.ServedLosses, sample)
 }
 
-// lossProbe measures the LossHistory of each community. Its check-ins change nothing in the backend.
+// lossProbe measures the LossHistory of each community. Its devices are copies of clients, with deployments of their own,
+// and check in every hour. Those check-ins change nothing in the backend.
 type lossProbe struct {
-	population *Population
+	deployer
+	// deployments is in the order of the concatenated clients.
+	deployments []deployment
 	// These are in the order of listCommunities.
 	clients      [][]int
 	firstSeconds []float64
@@ -45,8 +48,8 @@ type lossProbe struct {
 	nextSeconds  float64
 }
 
-func newLossProbe(population *Population) *lossProbe {
-	w, p := population.Workload, &lossProbe{population: population}
+func newLossProbe(d deployer) *lossProbe {
+	w, p := d.population.Workload, &lossProbe{deployer: d}
 	firstSeconds, duration := map[string]float64{}, w.ComputeDuration()
 	for _, row := range w.Trace {
 		name := w.Clients[row.Client].GetPhase(row.FetchSeconds).Community
@@ -59,6 +62,7 @@ func newLossProbe(population *Population) *lossProbe {
 		for _, client := range clients {
 			history.InitialLoss += computeTestLoss(w, client, duration, w.InitialParameters) / float64(len(clients))
 		}
+		p.deployments = append(p.deployments, make([]deployment, len(clients))...)
 		p.clients, p.firstSeconds, p.histories = append(p.clients, clients), append(p.firstSeconds, firstSeconds[c.name]), append(p.histories, history)
 	}
 	return p
@@ -70,7 +74,7 @@ func computeTestLoss(w *workload.Workload, client int, atSeconds float64, parame
 
 // measureLosses adds a sample to the history of each community that has appeared, unless the last one is less than an hour old.
 // Each client has its final data throughout, so that a drift does not count as a rise.
-func (p *lossProbe) measureLosses(ctx context.Context, backend Backend, progress Progress) error {
+func (p *lossProbe) measureLosses(ctx context.Context, progress Progress) error {
 	if progress.AtSeconds < p.nextSeconds {
 		return nil
 	}
@@ -78,15 +82,16 @@ func (p *lossProbe) measureLosses(ctx context.Context, backend Backend, progress
 	clients := slices.Concat(p.clients...)
 	losses, groups := make([]float64, len(clients)), make([]uint64, len(clients))
 	err := runInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, index int) error {
-		assignment, err := backend.CheckIn(ctx, p.population.NewCheckIn(clients[index], progress.DurationSeconds))
+		deployed := &p.deployments[index]
+		assignment, err := p.checkInAndDeploy(ctx, p.population.NewCheckIn(clients[index], progress.DurationSeconds), deployed)
 		if err == nil {
 			groups[index] = assignment.Group
-			losses[index] = computeTestLoss(p.population.Workload, clients[index], progress.DurationSeconds, assignment.Parameters)
+			losses[index] = computeTestLoss(p.population.Workload, clients[index], progress.DurationSeconds, deployed.parameters)
 		}
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("measure the served losses at %.0f s: %w", progress.AtSeconds, err)
+		return fmt.Errorf("measure the deployed losses at %.0f s: %w", progress.AtSeconds, err)
 	}
 	for index, history := range p.histories {
 		clientCount, countByGroup := len(p.clients[index]), map[uint64]int{}

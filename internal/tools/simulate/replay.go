@@ -31,6 +31,10 @@ type ReplayOptions struct {
 	ExcludeFaulty bool
 	// UncheckedShare is the share of clients that report no paired losses.
 	UncheckedShare float64
+	// DeploysOffers turns the device rule off: every client deploys what it is offered.
+	DeploysOffers bool
+	// WrongMergeCount is the number of times that an operator merges two unrelated groups. It requires an Operator.
+	WrongMergeCount int
 	// HasLossHistories selects Run.LossHistories.
 	HasLossHistories bool
 	// OnEpoch, if set, is called after each flush. It may call the backend.
@@ -47,7 +51,7 @@ type Progress struct {
 type Run struct {
 	// ServedGroups is the group that served each row of the trace, or 0 for an excluded row.
 	ServedGroups []uint64
-	// FinalGroups and Scores describe the model that each client is served when the trace ends.
+	// FinalGroups and Scores describe the group and the deployed model of each client when the trace ends.
 	FinalGroups []uint64
 	Scores      []Score
 	Events      []api.Event
@@ -75,9 +79,10 @@ type action struct {
 
 // replay runs the rows of a trace against a backend, one epoch at a time.
 type replay struct {
-	population     *Population
-	backend        Backend
+	deployer
 	uncheckedShare float64
+	// deployments is indexed by client.
+	deployments []deployment
 	// probe is nil without ReplayOptions.HasLossHistories.
 	probe *lossProbe
 	// pending holds each row's assignment between its fetch and its upload. Training is deferred to
@@ -93,11 +98,12 @@ type replay struct {
 func Replay(ctx context.Context, population *Population, backend Backend, options ReplayOptions) (*Run, error) {
 	w := population.Workload
 	r := &replay{
-		population: population, backend: backend, uncheckedShare: options.UncheckedShare,
+		deployer:       deployer{population, backend, options.DeploysOffers},
+		uncheckedShare: options.UncheckedShare, deployments: make([]deployment, len(w.Clients)),
 		pending: make([]Assignment, len(w.Trace)), servedGroups: make([]uint64, len(w.Trace)),
 	}
 	if options.HasLossHistories {
-		r.probe = newLossProbe(population)
+		r.probe = newLossProbe(r.deployer)
 	}
 	initialGroups, err := backend.ListGroups(ctx)
 	if err != nil {
@@ -161,6 +167,7 @@ func (r *replay) runEpochs(ctx context.Context, options ReplayOptions) error {
 	epochSeconds := cmp.Or(options.EpochSeconds, DefaultEpochSeconds)
 	actions := listActions(r.population.Workload, options.ExcludeFaulty)
 	progress := Progress{DurationSeconds: r.population.Workload.ComputeDuration()}
+	merger := wrongMerger{totalCount: options.WrongMergeCount}
 	for len(actions) > 0 {
 		end := max(progress.AtSeconds+epochSeconds, min(actions[0].atSeconds, progress.AtSeconds+maxIdleEpochSeconds))
 		end = min(end, progress.DurationSeconds)
@@ -175,8 +182,11 @@ func (r *replay) runEpochs(ctx context.Context, options ReplayOptions) error {
 			return fmt.Errorf("flush at %.0f s: %w", end, err)
 		}
 		actions, progress.AtSeconds, progress.AcknowledgedCount = actions[count:], end, r.acknowledgedCount.Load()
+		if err := merger.applyDueMerges(ctx, r.backend, progress); err != nil {
+			return err
+		}
 		if r.probe != nil {
-			if err := r.probe.measureLosses(ctx, r.backend, progress); err != nil {
+			if err := r.probe.measureLosses(ctx, progress); err != nil {
 				return err
 			}
 		}
@@ -226,7 +236,7 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 		checkIn.Evaluate = r.population.newEvaluator(row.Client, row.FetchSeconds)
 	}
 	if !a.isUpload {
-		assignment, err := r.backend.CheckIn(ctx, checkIn)
+		assignment, err := r.checkInAndDeploy(ctx, checkIn, &r.deployments[row.Client])
 		r.servedGroups[a.row] = assignment.Group
 		if !row.IsDropOut {
 			r.pending[a.row] = assignment
@@ -238,7 +248,7 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 		CheckIn: checkIn, Assignment: r.pending[a.row],
 		UploadSeconds: a.atSeconds, Order: a.order, Delta: r.deltas[a.order%len(r.deltas)],
 	}
-	r.pending[a.row] = Assignment{}
+	r.pending[a.row], upload.Decides = Assignment{}, !r.deploysOffers
 	if checkIn.Signature == nil {
 		return nil
 	}
@@ -253,18 +263,18 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 	return nil
 }
 
-// evaluateClients checks every client in once more, and scores the model that it is served.
+// evaluateClients checks every client in once more, and scores the model that it then deploys.
 func (r *replay) evaluateClients(ctx context.Context, run *Run) error {
 	w := r.population.Workload
 	run.FinalGroups, run.Scores = make([]uint64, len(w.Clients)), make([]Score, len(w.Clients))
 	duration := w.ComputeDuration()
 	return runInParallel(ctx, len(w.Clients), maxConcurrentClients, func(ctx context.Context, client int) error {
-		assignment, err := r.backend.CheckIn(ctx, r.population.NewCheckIn(client, duration))
+		assignment, err := r.checkInAndDeploy(ctx, r.population.NewCheckIn(client, duration), &r.deployments[client])
 		if err != nil {
 			return fmt.Errorf("final check-in of client %q: %w", w.Clients[client].ID, err)
 		}
 		run.FinalGroups[client] = assignment.Group
-		run.Scores[client] = computeScore(assignment.Parameters, w.Clients[client].GetPhase(duration).Test)
+		run.Scores[client] = computeScore(r.deployments[client].parameters, w.Clients[client].GetPhase(duration).Test)
 		return nil
 	})
 }

@@ -17,7 +17,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 		fmt.Fprint(table, "\tCENTRAL\tGAP")
 	}
 	if r.RiseSummary != nil {
-		fmt.Fprint(table, "\tWORST RISE")
+		fmt.Fprint(table, "\tWORST RISE\tWORST EXCESS")
 	}
 	for _, c := range r.Communities {
 		recovery := "no"
@@ -32,7 +32,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 			fmt.Fprintf(table, "\t%.3f\t%+.3f", c.CentralLoss, c.Gap)
 		}
 		if c.LossHistory != nil {
-			fmt.Fprintf(table, "\t%.3f", c.WorstRise)
+			fmt.Fprintf(table, "\t%.3f\t%.3f", c.WorstRise, c.WorstExcess)
 		}
 	}
 	fmt.Fprintf(table, "\n\nLosses are test cross-entropy in nats; lower is better.\n")
@@ -55,7 +55,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 		fmt.Fprintf(table, "Gap to centralized training: mean %+.3f, worst %+.3f (%s).\n", r.MeanGap, r.WorstGap, escapeName(r.WorstGapCommunity))
 	}
 	if r.RiseSummary != nil {
-		fmt.Fprintf(table, "Worst served loss at any hour: %.3f above the community's earlier best (%s), %.3f above the initial model's.\n",
+		fmt.Fprintf(table, "Worst deployed loss at any hour: %.3f above the community's earlier best (%s), %.3f above the initial model's.\n",
 			r.WorstRise, escapeName(r.WorstRiseCommunity), r.WorstExcess)
 	}
 	r.writeComparison(table)

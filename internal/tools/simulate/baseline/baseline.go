@@ -20,6 +20,8 @@ type Experiment struct {
 	Config       grouping.Config
 	EpochSeconds float64
 	Seed         uint64
+	// DeploysOffers is that of simulate.ReplayOptions. The competing methods always deploy their offers.
+	DeploysOffers bool
 	// OnStart is called with the name of each method before it runs.
 	OnStart func(name string)
 }
@@ -40,7 +42,9 @@ func (e Experiment) newAssignedBackend(groupCount int, assign func(simulate.Chec
 
 func (e Experiment) replayTrace(ctx context.Context, name string, backend simulate.Backend, excludeFaulty bool) (*simulate.Run, error) {
 	e.OnStart(name)
-	run, err := simulate.Replay(ctx, e.Population, backend, simulate.ReplayOptions{EpochSeconds: e.EpochSeconds, ExcludeFaulty: excludeFaulty})
+	run, err := simulate.Replay(ctx, e.Population, backend, simulate.ReplayOptions{
+		EpochSeconds: e.EpochSeconds, ExcludeFaulty: excludeFaulty, DeploysOffers: e.DeploysOffers,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

@@ -45,6 +45,7 @@ func (e Experiment) Compare(ctx context.Context, product *simulate.Run, baseline
 		simulate.NewMethodReport("local", "tuned for each community", w, baselines.Local, baselines),
 		simulate.NewMethodReport("global", "acfl's step rule", w, baselines.Global, baselines),
 	}
+	e.DeploysOffers = true
 	for _, c := range e.listCandidates() {
 		run, err := e.replayTrace(ctx, c.method+" comparison ("+c.setting+")", c.newBackend(), false)
 		if err != nil {
