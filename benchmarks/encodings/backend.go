@@ -64,7 +64,7 @@ func (b *encodedBackend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) 
 	if err != nil {
 		return assignment, err
 	}
-	for _, parameters := range []*[]float32{&assignment.Parameters, &assignment.TrainingParameters} {
+	for _, parameters := range []*[]float32{&assignment.Parameters, &assignment.Head, &assignment.TrainingParameters} {
 		if shared := *parameters; shared != nil {
 			decode, _ := b.downloads.LoadOrStore(&shared[0], sync.OnceValue(func() []float32 { return b.downloadModel(shared) }))
 			*parameters = decode.(func() []float32)()
