@@ -109,6 +109,12 @@ type TaskOptions struct {
 	Privacy *PrivacyOptions `json:"privacy,omitempty"`
 }
 
+// CreateOption names a boolean query parameter of PUT /v1/task. Unlike TaskOptions, no model file can set it.
+type CreateOption string
+
+// WithAudit makes the task keep a working model for each group, from which an admin can compute single updates.
+const WithAudit CreateOption = "audit"
+
 // Task is the reply to GET /v1/task.
 type Task struct {
 	TaskID          string          `json:"task_id"`

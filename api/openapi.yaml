@@ -42,6 +42,10 @@ paths:
           in: query
           description: The name of the predecessor, another task whose groups, events and settings the new one inherits
           schema: {type: string}
+        - name: audit
+          in: query
+          description: Keep a working model for each group, from which an admin can compute single updates. It is not inherited
+          schema: {type: boolean, default: false}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "200": {$ref: "#/components/responses/Task"}
@@ -238,6 +242,7 @@ paths:
       operationId: get_working_model
       tags: [operators]
       summary: Get the F32 plain sum of every applied update, released or not
+      description: A task without `audit` has none, and gives `model_not_found`.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -819,6 +824,7 @@ components:
         grouping: {type: object, description: "The keys of the configuration file's [grouping] section"}
         quota: {$ref: "#/components/schemas/Quota"}
         ended: {type: boolean, description: Check-ins and new updates are refused with task_ended}
+        audit: {type: boolean, description: "The task has working models. It can only change to false, which deletes them"}
     Transition:
       type: object
       description: Present while the reviewer may not merge or retire an inherited group

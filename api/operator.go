@@ -179,6 +179,8 @@ type Settings struct {
 	Quota    Quota           `json:"quota"`
 	// Ended makes the task refuse check-ins and new updates with CodeTaskEnded.
 	Ended bool `json:"ended"`
+	// Audit is true if the task has working models. It can only change to false, which deletes them.
+	Audit bool `json:"audit"`
 }
 
 // FlushRequest is the body of POST /v1/flush, which returns once every earlier update is published.

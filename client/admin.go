@@ -37,15 +37,20 @@ func NewAdmin(options Options, token string) (*Admin, error) {
 func (a *Admin) Close() { a.sender.close() }
 
 // CreateTask creates the task from a body that EncodeTask returned. Creating the same task again succeeds.
-func (a *Admin) CreateTask(ctx context.Context, body []byte) (api.Task, error) {
-	r := a.newRequest(http.MethodPut, taskPath, binaryContentType)
-	r.body = body
-	return sendJSON[api.Task](ctx, a.sender, r)
+func (a *Admin) CreateTask(ctx context.Context, body []byte, options ...api.CreateOption) (api.Task, error) {
+	return a.putTask(ctx, body, url.Values{}, options)
 }
 
 // CreateSuccessor is CreateTask for a new base model: the task inherits the groups of the task called predecessor.
-func (a *Admin) CreateSuccessor(ctx context.Context, body []byte, predecessor string) (api.Task, error) {
-	r := a.newRequest(http.MethodPut, taskPath+"?"+url.Values{api.PredecessorParameter: {predecessor}}.Encode(), binaryContentType)
+func (a *Admin) CreateSuccessor(ctx context.Context, body []byte, predecessor string, options ...api.CreateOption) (api.Task, error) {
+	return a.putTask(ctx, body, url.Values{api.PredecessorParameter: {predecessor}}, options)
+}
+
+func (a *Admin) putTask(ctx context.Context, body []byte, query url.Values, options []api.CreateOption) (api.Task, error) {
+	for _, option := range options {
+		query.Set(string(option), "true")
+	}
+	r := a.newRequest(http.MethodPut, (&url.URL{Path: taskPath, RawQuery: query.Encode()}).String(), binaryContentType)
 	r.body = body
 	return sendJSON[api.Task](ctx, a.sender, r)
 }
@@ -129,6 +134,7 @@ func (a *Admin) ExportModel(ctx context.Context, group uint64) (api.Model, error
 }
 
 // ExportWorkingModel is ExportModel for the model that holds every applied update, released or not.
+// Only a task that was created with api.WithAudit has it.
 func (a *Admin) ExportWorkingModel(ctx context.Context, group uint64) (api.Model, error) {
 	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/working-model", group))
 }

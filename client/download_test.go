@@ -71,7 +71,7 @@ func TestLargeModelTransfers(t *testing.T) {
 	schema := require.Value(admin.CreateTask(ctx, require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": tensor.DrawNormal(random, parameterCount, 0.1)},
 		Frozen:     map[string]client.Tensor{"base": frozen},
-	}))))
+	})), api.WithAudit))
 	signature, deviceCount := tensor.DrawNormal(random, schema.SignatureSize, 1), 0
 
 	// startDevice simulates a new process, which uses another node than the last one did.

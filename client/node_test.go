@@ -26,7 +26,7 @@ func TestClientOnRealNode(t *testing.T) {
 	definition := require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": {0, 0}}, Options: api.TaskOptions{ClientConfig: json.RawMessage(`{"lr":0.1}`)},
 	}))
-	require.Value(admin.CreateTask(ctx, definition))
+	require.Value(admin.CreateTask(ctx, definition, api.WithAudit))
 	cluster := require.Value(client.Connect(ctx, options))
 	defer cluster.Close()
 	signature := require.Value(cluster.ComputeSignature(client.Parameters{"w": {-1, 0}}))

@@ -43,8 +43,9 @@ zero='\x00\x00\x00\x00' one='\x00\x00\x80\x3f' two='\x00\x00\x00\x40'
 weight='"weight":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}'
 
 echo '1. The operator creates the task from an initial model.'
+# audit=true is only for step 6. Omit it in production: it lets an admin compute single updates.
 encode_safetensors '{"__metadata__":{"acfl":"{\"signature_size\":2}"},'"$weight}" "$zero$zero" >task
-send_request reply --request PUT --data-binary @task "$url/v1/task"
+send_request reply --request PUT --data-binary @task "$url/v1/task?audit=true"
 
 echo '2. The client reads the task and the reference model.'
 send_request reply "$url/v1/task"

@@ -162,7 +162,7 @@ func encodeValidUpdate() []byte { return encodeTensors(newWeight(0.5), newBias(0
 // createTask creates a task with an all-zero model, and pauses the reviewer so that only the test causes events.
 func (c *testCluster) createTask() {
 	path := writeTestFile(c.t, filepath.Join(c.t.TempDir(), "model"), encodeTensors(newWeight(0), newBias(0)))
-	c.taskID = queryCluster[api.Task](c, "task", "create", path, "--signature-size", testSignatureSize).TaskID
+	c.taskID = queryCluster[api.Task](c, "task", "create", path, "--audit", "--signature-size", testSignatureSize).TaskID
 	c.requireOutput("operator settings", "settings", "pause")
 }
 

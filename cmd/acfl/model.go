@@ -25,7 +25,7 @@ func newModelCommand() *cobra.Command {
 frozen tensors, aliases, signature size, client_config and privacy options, so that "acfl task create FILE" keeps them.
 If FILE is -, the model goes to standard output and the result to standard error.`,
 	}
-	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates, for an audit")
+	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates; the task must have been created with --audit")
 	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
 		group, err := call.resolveGroup("GROUP", call.arguments[0])
 		if err != nil {

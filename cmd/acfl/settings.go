@@ -50,6 +50,7 @@ type settingsResult struct {
 // printSettings uses the keys that "settings set" takes.
 func printSettings(output io.Writer, result settingsResult) {
 	fmt.Fprintf(output, "client_config\t%s\nreviewer_paused\t%t\nended\t%t\n", result.ClientConfig, result.ReviewerPaused, result.Ended)
+	fmt.Fprintf(output, "audit\t%t\n", result.Audit)
 	fmt.Fprintf(output, "quota.max_check_ins_per_second\t%g\n", result.Quota.MaxCheckInsPerSecond)
 	fmt.Fprintf(output, "quota.max_updates_per_second\t%g\n", result.Quota.MaxUpdatesPerSecond)
 	for _, key := range slices.Sorted(maps.Keys(result.grouping)) {

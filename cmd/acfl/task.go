@@ -38,6 +38,7 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	flags.Float64Var(&privacy.Epsilon, "privacy-epsilon", 0, "a private task's `epsilon` for any 30 days (default 3.3)")
 	flags.Uint64Var(&privacy.WindowSeconds, "privacy-window-s", 0, "`seconds` between a private task's releases (default 21600)")
 	predecessor := flags.String("from", "", "inherit the groups, events and settings of the task with this `name`")
+	hasAudit := flags.Bool("audit", false, "keep a working model for each group, from which an admin can compute single updates")
 	defineOperatorCommand(create, func(call operatorCall) (created api.Task, err error) {
 		options.Statistics = map[string]api.Statistic{}
 		for name, kind := range *statistics {
@@ -61,10 +62,14 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 		if body, err = overrideTaskOptions(body, options); err != nil {
 			return created, fmt.Errorf("%s: %w", call.arguments[0], err)
 		}
-		if flags.Changed("from") {
-			return call.admin.CreateSuccessor(call.ctx, body, *predecessor)
+		var createOptions []api.CreateOption
+		if *hasAudit {
+			createOptions = append(createOptions, api.WithAudit)
 		}
-		return call.admin.CreateTask(call.ctx, body)
+		if flags.Changed("from") {
+			return call.admin.CreateSuccessor(call.ctx, body, *predecessor, createOptions...)
+		}
+		return call.admin.CreateTask(call.ctx, body, createOptions...)
 	}, printTask)
 	show := defineOperatorCommand(&cobra.Command{Use: "show", Short: "Show the task and its tensors"},
 		func(call operatorCall) (api.Task, error) { return call.admin.GetTask(call.ctx) }, printTask)

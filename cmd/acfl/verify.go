@@ -62,6 +62,7 @@ it injects none, so that faults can come from outside. verify creates its tasks,
 	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
 	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")
 	flags.Uint64Var(&f.options.PrivacyWindowSeconds, "privacy-window-s", 0, "make the task differentially private, with a window of this many `seconds`")
+	flags.BoolVar(&f.options.OmitsAudit, "no-audit", false, "create the task without working models, as in production, and omit the checks that read them")
 	flags.IntVar(&f.options.LostNodeCount, "lost-nodes", 0, "number of endpoints that may still be down at the end")
 	flags.StringSliceVar(&f.faultNames, "faults", listFaultNames(), "fault `names` for the command's own cluster, or "+noFaults)
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report, which has a series by second")

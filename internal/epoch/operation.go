@@ -94,6 +94,11 @@ func (e *editor) changeSettings(partial json.RawMessage) error {
 	if err != nil {
 		return engine.RejectionError{Reason: err}
 	}
+	if e.settings.Audit && !settings.Audit {
+		draft := engine.NewEditor(e.state)
+		draft.EndAudit()
+		e.state = draft.GetState()
+	}
 	e.settings = settings
 	e.addEvents(engine.Event{Type: api.EventSettings, ByOperator: true, Evidence: partial})
 	e.publish.Settings, err = settings.Encode()

@@ -282,7 +282,7 @@ def test_encoding_preserves_values_in_both_directions(cluster, node_url, encodin
     initial = {name: random.uniform(-1, 1, shape) for name, shape in shapes.items()}
     deltas = {name: random.uniform(-1, 1, shape) for name, shape in shapes.items()}
     deltas["matrix"][0] = 0
-    cluster.create_task(acfl.encode_task(initial, signature_size=16))
+    cluster.create_task(acfl.encode_task(initial, signature_size=16), audit=True)
     client = acfl.Client(cluster, "a", None, upload_encoding=encoding, download_encoding=encoding)
     assignment = client.check_in(SIGNATURE)
     served = assignment.parameters

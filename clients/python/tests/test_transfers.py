@@ -41,7 +41,7 @@ def list_targets(proxy):
 def initial_model(cluster):
     random = np.random.default_rng(0)
     model = {name: random.standard_normal(shape, np.float32) for name, shape in SHAPES.items()}
-    cluster.create_task(acfl.encode_task(model, signature_size=len(SIGNATURE)))
+    cluster.create_task(acfl.encode_task(model, signature_size=len(SIGNATURE)), audit=True)
     return model
 
 

@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // newAggregator returns the task's rule for aggregation.
@@ -109,7 +108,8 @@ func (e *Epoch) stepModel(ctx context.Context, seed *grouping.Seed, group *Group
 	if err := e.releaseModel(ctx, seed, group, rule.Release(state.Aggregator, buffer)); err != nil {
 		return err
 	}
-	return group.addToVector(ctx, ReleasedSum, 1, buffer[BufferedSum])
+	group.updateReleasedSum(reader, func(sum []float32) { reader.addVector(1, Values(buffer[BufferedSum]), sum) })
+	return reader.err
 }
 
 // describeMissingClients returns a sentence and a space if the live group id has too few clients to release, and otherwise "".
@@ -143,14 +143,7 @@ func (e *Editor) foldBuffers(ctx context.Context, successor *Group, folded *aggr
 	}
 	remainder := rule.FoldBuffer(e.state.Pool.GetSeed(change.Successor).GetState().Aggregator, buffer, folded, foldedBuffer, float64(change.FoldWeight))
 	successor.writeBuffer(buffer)
-	// The working model is the mix by change.FoldWeight, whatever candidateWeight is.
-	foldedVectors := e.state.Groups[change.Group].Vectors
-	sum := reader.readVector(e.state.Groups[change.Successor].Vectors[ReleasedSum])
-	tensor.Scale(1-change.FoldWeight, sum)
-	reader.addVector(float64(change.FoldWeight), foldedVectors[ReleasedSum], sum)
-	reader.addVector(float64(change.FoldWeight-candidateWeight), foldedVectors[BufferedSum], sum)
-	reader.addVector(1, Values(remainder), sum)
-	successor.Vectors[ReleasedSum] = Values(sum)
+	e.foldWorkingModels(reader, successor, change, candidateWeight, remainder)
 	return reader.err
 }
 

@@ -26,6 +26,7 @@ func newTestTask(t *testing.T, initialModel Values, centroids ...[]float32) *tes
 	layout := Layout{ParameterCount: len(initialModel), SignatureSize: len(centroids[0]), Geometry: &tensor.Geometry{Length: len(initialModel)}}
 	layout.Geometry.AddTensor(0, []int{len(initialModel)}, initialModel)
 	state := NewState(config, layout, initialModel, 1)
+	state.StartAudit()
 	for index, seed := range state.Pool.ListSeeds() {
 		seed.Centroid = centroids[index]
 		seed.GetState().Support, seed.GetState().CentroidMass = 100, 100

@@ -30,6 +30,7 @@ func TestFoldKeepsTheSuccessorsModel(t *testing.T) {
 	} {
 		c := newTestTask(t, Values{0, 0}, []float32{0}, []float32{9})
 		c.Groups[1].Vectors, c.Groups[2].Vectors = newVectors(Values{1, 0}), newVectors(test.foldedModel)
+		c.StartAudit()
 		c.foldSecondGroup(test.eventType)
 		if served := c.readVector(1, ServedModel); tensor.SquaredDistance(served, Values{1, 0}) > 1e-6 || !(served[1] > 0) {
 			t.Errorf("%s: the served model is %v, expected about [1 0] with a positive second value", name, served)

@@ -45,7 +45,7 @@ func SelectAuxiliaryNames(lostNames []string) []string {
 		// The estimates of the row sums need BufferedSum.
 		isPartOfLostBuffer := slices.Contains(lostNames, BufferedSum) && slices.Contains(aggregator.Robust{}.ListVectorNames(), name)
 		isRetainedModel := strings.HasPrefix(name, retainedModelPrefix) && !isCoverage(name)
-		return aggregator.IsUpdateSum(name) || isPartOfLostBuffer || getPolicy(name).startsAsModel ||
+		return aggregator.IsUpdateSum(name) || isPartOfLostBuffer || getPolicy(name).startsAsModel || name == ReleasedSum ||
 			isPinVector(name) || isRetainedModel || strings.HasPrefix(name, checkpointPrefix)
 	})
 }
@@ -193,7 +193,7 @@ func (e *Epoch) replaceLostModels(seed *grouping.Seed, group *Group) {
 			group.Check.CandidateVersion = e.version
 		}
 	}
-	if group.Vectors[ReleasedSum] == nil {
+	if group.Vectors[ReleasedSum] == nil && e.previous.HasAudit() {
 		group.Vectors[ReleasedSum] = group.Vectors[CandidateModel]
 	}
 }

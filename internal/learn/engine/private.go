@@ -136,7 +136,7 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	} else if peer := e.previous.Groups[e.previous.findRelative(seed.ID, privacy.CanBePeer)]; peer != nil {
 		step.PeerModel = reader.readVector(peer.Vectors[ServedModel])
 	}
-	closedSum, releasedSum := reader.readVector(group.Vectors[aggregator.ClosedSum]), reader.readVector(group.Vectors[ReleasedSum])
+	closedSum := reader.readVector(group.Vectors[aggregator.ClosedSum])
 	energies := reader.readVector(group.Vectors[rowEnergies], make(Values, e.previous.Layout.Geometry.CountRows()))
 	if reader.err != nil {
 		return
@@ -155,8 +155,8 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	if group.Vectors[rowEnergies] = Values(energies); !isReplacement {
 		state.Backoff, state.NoiseEnergy = step.Backoff, step.NoiseEnergy
 	}
-	aggregator.AddWindowSum(closedSum, releasedSum)
+	group.updateReleasedSum(reader, func(sum []float32) { aggregator.AddWindowSum(closedSum, sum) })
 	delete(group.Vectors, aggregator.ClosedSum)
 	delete(group.Vectors, formerParentModel)
-	group.Vectors[ReleasedSum], state.ReleaseVersion = Values(releasedSum), e.version
+	state.ReleaseVersion = e.version
 }

@@ -62,6 +62,9 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if err := r.moveRetainedModels(ctx); err != nil {
 		return nil, fmt.Errorf("move the retained models of group %d: %w", id, err)
 	}
+	if e.state.HasAudit() {
+		r.state.StartAudit()
+	}
 	hasLostVectors := e.state.Pool.GetSeed(id).HasLostVectors()
 	e.state = r.state
 	for _, event := range r.events {

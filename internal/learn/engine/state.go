@@ -66,7 +66,7 @@ type State struct {
 
 // Group holds the models of a seed that serves clients. It is immutable once it is in a State.
 type Group struct {
-	// Vectors always has ReleasedSum, ServedModel and CandidateModel. A driver stores every entry, whatever its name and length.
+	// Vectors always has ServedModel and CandidateModel. A driver stores every entry, whatever its name and length.
 	Vectors map[string]Vector
 	// ReleasedVersion is the version at which ServedModel last changed.
 	CreatedVersion, ReleasedVersion uint64

@@ -28,6 +28,7 @@ func (v Values) ReadValues(context.Context) ([]float32, error) { return slices.C
 const (
 	// ReleasedSum is the initial model plus every released delta times its coefficient, and BufferedSum, if present,
 	// is the same sum of the other applied deltas. Together they are the working model, which no optimizer state enters.
+	// Only an audited task has ReleasedSum.
 	ReleasedSum, BufferedSum = "working", aggregator.DeltaSum
 	// ServedModel is the model that clients deploy, and CandidateModel the one that the optimizer steps.
 	ServedModel, CandidateModel = "served", "candidate"
@@ -71,7 +72,7 @@ type vectorPolicy struct {
 }
 
 var vectorPolicies = map[string]vectorPolicy{
-	ReleasedSum:            {startsAsModel: true},
+	ReleasedSum:            {isInherited: true, foldVectors: keepSuccessorVector},
 	ServedModel:            {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	CandidateModel:         {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
 	servedCoverage:         {isInherited: true, foldVectors: keepSuccessorVector},
@@ -102,7 +103,7 @@ func newVectors(model Vector) map[string]Vector {
 	return vectors
 }
 
-// CheckRequiredModels returns an error if the group lacks ReleasedSum, ServedModel or CandidateModel.
+// CheckRequiredModels returns an error if the group lacks ServedModel or CandidateModel.
 func (g *Group) CheckRequiredModels() error {
 	for name, policy := range vectorPolicies {
 		if policy.startsAsModel && g.Vectors[name] == nil {
@@ -116,25 +117,14 @@ func getPolicy(name string) vectorPolicy {
 	return vectorPolicies[strings.TrimRight(name, "0123456789")]
 }
 
-// ReadWorkingModel returns the initial model plus every applied delta times its coefficient.
-func (g *Group) ReadWorkingModel(ctx context.Context) ([]float32, error) {
-	reader := vectorReader{ctx: ctx}
-	model := reader.readVector(g.Vectors[ReleasedSum])
-	reader.addVector(1, g.Vectors[BufferedSum], model)
-	aggregator.AddWindowSum(reader.readVector(g.Vectors[aggregator.ClosedSum]), model)
-	aggregator.AddWindowSum(reader.readVector(g.Vectors[aggregator.OpenSum]), model)
-	return model, reader.err
-}
-
 // inheritVectors returns the vectors of a child of parent. Only the parent releases the buffered updates.
 func inheritVectors(ctx context.Context, parent *Group) (map[string]Vector, error) {
 	vectors := maps.Clone(parent.Vectors)
 	maps.DeleteFunc(vectors, func(name string, _ Vector) bool { return !getPolicy(name).isInherited })
 	// The sums of a private task are left out. A merge adds those instead of mixing them, so it would count the child's copy again.
 	reader := vectorReader{ctx: ctx}
-	workingModel := reader.readVector(parent.Vectors[ReleasedSum])
-	reader.addVector(1, parent.Vectors[BufferedSum], workingModel)
-	vectors[ReleasedSum] = Values(workingModel)
+	child := Group{Vectors: vectors}
+	child.updateReleasedSum(&reader, func(sum []float32) { reader.addVector(1, parent.Vectors[BufferedSum], sum) })
 	return vectors, reader.err
 }
 

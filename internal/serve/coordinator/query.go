@@ -145,7 +145,10 @@ func (c *Coordinator) GetSettings(ctx context.Context) (api.Settings, error) {
 		return api.Settings{}, err
 	}
 	groupingSettings, err := json.Marshal(state.Settings.Grouping)
-	return api.Settings{ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings, Quota: state.Settings.Quota, Ended: state.Settings.Ended}, err
+	return api.Settings{
+		ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings,
+		Quota: state.Settings.Quota, Ended: state.Settings.Ended, Audit: state.Settings.Audit,
+	}, err
 }
 
 // GetStatus returns this node's local state. It needs no quorum.

@@ -16,10 +16,10 @@ import (
 )
 
 // CreateSuccessor is CreateTask for a task that inherits the groups, events and settings of predecessor.
-// It copies them, so the two tasks are independent afterwards.
-func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predecessor *Coordinator) (_ api.Task, isCreated bool, _ error) {
-	description, isCreated, err := c.ensureTask(ctx, body, func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error {
-		return c.proposeSuccessor(ctx, view, definition, body, predecessor)
+// It copies them, so the two tasks are independent afterwards. It does not inherit audit.
+func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predecessor *Coordinator, options ...api.CreateOption) (_ api.Task, isCreated bool, _ error) {
+	description, isCreated, err := c.ensureTask(ctx, body, options, func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error {
+		return c.proposeSuccessor(ctx, view, definition, body, hasAudit, predecessor)
 	})
 	if err != nil {
 		return api.Task{}, false, err
@@ -31,7 +31,7 @@ func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predeces
 	return description, isCreated, markOutcomeUnknown(c.repeatErasures(ctx, predecessor, record.GetPredecessorVersion()))
 }
 
-func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, predecessor *Coordinator) error {
+func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool, predecessor *Coordinator) error {
 	former, err := predecessor.readState(ctx)
 	if err != nil {
 		return err
@@ -56,6 +56,9 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 		state, events, err := former.NewSuccessor(engine.GetLayout(definition), engine.Values(definition.InitialParameters), clientCounts)
 		if err != nil {
 			return err
+		}
+		if hasAudit {
+			state.StartAudit()
 		}
 		settings.Grouping = state.Pool.GetConfig()
 		evidence := fmt.Appendf(nil, `{"predecessor":%q,"group_count":%d}`, predecessor.TaskName, len(clientCounts))

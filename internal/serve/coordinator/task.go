@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,14 +94,14 @@ func (c *Coordinator) AddFrozenTensors(ctx context.Context, body []byte) ([][]by
 }
 
 // CreateTask creates the task that body defines, unless the cluster already has that one.
-func (c *Coordinator) CreateTask(ctx context.Context, body []byte) (_ api.Task, isCreated bool, _ error) {
-	return c.ensureTask(ctx, body, c.proposeTask)
+func (c *Coordinator) CreateTask(ctx context.Context, body []byte, options ...api.CreateOption) (_ api.Task, isCreated bool, _ error) {
+	return c.ensureTask(ctx, body, options, c.proposeTask)
 }
 
 // taskProposer makes one attempt to create a task in the membership generation of view.
-type taskProposer func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error
+type taskProposer func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error
 
-func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
+func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api.CreateOption, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
 	c.creationCount.Add(1)
 	defer c.creationCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout+time.Duration(len(body)/minReplicatedBytesPerSecond)*time.Second)
@@ -109,6 +110,7 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask t
 	if err != nil {
 		return api.Task{}, false, err
 	}
+	hasAudit := slices.Contains(options, api.WithAudit)
 	for {
 		view, err := c.readView(ctx)
 		if err != nil {
@@ -118,10 +120,13 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask t
 			if existingID := catalog.GetDefinitionID(existing); !definition.MatchesID(existingID) {
 				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q has the definition %s, and the body has %s; another model needs another task name", c.TaskName, existingID, definition.ID)
 			}
+			if settings, err := catalog.ReadSettings(view); err == nil && hasAudit && !settings.Audit {
+				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q exists without audit, which only a new task can have", c.TaskName)
+			}
 			description, err := c.GetTask(ctx)
 			return description, false, err
 		}
-		if err = proposeTask(ctx, view, definition, body); err == nil {
+		if err = proposeTask(ctx, view, definition, body, hasAudit); err == nil {
 			description, err := c.GetTask(ctx)
 			return description, true, markOutcomeUnknown(err)
 		}
@@ -131,12 +136,15 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, proposeTask t
 	}
 }
 
-func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, definition *task.Task, body []byte) error {
+func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error {
 	if err := c.requireUpgradedVoters(ctx); err != nil {
 		return err
 	}
 	settings := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}
 	state := engine.NewState(c.Grouping, engine.GetLayout(definition), engine.Values(definition.InitialParameters), rand.Uint64())
+	if hasAudit {
+		state.StartAudit()
+	}
 	create, batch, err := c.buildCreateTask(view, definition, body, settings, state)
 	if err != nil {
 		return err

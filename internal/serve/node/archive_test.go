@@ -33,7 +33,7 @@ func startLargeModelCluster(t *testing.T) *largeModelCluster {
 	c.startNodes()
 	spec := client.TaskSpec{Parameters: client.Parameters{"w": slices.Repeat([]float32{1}, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
 	var err error
-	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)))
+	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)), api.WithAudit)
 	require.NoError(t, err)
 	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`)})
 	return c

@@ -102,7 +102,7 @@ func (c *testCluster) createTaskWithStatistics(tensorName string, statistics map
 		Options:    api.TaskOptions{SignatureSize: testSignatureSize, Statistics: statistics},
 	})
 	require.NoError(c, err)
-	c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, body)
+	c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, body, api.WithAudit)
 	require.NoError(c, err)
 }
 

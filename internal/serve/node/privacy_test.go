@@ -42,7 +42,7 @@ func runWithPrivateCluster(t *testing.T, groupCount int, privacy api.PrivacyOpti
 		c.formatNodes()
 		c.startNodes()
 		var err error
-		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, encodePrivateTask(testParameterCount, &privacy))
+		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, encodePrivateTask(testParameterCount, &privacy), api.WithAudit)
 		require.NoError(t, err)
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
 		test(c)

@@ -30,7 +30,7 @@ func encodeSuccessorTask() []byte {
 func (c *testCluster) createSuccessor(nodeID uint64, name string) *testCluster {
 	successor := c.selectTask(name)
 	var err error
-	successor.task, _, err = c.nodes[nodeID].CreateSuccessor(c.ctx, name, c.taskName, encodeSuccessorTask())
+	successor.task, _, err = c.nodes[nodeID].CreateSuccessor(c.ctx, name, c.taskName, encodeSuccessorTask(), api.WithAudit)
 	require.NoError(c, err)
 	return successor
 }
@@ -212,7 +212,7 @@ func TestCreationOfSuccessorSurvivesLeaderFailureAndErasure(t *testing.T) {
 			c.network.SetDelay(time.Millisecond, time.Millisecond)
 			startCreation := func(name string) {
 				go func() {
-					_, _, err := follower.CreateSuccessor(c.ctx, name, api.DefaultTaskName, encodeSuccessorTask())
+					_, _, err := follower.CreateSuccessor(c.ctx, name, api.DefaultTaskName, encodeSuccessorTask(), api.WithAudit)
 					done <- err
 				}()
 				time.Sleep(delay)

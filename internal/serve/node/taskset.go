@@ -139,16 +139,16 @@ func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 }
 
 // CreateTask is coordinator.Coordinator.CreateTask for the task called name, which it adds if necessary.
-func (n *Node) CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, _ error) {
+func (n *Node) CreateTask(ctx context.Context, name string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, _ error) {
 	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
-		created, isNew, err = task.coordinator.CreateTask(ctx, body)
+		created, isNew, err = task.coordinator.CreateTask(ctx, body, options...)
 		return err
 	})
 	return created, isNew, err
 }
 
 // CreateSuccessor is coordinator.Coordinator.CreateSuccessor for the task called name, which it adds if necessary.
-func (n *Node) CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte) (created api.Task, isNew bool, _ error) {
+func (n *Node) CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, _ error) {
 	if name == predecessorName {
 		return api.Task{}, false, api.NewProblem(api.CodeInvalidRequest, "task %q cannot inherit its own groups; a new base model needs a new task name", name)
 	}
@@ -157,7 +157,7 @@ func (n *Node) CreateSuccessor(ctx context.Context, name, predecessorName string
 		return api.Task{}, false, err
 	}
 	err = n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
-		created, isNew, err = task.coordinator.CreateSuccessor(ctx, body, predecessor.coordinator)
+		created, isNew, err = task.coordinator.CreateSuccessor(ctx, body, predecessor.coordinator, options...)
 		return err
 	})
 	return created, isNew, err

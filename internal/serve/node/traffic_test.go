@@ -35,7 +35,7 @@ func runWithMeteredCluster(t *testing.T, test func(*meteredCluster)) {
 		c.startNodes()
 		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
 		var err error
-		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)))
+		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)), api.WithAudit)
 		require.NoError(t, err)
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
 		test(c)

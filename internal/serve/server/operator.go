@@ -35,19 +35,34 @@ func decodeJSON(body []byte, document any) error {
 }
 
 func (s *Server) createTask(e *exchange) error {
+	var options []api.CreateOption
+	if hasAudit, err := e.parseQueryBoolean(string(api.WithAudit)); err != nil {
+		return err
+	} else if hasAudit {
+		options = append(options, api.WithAudit)
+	}
 	return e.handleBody(s.operatorBodies, task.MaxTaskBytes, func(body []byte) (err error) {
 		var created api.Task
 		var isNew bool
 		if query := e.request.URL.Query(); query.Has(api.PredecessorParameter) {
-			created, isNew, err = s.tasks.CreateSuccessor(e.ctx, e.taskName, query.Get(api.PredecessorParameter), body)
+			created, isNew, err = s.tasks.CreateSuccessor(e.ctx, e.taskName, query.Get(api.PredecessorParameter), body, options...)
 		} else {
-			created, isNew, err = s.tasks.CreateTask(e.ctx, e.taskName, body)
+			created, isNew, err = s.tasks.CreateTask(e.ctx, e.taskName, body, options...)
 		}
 		if err == nil && isNew {
 			return e.writeDocument(http.StatusCreated, "application/json", created)
 		}
 		return e.writeResult(created, err)
 	})
+}
+
+// parseQueryBoolean returns false for an absent parameter.
+func (e *exchange) parseQueryBoolean(name string) (bool, error) {
+	value := e.request.URL.Query().Get(name)
+	if value != "" && value != "true" && value != "false" {
+		return false, api.NewProblem(api.CodeInvalidRequest, "%s is %q, expected true or false", name, value)
+	}
+	return value == "true", nil
 }
 
 func (s *Server) listTasks(e *exchange) error { return e.writeResult(s.tasks.ListTasks(e.ctx)) }
@@ -58,12 +73,10 @@ func (s *Server) deleteTask(e *exchange) error {
 
 func (s *Server) getStatus(e *exchange) error {
 	status := e.coordinator.GetStatus()
-	switch value := e.request.URL.Query().Get(api.ProbeMembersParameter); value {
-	case "", "false":
-	case "true":
+	if probesMembers, err := e.parseQueryBoolean(api.ProbeMembersParameter); err != nil {
+		return err
+	} else if probesMembers {
 		s.tasks.ProbeMembers(e.ctx, status.Members)
-	default:
-		return api.NewProblem(api.CodeInvalidRequest, "%s is %q, expected true or false", api.ProbeMembersParameter, value)
 	}
 	return e.writeResult(status, nil)
 }

@@ -50,8 +50,8 @@ type TaskSet interface {
 	ProbeMembers(ctx context.Context, members []api.Member)
 
 	ListTasks(ctx context.Context) (api.TaskList, error)
-	CreateTask(ctx context.Context, name string, body []byte) (created api.Task, isNew bool, err error)
-	CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte) (created api.Task, isNew bool, err error)
+	CreateTask(ctx context.Context, name string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
+	CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
 	RestoreTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
 	DeleteTask(ctx context.Context, name string) error
 	// These two apply to every task.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -95,6 +96,10 @@ func DescribeWholeModel(name string, body []byte) api.Model {
 // GetWorkingModel returns the trainable tensors of group that hold every applied update. They have no URL.
 func (s *Store) GetWorkingModel(ctx context.Context, state *State, group *ledgerpb.Seed) (api.Model, error) {
 	parameters, err := state.Groups[group.Id].ReadWorkingModel(ctx)
+	if errors.Is(err, engine.ErrNoAudit) {
+		return api.Model{}, api.NewProblem(api.CodeModelNotFound, "%v, because they reveal single updates; "+
+			`only "acfl task create --audit" (PUT /v1/task?audit=true) creates a task with them`, err)
+	}
 	if err != nil {
 		return api.Model{}, err
 	}

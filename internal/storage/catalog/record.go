@@ -85,11 +85,11 @@ func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {
 
 func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *engine.Group {
 	group := &engine.Group{
-		Vectors: map[string]engine.Vector{
-			engine.ReleasedSum: blobVector{store: s, digest: record.WorkingModel},
-			engine.ServedModel: blobVector{store: s, digest: record.ServedModel},
-		},
+		Vectors:        map[string]engine.Vector{engine.ServedModel: blobVector{store: s, digest: record.ServedModel}},
 		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion, Check: checkState,
+	}
+	if len(record.WorkingModel) > 0 {
+		group.Vectors[engine.ReleasedSum] = blobVector{store: s, digest: record.WorkingModel}
 	}
 	// A record omits a candidate that is the served model.
 	group.Vectors[engine.CandidateModel] = group.Vectors[engine.ServedModel]

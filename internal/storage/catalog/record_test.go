@@ -73,5 +73,5 @@ func TestGroupWithoutRequiredModelIsRefused(t *testing.T) {
 
 func newMinimalGroup() *engine.Group {
 	model := engine.Values{0}
-	return &engine.Group{Vectors: map[string]engine.Vector{engine.ReleasedSum: model, engine.ServedModel: model, engine.CandidateModel: model}}
+	return &engine.Group{Vectors: map[string]engine.Vector{engine.ServedModel: model, engine.CandidateModel: model}}
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"unicode/utf8"
 
@@ -21,10 +22,13 @@ type Settings struct {
 	Grouping       grouping.Config `json:"grouping"`
 	Quota          api.Quota       `json:"quota,omitzero"`
 	Ended          bool            `json:"ended,omitzero"`
+	// Audit is not stored. It is true while the groups have working models.
+	Audit bool `json:"audit,omitzero"`
 }
 
 // Encode returns the stored form of the settings.
 func (s Settings) Encode() ([]byte, error) {
+	s.Audit = false
 	encoded, err := json.Marshal(s)
 	if err == nil && len(encoded) > maxSettingsBytes {
 		err = fmt.Errorf("settings take %d bytes; the limit is %d", len(encoded), maxSettingsBytes)
@@ -39,12 +43,15 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", maxSettingsBytes)
 	}
 	// Decoding into a RawMessage overwrites its bytes, which the receiver shares.
-	previousConfig := s.ClientConfig
+	previousConfig, hadAudit := s.ClientConfig, s.Audit
 	s.ClientConfig = bytes.Clone(previousConfig)
 	decoder := json.NewDecoder(bytes.NewReader(partial))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&s); err != nil {
 		return Settings{}, fmt.Errorf("decode settings: %w", err)
+	}
+	if s.Audit && !hadAudit {
+		return Settings{}, errors.New(`audit is false, which is final; only "acfl task create --audit" creates a task with working models`)
 	}
 	if _, err := s.Encode(); err != nil {
 		return Settings{}, err

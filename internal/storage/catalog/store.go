@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -119,7 +121,9 @@ func (s *Store) Load(ctx context.Context, view *ledger.View) (*State, error) {
 
 // ReadSettings returns the settings of view, which must have a task. It reads no blob.
 func ReadSettings(view *ledger.View) (Settings, error) {
-	return decodeSettings(view.Catalog.Settings)
+	settings, err := decodeSettings(view.Catalog.Settings)
+	settings.Audit = slices.ContainsFunc(view.Catalog.Seeds, func(seed *ledgerpb.Seed) bool { return len(seed.WorkingModel) > 0 })
+	return settings, err
 }
 
 func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *State) (*State, error) {

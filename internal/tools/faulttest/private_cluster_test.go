@@ -69,7 +69,7 @@ func (c processCluster) createPrivateTask(t *testing.T, parameterCount int, priv
 	p.admin = require.Value(client.NewAdmin(options, c.credentials.AdminToken))
 	p.schema = require.Value(p.admin.CreateTask(p.ctx, require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: privateSignatureSize, Privacy: &privacy},
-	}))))
+	})), api.WithAudit))
 	p.cluster = require.Value(client.Connect(p.ctx, options))
 	t.Cleanup(func() {
 		p.ctx = context.Background()

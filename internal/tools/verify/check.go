@@ -78,6 +78,9 @@ func CheckHistory(history *History) []CheckResult {
 	if history.IsPrivate {
 		omittedNames = []string{CheckServedMarks, CheckServedSteps, CheckReleases}
 	}
+	if history.OmitsAudit {
+		omittedNames = append(omittedNames, CheckMarks, CheckMarkWeights)
+	}
 	var results []CheckResult
 	for _, checker := range checkers {
 		if slices.Contains(omittedNames, checker.name) {

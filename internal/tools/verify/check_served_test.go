@@ -40,9 +40,14 @@ func TestMisreleasedUpdateIsFoundInServedModels(t *testing.T) {
 
 // Each version releases one mark. A momentum of 1 applies every earlier buffer again.
 func TestRepeatedReleaseIsToldFromMomentum(t *testing.T) {
+	t.Run("audit", func(t *testing.T) { checkMomenta(t, false) })
+	t.Run("no audit", func(t *testing.T) { checkMomenta(t, true) })
+}
+
+func checkMomenta(t *testing.T, omitsAudit bool) {
 	const releaseCount = 60
 	for momentum, isViolation := range map[float32]bool{0: false, 0.9: false, 1: true} {
-		var history History
+		history := History{OmitsAudit: omitsAudit}
 		var latest groupModels
 		working, served, velocity := make([]float32, releaseCount), make([]float32, releaseCount), make([]float32, releaseCount)
 		for mark := 1; mark < releaseCount; mark++ {
@@ -52,6 +57,10 @@ func TestRepeatedReleaseIsToldFromMomentum(t *testing.T) {
 				velocity[index] *= momentum
 			}
 			models := groupModels{map[uint64][]float32{1: slices.Clone(working)}, map[uint64][]float32{1: slices.Clone(served)}}
+			if omitsAudit {
+				receipt := api.Receipt{Group: 1, Epoch: uint64(mark), Balance: 1}
+				history.Updates, models.working = append(history.Updates, &Update{Mark: mark, Receipts: []api.Receipt{receipt}}), nil
+			}
 			latest = history.addModels(api.GroupList{Version: uint64(mark), Groups: []api.Group{{ID: 1}}}, models, latest)
 		}
 		var result CheckResult

@@ -20,6 +20,8 @@ type History struct {
 	// IsPrivate is set for a task with differential privacy. Only such a task has WindowReads.
 	IsPrivate   bool
 	WindowReads []WindowRead
+	// OmitsAudit is set for a task without working models, which has neither MarkChanges nor FinalModels.
+	OmitsAudit bool
 
 	Updates []*Update
 	Reads   []Read

@@ -74,7 +74,11 @@ func (r *Run) downloadModels(ctx context.Context, endpointIndex int, list api.Gr
 		if hasUnservedCandidate(group) {
 			servedKind = ModelCandidate
 		}
-		for kind, target := range map[ModelKind]map[uint64][]float32{ModelWorking: models.working, servedKind: models.served} {
+		targets := map[ModelKind]map[uint64][]float32{servedKind: models.served}
+		if !r.options.OmitsAudit {
+			targets[ModelWorking] = models.working
+		}
+		for kind, target := range targets {
 			reads.Go(func() error {
 				read, body, err := r.readModel(ctx, endpointIndex, group.ID, kind)
 				if err != nil {
@@ -122,11 +126,14 @@ func (h *History) addModels(list api.GroupList, models, previous groupModels) gr
 	if h.IsPrivate {
 		summarize = summarizeNoisyModel
 	}
+	parameterCount, weights := len(models.served[list.Groups[0].ID]), models.working
+	if h.OmitsAudit {
+		weights = h.estimateMarkWeights(list, parameterCount)
+	}
 	for group, model := range models.served {
-		served[group] = summarize(models.working[group], model, previous.served[group])
+		served[group] = summarize(weights[group], model, previous.served[group])
 	}
 	h.GroupLists, h.ServedModels = append(h.GroupLists, list), append(h.ServedModels, served)
-	parameterCount := len(models.working[list.Groups[0].ID])
 	previousValues := previous.computeMaxMagnitudes(parameterCount)
 	for mark, value := range models.computeMaxMagnitudes(parameterCount) {
 		previousValue := previousValues[mark]
@@ -136,6 +143,26 @@ func (h *History) addModels(list api.GroupList, models, previous groupModels) gr
 		}
 	}
 	return models
+}
+
+// estimateMarkWeights stands in for the working models at the version of list. Each mark has the balance in its receipt.
+func (h *History) estimateMarkWeights(list api.GroupList, parameterCount int) map[uint64][]float32 {
+	weights := map[uint64][]float32{}
+	for _, group := range list.Groups {
+		weights[group.ID] = make([]float32, parameterCount)
+	}
+	if len(h.GroupLists) == 0 {
+		return weights
+	}
+	groups := h.buildLineage()
+	for _, update := range h.listAcknowledged() {
+		receipt := update.Receipts[0]
+		model := weights[groups.resolveGroup(receipt.Group, list.Version)]
+		if model != nil && update.Mark != noMark && receipt.Epoch <= list.Version {
+			model[update.Mark] = float32(receipt.Balance)
+		}
+	}
+	return weights
 }
 
 // computeMaxMagnitudes returns each parameter's largest magnitude over the working models.

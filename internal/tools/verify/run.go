@@ -26,6 +26,8 @@ type Options struct {
 	IssueCohortToken func(clientID string) (string, error)
 	// PrivacyWindowSeconds, unless it is 0, makes the task differentially private.
 	PrivacyWindowSeconds uint64
+	// OmitsAudit creates the task without working models.
+	OmitsAudit bool
 
 	Seed uint64
 	// Rate is the number of check-ins a second, each followed by an upload.
@@ -103,7 +105,10 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		startTime: time.Now(),
 		loadDone:  make(chan struct{}),
 		endpoints: make([]endpointState, len(options.Endpoints)),
-		history:   History{IsPrivate: options.PrivacyWindowSeconds > 0, Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{}},
+		history: History{
+			IsPrivate: options.PrivacyWindowSeconds > 0, OmitsAudit: options.OmitsAudit,
+			Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{},
+		},
 	}
 	if err := errors.Join(r.issueTokens(), r.createTask(ctx)); err != nil {
 		return nil, err
@@ -140,9 +145,10 @@ func (r *Run) createTask(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
 	defer cancel()
 	var rejection error
+	path := fmt.Sprintf("/v1/task?%s=%t", api.WithAudit, !r.options.OmitsAudit)
 	err := repeatUntilSuccess(ctx, func() error {
 		endpointIndex := r.chooseReadyEndpoint()
-		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: "/v1/task", body: r.workload.encodeTask(r.options.PrivacyWindowSeconds)})
+		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: path, body: r.workload.encodeTask(r.options.PrivacyWindowSeconds)})
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
 			rejection = err
 			return nil
@@ -223,14 +229,17 @@ func (r *Run) runFinalStep(description string, step func(context.Context) error)
 
 // readFinalStatuses fills the missing statuses from the nodes that serve a model and the events.
 func (r *Run) readFinalStatuses(ctx context.Context, statuses []*api.Status) error {
-	failures := make(chan error, len(statuses))
+	failures, kind := make(chan error, len(statuses)), ModelWorking
+	if r.options.OmitsAudit {
+		kind = ModelCandidate
+	}
 	var readers sync.WaitGroup
 	for endpointIndex, known := range statuses {
 		if known != nil {
 			continue
 		}
 		readers.Go(func() {
-			_, _, modelErr := r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), ModelWorking)
+			_, _, modelErr := r.readModel(ctx, endpointIndex, r.chooseKnownGroup(), kind)
 			eventsErr := r.readEvents(ctx, endpointIndex)
 			status, statusErr := r.readStatus(ctx, endpointIndex)
 			if err := cmp.Or(modelErr, eventsErr, statusErr); err != nil {

@@ -79,9 +79,15 @@ class Cluster:
         """Return the reference model and the sketch. The caller owns the result's parameters."""
         return self.shared_bodies.get_reference(None).create_copy()
 
-    def create_task(self, task_file: bytes) -> Task:
-        """Create the task from the result of an encode_task function. Needs the admin token."""
-        self._request_json("PUT", "/v1/task", task_file)
+    def create_task(self, task_file: bytes, *, audit: bool = False) -> Task:
+        """Create the task from the result of an encode_task function. Needs the admin token.
+
+        Args:
+            task_file: The initial model and the task's options.
+            audit: Keep a working model for each group, from which an admin can compute single
+                updates.
+        """
+        self._request_json("PUT", "/v1/task?audit=true" if audit else "/v1/task", task_file)
         return self.get_task()
 
     def flush(self, advance_seconds: float = 0) -> None:
