@@ -25,7 +25,7 @@ func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predeces
 		return api.Task{}, false, err
 	}
 	record := c.Ledger.GetView().Control.Task
-	if record.GetPredecessor() != predecessor.TaskName {
+	if !isCreated && record.GetPredecessor() != predecessor.TaskName {
 		return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q exists, and does not have the groups of task %q; use another task name", c.TaskName, predecessor.TaskName)
 	}
 	return description, isCreated, markOutcomeUnknown(c.repeatErasures(ctx, predecessor, record.GetPredecessorVersion()))

@@ -3,13 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/server"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // serveUploadDuringDeletion commits an upload, whose request fails with failure once the task has been backed up and deleted.
@@ -39,8 +37,7 @@ func (c *testCluster) serveUploadDuringDeletion(failure error, restoresBeforeRep
 
 func expectUnknownOutcome(t require.TestingT, err error) {
 	t.Helper()
-	problem, isProblem := errors.AsType[*api.Problem](err)
-	require.True(t, err != nil && (!isProblem || problem.Code == api.CodeOutcomeUnknown), "the applied upload ended with %v, expected an unknown outcome", err)
+	require.True(t, err != nil && !isRefusal(err), "the applied upload ended with %v, expected an unknown outcome", err)
 }
 
 func TestUploadOfRestoredTaskIsNotRefused(t *testing.T) {
@@ -54,6 +51,6 @@ func TestUploadOfRestoredTaskIsNotRefused(t *testing.T) {
 func TestUploadThatEndsWithDeletionIsNotInLaterRestore(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		err := c.serveUploadDuringDeletion(context.Canceled, false)
-		expectUnknownOutcome(xfail.Mark(c.T), err)
+		expectUnknownOutcome(c, err)
 	})
 }

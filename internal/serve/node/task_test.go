@@ -108,6 +108,10 @@ func TestDeletionUnderLoadReachesANodeThatWasDown(t *testing.T) {
 				for err == nil {
 					err = send()
 				}
+				// The caller repeats a request that has no verdict.
+				for !isRefusal(err) {
+					err = send()
+				}
 				if !client.HasCode(err, api.CodeTaskNotFound) {
 					c.Errorf("a request ended with %v, expected %s", err, api.CodeTaskNotFound)
 				}

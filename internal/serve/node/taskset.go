@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -16,11 +15,8 @@ import (
 	"github.com/acfl/acfl/internal/serve/server"
 )
 
-const (
-	// openTasksTimeout is the time in which a majority must open a new task.
-	openTasksTimeout     = 30 * time.Second
-	deletionCheckTimeout = 200 * time.Millisecond
-)
+// openTasksTimeout is the time in which a majority must open a new task.
+const openTasksTimeout = 30 * time.Second
 
 var _ server.TaskSet = (*Node)(nil)
 
@@ -69,19 +65,15 @@ func (n *Node) UseTask(ctx context.Context, name string, use func(context.Contex
 	return n.serveRequest(ctx, task, func(task *runningTask, ctx context.Context) error { return use(ctx, task.coordinator) })
 }
 
-// serveRequest replaces the error of a request whose task was deleted meanwhile, as that is its cause.
+// serveRequest replaces the refusal of a request whose task was deleted meanwhile, as that is its cause.
+// An unknown outcome stays one: a backup can hold the request's effect, and a restore would bring it back.
 func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*runningTask, context.Context) error) error {
 	err := task.runUntilDeleted(ctx, serve)
-	if err == nil || task == n.defaultTask {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	if task == n.defaultTask || !isProblem || problem.Code == api.CodeOutcomeUnknown || problem.Code == api.CodeInternal {
 		return err
 	}
-	problem, isRefusal := errors.AsType[*api.Problem](err)
-	if !isRefusal {
-		// A peer may have applied the deletion before this node. If this read fails, err stands.
-		readContext, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
-		defer cancel()
-		_, _ = n.Coordinator.ReadTaskList(readContext)
-	} else if problem.Status < http.StatusInternalServerError && problem.Status != http.StatusTooManyRequests {
+	if problem.Status < http.StatusInternalServerError && problem.Status != http.StatusTooManyRequests {
 		// A final refusal holds only if the name still means this task.
 		if _, err := n.Coordinator.ReadTaskList(ctx); err != nil {
 			return api.NewProblem(api.CodeUnavailable, "node %d cannot confirm that task %q still exists", n.options.NodeID, task.Name)
@@ -90,16 +82,8 @@ func (n *Node) serveRequest(ctx context.Context, task *runningTask, serve func(*
 	if !task.isDeleted() {
 		return err
 	}
-	_, readErr := n.readTaskRecord(ctx, task.Name)
-	if problem, isRefusal := errors.AsType[*api.Problem](readErr); isRefusal && problem.Code == api.CodeTaskNotFound {
-		return readErr
-	}
-	if !isRefusal || problem.Code == api.CodeOutcomeUnknown || problem.Code == api.CodeInternal {
-		// A task of that name can be a restore that includes the request's effect, so this must be no api.Problem.
-		return fmt.Errorf("task %q was deleted during the request", task.Name)
-	}
-	if readErr != nil {
-		return readErr
+	if _, err := n.readTaskRecord(ctx, task.Name); err != nil {
+		return err
 	}
 	return api.NewProblem(api.CodeUnavailable, "task %q was deleted and created again during the request", task.Name)
 }
