@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"learn"},
 	{"cluster", "storage"},
 	{"epoch", "storage/catalog"},
-	{"serve/coordinator", "serve/ticket", "storage/backup"},
+	{"serve/coordinator", "serve/ticket", "storage/backup", "migration"},
 	{"serve"},
 	{"tools"},
 	{"cmd", "benchmarks", "clients", "deploy", "examples", "models", "internal"},

@@ -24,7 +24,7 @@ func newPayloadEncoder() *zstd.Encoder {
 	return encoder
 }
 
-// CompressBody returns the smaller form of payload for body. A node of release 0.2.0 cannot read a compressed one.
+// CompressBody returns the smaller form of payload for body.
 func (r *Runner) CompressBody(body []byte) []byte {
 	buffer := bufferpool.Get(r.payloadEncoder.MaxEncodedSize(len(body)))
 	defer bufferpool.Put(buffer)

@@ -2,10 +2,8 @@ package epoch
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
@@ -21,9 +19,6 @@ func (r *Runner) FencePreviousDisk(ctx context.Context) error {
 	view, err := r.Ledger.ReadView(ctx)
 	if err != nil || r.diskFence.isComplete {
 		return err
-	}
-	if !view.IsFormatActive(ledger.Format4) {
-		return fmt.Errorf("the task has ledger format %d, expected %d", view.Control.FormatVersion, ledger.Format4)
 	}
 	for _, voter := range view.Control.Voters {
 		if slices.Contains(r.diskFence.notifiedVoters, voter) {

@@ -55,8 +55,6 @@ type driver struct {
 	lastSealTime time.Time
 	// lastPublishTime is the monotonic time at which the last successful attempt ended.
 	lastPublishTime time.Time
-	// gateOpenTime is the monotonic time at which the upgradeGate last opened.
-	gateOpenTime time.Time
 	// lastDuration is how long the last successful attempt took.
 	lastDuration time.Duration
 	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
@@ -109,7 +107,6 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 		return
 	}
 	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
-	d.waitForUpgrade(ctx)
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
 	var monitoring sync.WaitGroup
@@ -117,9 +114,7 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	monitoring.Go(func() { d.links.runChecks(ctx) })
 	for ctx.Err() == nil {
 		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
-			if d.waitForUpgrade(ctx) {
-				d.publishEpoch(ctx, seal.Epoch)
-			}
+			d.publishEpoch(ctx, seal.Epoch)
 		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("cannot seal the open epoch", "error", err)
 			syncutil.Sleep(ctx, retryDelay)
@@ -158,9 +153,8 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if seal.ElapsedMilliseconds = state.LimitElapsedMilliseconds(seal.ElapsedMilliseconds); view.IsFormatActive(ledger.Format4) {
-			seal.CountedUnixMilliseconds = now.UnixMilli()
-		}
+		seal.ElapsedMilliseconds = state.LimitElapsedMilliseconds(seal.ElapsedMilliseconds)
+		seal.CountedUnixMilliseconds = now.UnixMilli()
 	}
 	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
 	if errors.Is(err, ledger.ErrRejected) {
@@ -212,7 +206,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		if time.Since(attemptTime) >= attempts.stepTimeout {
 			attempts.stepTimeout *= 2
 		}
-		if !syncutil.Sleep(ctx, delay) || !d.waitForUpgrade(ctx) {
+		if !syncutil.Sleep(ctx, delay) {
 			return
 		}
 		delay = min(2*delay, maxRetryDelay)

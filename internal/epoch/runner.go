@@ -31,7 +31,6 @@ import (
 // Each node plans an epoch itself. So the version in the names of the steps must rise, with the ledger's format version, in every
 // release that changes the plan: a node of another release then refuses the work, and no epoch mixes two plans.
 var (
-	methodProbe             = transport.Method{Name: "epoch.v4.Probe"}
 	methodSumSlice          = transport.Method{Name: "epoch.v4.SumSlice", Background: true}
 	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true, HasLargeReply: true}
 	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true, HasLargeReply: true}
@@ -55,8 +54,6 @@ type Options struct {
 	Transport  *transport.Transport
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// DefaultTransport is that of the default task, which every running peer has opened.
-	DefaultTransport *transport.Transport
 }
 
 // Runner is a node's part in the epochs: worker and owner always, driver while it leads.
@@ -70,9 +67,7 @@ type Runner struct {
 	lastProbeTime atomic.Pointer[time.Time]
 	// isSealRequested is set while a node waits for an epoch that it can seal itself.
 	isSealRequested atomic.Bool
-	// nextOfferIndex belongs to the driver, of which one runs at a time.
-	nextOfferIndex int
-	diskFence      diskFence
+	diskFence       diskFence
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -116,6 +111,5 @@ func NewRunner(options Options) *Runner {
 	options.Transport.Handle(methodForgetSteps, runner.handleForgetSteps)
 	options.Transport.Handle(methodRequestSeal, runner.handleRequestSeal)
 	options.Transport.Handle(methodEcho, handleEcho)
-	options.Transport.Handle(methodProbe, handleProbe)
 	return runner
 }

@@ -65,7 +65,7 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 // findSampledClient returns nil if the client was erased after the record's update, or has been absent for so long that its group may have retired.
 func (r *Runner) findSampledClient(state *catalog.State, record *samplepb.Record) *ledgerpb.Client {
 	client, err := state.View.ReadClient(r.Ledger.Replica, record.Client)
-	// An erasure before ledger.Format3 cleared Index, and set no ErasedEpoch.
+	// An erasure clears Index until the next update, and ErasedEpoch outlasts that.
 	isErased := client.Index == 0 || client.ErasedEpoch != 0 && record.Epoch <= client.ErasedEpoch
 	if err != nil || isErased || state.GetTaskTime()-record.SeenAt > state.Settings.Grouping.RetireAfterSeconds {
 		return nil

@@ -14,7 +14,7 @@ const requestedSealTimeout = 3 * time.Second
 func (r *Runner) RequestSeal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestedSealTimeout)
 	defer cancel()
-	// The caller repeats the request after each rejected seal. A leader of 0.3.0 lacks the method.
+	// The caller repeats the request after each rejected seal.
 	_, _ = r.Transport.Call(ctx, r.Ledger.Replica.GetStatus().LeaderID, methodRequestSeal)
 }
 

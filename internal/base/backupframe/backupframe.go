@@ -20,11 +20,11 @@ import (
 )
 
 const (
-	// LatestVersion is the highest version that is read. The version of a backup is the earliest ledger format that can hold its records.
-	LatestVersion = 4
+	// LatestVersion is the highest version that is read. The version of a backup is the ledger format of its records.
+	LatestVersion = 5
 	// firstSeededVersion is the first version that seeds the first checksum, which detects a damaged version digit.
 	firstSeededVersion = 3
-	// maxRecordBytes fits the largest blob, which is a task that release 0.1.x stored in one part.
+	// maxRecordBytes fits the largest blob, which is a task in one part.
 	maxRecordBytes = 129 << 20
 	// lastRecordTag is the first byte of the last record: the protobuf tag of Record.state.
 	lastRecordTag = 3<<3 | 2
@@ -79,6 +79,7 @@ func (w *Writer) WriteFailure(cause error) error {
 // Reader reads a backup.
 type Reader struct {
 	reader      *bufio.Reader
+	version     uint32
 	checksum    uint64
 	recordCount int
 	isComplete  bool
@@ -90,7 +91,7 @@ func NewReader(reader io.Reader) (*Reader, error) {
 	_, err := io.ReadFull(buffered, header)
 	for version := uint32(1); version <= LatestVersion; version++ {
 		if string(header) == formatHeader(version) {
-			return &Reader{reader: buffered, checksum: getChecksumSeed(version)}, nil
+			return &Reader{reader: buffered, version: version, checksum: getChecksumSeed(version)}, nil
 		}
 	}
 	if err != nil && !isEndOfFile(err) {
@@ -98,6 +99,9 @@ func NewReader(reader io.Reader) (*Reader, error) {
 	}
 	return nil, fmt.Errorf("%w: the file does not start with %q or an earlier version", ErrInvalid, formatHeader(LatestVersion))
 }
+
+// GetVersion returns the version in the file's header.
+func (r *Reader) GetVersion() uint32 { return r.version }
 
 // VerifyStream reads reader to its end, and fails unless that is one whole, undamaged backup.
 func VerifyStream(reader io.Reader) error {

@@ -9,7 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// The leader sends every byte of an Accept to every node, so an AcceptBatch command of Format3 is abbreviated.
+// The leader sends every byte of an Accept to every node, so an AcceptBatch command is abbreviated.
 // Each Accept is relative to the previous one of its batch, with which it normally shares these values:
 //
 //   - Its generation, validated version, stamp, ingress and observed update count are XORed with the previous ones. Protobuf omits a zero.
@@ -19,14 +19,14 @@ import (
 
 const maxSharedPrefixBytes = 255
 
-// EncodeCommand returns the smallest Raft entry of command that all replicas can apply.
-func (v *View) EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
+// EncodeCommand returns the Raft entry of command.
+func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
+	command.FormatVersion = FormatVersion
 	batch := command.GetAcceptBatch()
-	if batch == nil || !v.IsFormatActive(Format3) {
-		return EncodeCommand(command)
+	if batch == nil {
+		return proto.Marshal(command)
 	}
 	command = proto.CloneOf(command)
-	command.FormatVersion = Format3
 	var previous *ledgerpb.Accept
 	for index, accept := range command.GetAcceptBatch().Accepts {
 		xorSharedFields(accept, previous)

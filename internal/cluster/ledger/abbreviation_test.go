@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -32,8 +31,8 @@ func TestAbbreviationNeverChangesTheResult(t *testing.T) {
 		}), 1, 5)
 		for range 5 {
 			command := wrapAccepts(accepts.Draw(t, "accepts")...)
-			verdicts := abbreviating.applyEncoded(require.Value(abbreviating.GetView().EncodeCommand(command))).Verdicts
-			for index, expected := range plain.applyCommand(command).Verdicts {
+			verdicts := abbreviating.applyEncoded(require.Value(EncodeCommand(command))).Verdicts
+			for index, expected := range require.Value(plain.Ledger.applyCommand(plain.store, proto.CloneOf(command))).Verdicts {
 				hasReceipt := expected.Decision != Fenced
 				if actual := verdicts[index]; actual.Decision != expected.Decision || hasReceipt && !proto.Equal(actual.Client, expected.Client) {
 					t.Fatalf("verdict is %v, expected %v", actual, expected)
@@ -46,7 +45,7 @@ func TestAbbreviationNeverChangesTheResult(t *testing.T) {
 	})
 }
 
-func TestAcceptsAreAbbreviatedOnlyFromFormat3(t *testing.T) {
+func TestAbbreviationShortensAccepts(t *testing.T) {
 	h := newHarness(t)
 	accepts := make([]*ledgerpb.Accept, 10)
 	for index := range accepts {
@@ -56,12 +55,8 @@ func TestAcceptsAreAbbreviatedOnlyFromFormat3(t *testing.T) {
 		accepts[index].Observation, accepts[index].Update.Attempt = h.observeClient(client), binary.BigEndian.AppendUint64(make([]byte, 8), uint64(index))
 	}
 	command := wrapAccepts(accepts...)
-	plain := require.Value(EncodeCommand(command))
-	if savedBytes := (len(plain) - len(require.Value(h.GetView().EncodeCommand(command)))) / len(accepts); savedBytes < 40 {
+	plain := require.Value(proto.Marshal(command))
+	if savedBytes := (len(plain) - len(require.Value(EncodeCommand(command)))) / len(accepts); savedBytes < 40 {
 		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least 40", savedBytes)
-	}
-	earlier := &View{Control: &ledgerpb.Control{FormatVersion: Format2}}
-	if !bytes.Equal(require.Value(earlier.EncodeCommand(command)), plain) {
-		t.Error("a view of format 2 abbreviates the command")
 	}
 }

@@ -43,8 +43,8 @@ func (a groupAccount) checkOutcomes(seed *ledgerpb.Seed) error {
 
 // assignUpdateCounts verifies that the published groups are exactly those that follow from the events, and that each
 // accounts for its updates. It then sets their applied counts. So no group vanishes without a successor.
-func (l *Ledger) assignUpdateCounts(publish *ledgerpb.Publish, formatVersion uint32) error {
-	accounts, err := l.replayEvents(publish, formatVersion)
+func (l *Ledger) assignUpdateCounts(publish *ledgerpb.Publish) error {
+	accounts, err := l.replayEvents(publish)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (l *Ledger) assignUpdateCounts(publish *ledgerpb.Publish, formatVersion uin
 		if seed.Id <= previousID || seed.Id >= publish.NextSeedId || isGroup == seed.Spare || isReused {
 			return newRejection("seed %d is out of order or does not follow from the events", seed.Id)
 		}
-		if err := account.checkOutcomes(seed); err != nil && formatVersion >= Format3 {
+		if err := account.checkOutcomes(seed); err != nil {
 			return err
 		}
 		seed.AppliedUpdateCount, previousID = account.appliedCount, seed.Id
@@ -68,7 +68,7 @@ func (l *Ledger) assignUpdateCounts(publish *ledgerpb.Publish, formatVersion uin
 }
 
 // replayEvents applies the tallies and then the events of publish to the current groups, and returns the account of each resulting group.
-func (l *Ledger) replayEvents(publish *ledgerpb.Publish, formatVersion uint32) (map[uint64]groupAccount, error) {
+func (l *Ledger) replayEvents(publish *ledgerpb.Publish) (map[uint64]groupAccount, error) {
 	accounts := map[uint64]groupAccount{}
 	for _, seed := range l.view.Catalog.Seeds {
 		if !seed.Spare {
@@ -84,7 +84,7 @@ func (l *Ledger) replayEvents(publish *ledgerpb.Publish, formatVersion uint32) (
 		if isGroupLive && event.Type == string(api.EventRollback) {
 			accounts[event.Group] = account.addAccount(groupAccount{isRolledBack: true})
 		}
-		if isGroupLive && event.Type == string(api.EventDiscard) && formatVersion >= Format4 {
+		if isGroupLive && event.Type == string(api.EventDiscard) {
 			accounts[event.Group] = account.addAccount(groupAccount{isBufferDiscarded: true})
 		}
 		if event.Child != 0 {

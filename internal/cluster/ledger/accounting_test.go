@@ -59,10 +59,3 @@ func TestPublishMustAccountForEveryUpdate(t *testing.T) {
 		})
 	}
 }
-
-func TestPublishOfFormat2HasNoOutcomeCounts(t *testing.T) {
-	h := newHarness(t)
-	h.expectDecision(h.buildAccept("a", 1, "body", 1), Accepted)
-	h.expectApplied(h.buildSeal())
-	h.expectAppliedInFormat(Format2, h.buildPublishWithCounts(nil))
-}

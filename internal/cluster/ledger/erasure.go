@@ -17,15 +17,13 @@ const maxPendingErasures = 1024
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
 	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window, UnblockCount: client.UnblockCount}
 	erased.BlockChangeUnixMilliseconds = client.BlockChangeUnixMilliseconds
-	if l.view.IsFormatActive(Format3) {
-		if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
-			return nil, newRejection("%d erasures are already pending", pendingCount)
-		}
-		erased.ErasedEpoch = l.view.GetOpenEpoch()
-		l.updateControl(store, func(control *ledgerpb.Control) {
-			control.PendingErasures = append(control.PendingErasures, &ledgerpb.Erasure{Client: key, Epoch: erased.ErasedEpoch})
-		})
+	if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
+		return nil, newRejection("%d erasures are already pending", pendingCount)
 	}
+	erased.ErasedEpoch = l.view.GetOpenEpoch()
+	l.updateControl(store, func(control *ledgerpb.Control) {
+		control.PendingErasures = append(control.PendingErasures, &ledgerpb.Erasure{Client: key, Epoch: erased.ErasedEpoch})
+	})
 	if client.Index != 0 {
 		l.view.Counters.Clients--
 		l.view.Counters.Activity.RemoveClient(client.Index)

@@ -44,13 +44,3 @@ func TestPendingErasuresAreBounded(t *testing.T) {
 	h.runEpoch()
 	h.expectApplied(wrapClientChange("last", "a", ledgerpb.ChangeClient_ACTION_ERASE))
 }
-
-// A replica of release 0.2.0 applies the same command, and must reach the same state hash.
-func TestErasureBeforeFormat3WritesNoNewField(t *testing.T) {
-	h := newEmptyHarness(t)
-	h.expectAppliedInFormat(Format2, buildCreateTask(0))
-	h.expectApplied(wrapClientChange("1", "a", ledgerpb.ChangeClient_ACTION_ERASE))
-	if client := require.Value(h.GetView().ReadClient(h.store, []byte("a"))); client.ErasedEpoch != 0 || len(h.GetView().Control.PendingErasures) > 0 {
-		t.Errorf("the erasure wrote the records %v and %v", client, h.GetView().Control)
-	}
-}

@@ -28,11 +28,8 @@ func writeSample(store kv.Store, namespace uint32, sample *ledgerpb.GroupSample)
 	writeRecord(store, buildKey(historyPrefix, namespace, binary.BigEndian.AppendUint32(encodeUint64(sample.Group), sample.Slot)), sample)
 }
 
-// assignReleaseCounts sets the release count of each seed, unless publish is of Format1 and so has no samples.
+// assignReleaseCounts sets the release count of each seed.
 func (l *Ledger) assignReleaseCounts(publish *ledgerpb.Publish) {
-	if len(publish.Samples) == 0 {
-		return
-	}
 	for _, seed := range publish.Seeds {
 		seed.ReleaseCount = l.view.FindSeed(seed.Id).GetReleaseCount()
 		if seed.ReleasedVersion == publish.Epoch {
@@ -42,11 +39,7 @@ func (l *Ledger) assignReleaseCounts(publish *ledgerpb.Publish) {
 }
 
 // recordHistory stores the samples of the catalog that was just installed. previous is the view before it.
-// A Publish of Format1, which a stored log can hold, has no samples and writes nothing.
 func (l *Ledger) recordHistory(store kv.Store, previous *View, samples []*ledgerpb.GroupSample) {
-	if len(samples) == 0 {
-		return
-	}
 	catalog := l.view.Catalog
 	for _, sample := range samples {
 		seed := l.view.FindSeed(sample.Group)

@@ -64,15 +64,3 @@ func TestOnlyTheLastEndedGroupsKeepTheirHistory(t *testing.T) {
 		t.Errorf("the two oldest ended groups have %d and %d samples, expected 0 and 1", len(expired), len(kept))
 	}
 }
-
-// A replica that replays a log of Format1 must store the same bytes as the peers that applied it before their upgrade.
-func TestPublishWithoutSamplesStoresNoHistory(t *testing.T) {
-	h := newHarness(t)
-	h.expectApplied(h.buildSeal())
-	publish := h.buildPublish()
-	publish.Seeds[0].ReleasedVersion = publish.Epoch
-	h.expectApplied(wrapPublish(publish))
-	if samples, _ := h.readHistory(1); len(samples) != 0 || h.GetView().FindSeed(1).ReleaseCount != 0 {
-		t.Errorf("group %v has the samples %v, expected none and no release count", h.GetView().FindSeed(1), samples)
-	}
-}

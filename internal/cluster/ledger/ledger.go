@@ -38,7 +38,7 @@ type Ledger struct {
 // New returns an empty ledger.
 func New() *Ledger {
 	return &Ledger{view: View{
-		Control: &ledgerpb.Control{FormatVersion: Format1},
+		Control: &ledgerpb.Control{},
 		Catalog: &ledgerpb.Catalog{},
 	}}
 }
@@ -61,8 +61,8 @@ func (l *Ledger) Load(reader kv.Reader) error {
 	if err := errors.Join(readRecord(reader, controlKey, l.view.Control), readRecord(reader, catalogKey, l.view.Catalog)); err != nil {
 		return err
 	}
-	if err := checkFormatVersion("stored ledger", l.view.Control.FormatVersion); err != nil {
-		return err
+	if version := l.view.Control.FormatVersion; version > FormatVersion {
+		return newFormatError("stored ledger", version)
 	}
 	if err := errors.Join(l.loadLineage(reader), l.loadSealedReports(reader)); err != nil {
 		return err
@@ -92,13 +92,10 @@ func decodeCommand(encoded []byte) (*ledgerpb.Command, error) {
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		return nil, fmt.Errorf("decode ledger command: %w", err)
 	}
-	if err := checkFormatVersion("ledger command", command.FormatVersion); err != nil {
-		return nil, err
+	if command.FormatVersion != FormatVersion {
+		return nil, newFormatError("ledger command", command.FormatVersion)
 	}
-	if command.FormatVersion >= Format3 {
-		return command, expandBatch(command.GetAcceptBatch())
-	}
-	return command, nil
+	return command, expandBatch(command.GetAcceptBatch())
 }
 
 func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result, error) {
@@ -112,9 +109,9 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	case *ledgerpb.Command_Seal:
 		err = l.sealEpoch(store, kind.Seal)
 	case *ledgerpb.Command_Publish:
-		err = l.publishEpoch(store, kind.Publish, command.FormatVersion)
+		err = l.publishEpoch(store, kind.Publish)
 	case *ledgerpb.Command_CreateTask:
-		err = l.createTask(store, kind.CreateTask, command.TaskNumber, command.FormatVersion)
+		err = l.createTask(store, kind.CreateTask, command.TaskNumber)
 	case *ledgerpb.Command_Part:
 		if kind.Part.Last {
 			return l.applyParts(store, kind.Part)
@@ -123,26 +120,28 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	case *ledgerpb.Command_Import:
 		err = l.importRecords(store, kind.Import)
 	case *ledgerpb.Command_AbortImport:
-		err = l.abortImport(store, kind.AbortImport.Namespace, command.FormatVersion)
+		err = l.abortImport(store, kind.AbortImport.Namespace)
 	case *ledgerpb.Command_SubmitOperation:
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
-		err = l.changeClient(store, kind.ChangeClient, command.FormatVersion)
+		err = l.changeClient(store, kind.ChangeClient)
 	case *ledgerpb.Command_EndGeneration:
 		l.updateControl(store, func(control *ledgerpb.Control) { control.Generation++ })
+	case *ledgerpb.Command_MigrationPart:
+		err = newRejection("the ledger is already migrated")
 	default:
 		err = errors.New("ledger command has an unknown kind; upgrade this node")
 	}
-	return l.finishCommand(store, command.FormatVersion, result, err)
+	return l.finishCommand(store, result, err)
 }
 
-// finishCommand turns a rejection into a Result, and raises the stored format version after a success.
-func (l *Ledger) finishCommand(store kv.Store, formatVersion uint32, result Result, err error) (Result, error) {
+// finishCommand turns a rejection into a Result, and sets the stored format version after a success.
+func (l *Ledger) finishCommand(store kv.Store, result Result, err error) (Result, error) {
 	if errors.Is(err, ErrRejected) {
 		return Result{Rejection: err}, nil
 	}
-	if err == nil && formatVersion > l.view.Control.FormatVersion {
-		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = formatVersion })
+	if err == nil && l.view.Control.FormatVersion != FormatVersion {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = FormatVersion })
 	}
 	return result, err
 }

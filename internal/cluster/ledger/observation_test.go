@@ -55,7 +55,9 @@ func TestObservationsNeverChangeTheResult(t *testing.T) {
 				accept := reading.buildAccept(client, sequence, "body", 1)
 				expected := reading.applyAccept(accept)
 				accept.Observation = observations[client]
-				if actual := observing.applyAccept(accept); actual.Decision != expected.Decision || !proto.Equal(actual.Client, expected.Client) {
+				// EncodeCommand would drop the receipt of the observation.
+				result := require.Value(observing.Ledger.applyCommand(observing.store, proto.CloneOf(wrapAccepts(accept))))
+				if actual := result.Verdicts[0]; actual.Decision != expected.Decision || !proto.Equal(actual.Client, expected.Client) {
 					t.Fatalf("verdict is %v, expected %v", actual, expected)
 				}
 			},

@@ -48,7 +48,7 @@ func (l *Ledger) submitOperation(store kv.Store, operation *ledgerpb.Operation) 
 	return nil
 }
 
-func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient, formatVersion uint32) error {
+func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient) error {
 	if isKnown, err := isOperationKnown(store, change.OperationId); isKnown || err != nil {
 		return err
 	}
@@ -62,11 +62,9 @@ func (l *Ledger) changeClient(store kv.Store, change *ledgerpb.ChangeClient, for
 		}
 	} else {
 		isBlocked := change.Action == ledgerpb.ChangeClient_ACTION_BLOCK
-		if l.view.IsFormatActive(Format4) || formatVersion >= Format4 {
-			client.BlockChangeUnixMilliseconds = change.UnixMilliseconds
-			if client.Blocked && !isBlocked {
-				client.UnblockCount++
-			}
+		client.BlockChangeUnixMilliseconds = change.UnixMilliseconds
+		if client.Blocked && !isBlocked {
+			client.UnblockCount++
 		}
 		client.Blocked = isBlocked
 	}

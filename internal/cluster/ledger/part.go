@@ -44,7 +44,7 @@ func (l *Ledger) applyParts(store kv.Store, last *ledgerpb.Part) (Result, error)
 	return l.applyCommand(store, command)
 }
 
-// deleteParts writes nothing if there is no part, as before Format4.
+// deleteParts writes nothing if there is no part.
 func deleteParts(store kv.Store) error {
 	first, err := store.Get(buildPartKey(0))
 	if first != nil {

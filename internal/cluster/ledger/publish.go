@@ -29,11 +29,11 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	return l.loadSealedReports(store)
 }
 
-func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatVersion uint32) error {
+func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	if err := l.checkPublish(publish); err != nil {
 		return err
 	}
-	if err := l.assignUpdateCounts(publish, formatVersion); err != nil {
+	if err := l.assignUpdateCounts(publish); err != nil {
 		return err
 	}
 	if err := deleteParts(store); err != nil {
@@ -55,9 +55,8 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatV
 		l.view.Counters.Applied += tally.AppliedCount
 		l.view.Counters.Discarded += tally.DiscardedCount
 	}
-	if counters := &l.view.Counters; formatVersion >= Format3 {
-		counters.Activity.AdvanceTime(catalog.TaskTimeMilliseconds, counters.Accepted, counters.Clients)
-	}
+	counters := &l.view.Counters
+	counters.Activity.AdvanceTime(catalog.TaskTimeMilliseconds, counters.Accepted, counters.Clients)
 	previous := l.GetView()
 	l.assignReleaseCounts(publish)
 	l.installCatalog(store, catalog, publish.Events)
@@ -74,7 +73,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish, formatV
 		control.Sealed = nil
 		control.PendingOperations = slices.Concat(control.PendingOperations[len(publish.Outcomes):], control.DeferredOperations)
 		control.DeferredOperations, control.MinValidatedVersion = nil, previous.GetMinValidatedVersion()
-		if len(publish.Settings) > 0 && formatVersion >= Format4 {
+		if len(publish.Settings) > 0 {
 			control.MinValidatedVersion = publish.Epoch
 		}
 		control.PendingErasures = control.PendingErasures[len(previous.ListSealedErasures()):]

@@ -99,7 +99,7 @@ func (s *Set) Apply(store kv.Store, encoded []byte) (any, error) {
 	default:
 		return target.applyCommand(GetKeyPrefix(command.TaskNumber).WrapStore(store), command)
 	}
-	return s.defaultLedger.finishCommand(store, command.FormatVersion, Result{}, err)
+	return s.defaultLedger.finishCommand(store, Result{}, err)
 }
 
 // ApplyVoters is Ledger.ApplyVoters for every task.
@@ -114,8 +114,6 @@ func (s *Set) ApplyVoters(store kv.Store, voters []uint64) error {
 func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	view := &s.defaultLedger.view
 	switch {
-	case view.HasTask() && !view.IsFormatActive(Format3):
-		return newRejection("a named task needs ledger format %d, and the cluster has format %d", Format3, view.Control.FormatVersion)
 	case task.Number != s.list.LastNumber+1:
 		return newRejection("the next task number is %d, not %d", s.list.LastNumber+1, task.Number)
 	case FindTask(s.list, task.Name) != nil:
@@ -138,11 +136,9 @@ func (s *Set) deleteTask(store kv.Store, deletion *ledgerpb.DeleteTask) error {
 	}
 	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *ledgerpb.NamedTask) bool { return task.Number == deletion.Number })
 	list := &ledgerpb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes}
-	if deleted.view.IsFormatActive(Format4) {
-		list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
-		if deleted.view.IsPrivate() {
-			list.SpentTimes = addSpentTime(s.list, &deleted.view)
-		}
+	list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
+	if deleted.view.IsPrivate() {
+		list.SpentTimes = addSpentTime(s.list, &deleted.view)
 	}
 	s.replaceList(store, list)
 	delete(s.named, deletion.Number)

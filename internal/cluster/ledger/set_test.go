@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -83,15 +82,7 @@ func TestAddTaskRejectsADuplicateNameAndAnExcessTask(t *testing.T) {
 		h.expectRejected(buildAddTask(number+1, "1"))
 	}
 	h.expectRejected(buildAddTask(MaxTaskCount, "excess"))
-	if !h.GetView().IsFormatActive(Format3) {
+	if h.GetView().Control.FormatVersion != FormatVersion {
 		t.Error("release 0.2.0 could open a store that has named tasks")
-	}
-}
-
-func TestAddTaskNeedsFormat3(t *testing.T) {
-	h := newHarness(t)
-	h.updateControl(h.store, func(control *ledgerpb.Control) { control.FormatVersion = Format2 })
-	if rejection := h.applyCommand(buildAddTask(1, "first")).Rejection; rejection == nil || !strings.Contains(rejection.Error(), "format 3") {
-		t.Errorf("the rejection is %v, expected one that names format 3", rejection)
 	}
 }

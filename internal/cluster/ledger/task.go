@@ -8,8 +8,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// namespacedPrefixes are the prefixes of the records that an Import of every format version writes.
-var namespacedPrefixes = []byte{clientPrefix, eventPrefix}
+// namespacedPrefixes are the prefixes of the records that an Import writes.
+var namespacedPrefixes = []byte{clientPrefix, eventPrefix, historyPrefix}
 
 // formatAbortID returns the operation ID that records the abort of namespace. No random ID has its length.
 func formatAbortID(namespace uint32) []byte {
@@ -36,7 +36,7 @@ func (l *Ledger) checkNamespaceOpen(store kv.Store, namespace uint32) error {
 	return err
 }
 
-func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNumber uint64, formatVersion uint32) error {
+func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNumber uint64) error {
 	namespace := create.Task.GetNamespace()
 	if err := l.checkNamespaceOpen(store, namespace); err != nil {
 		return err
@@ -47,18 +47,11 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNum
 	if create.AbortCount != l.view.Control.AbortCount {
 		return newRejection("another restore of this task failed meanwhile, which deleted the blobs of both; repeat the command")
 	}
-	if formatVersion >= Format3 {
-		if err := l.copyBlocks(store, taskNumber, namespace, formatVersion); err != nil {
-			return err
-		}
+	if err := l.copyBlocks(store, taskNumber, namespace); err != nil {
+		return err
 	}
 	// The other namespaces hold the records of restores that neither finished nor were aborted.
-	// They also hold the samples of aborted restores: a command of version 1 must have the same writes on every release.
-	prefixes := namespacedPrefixes
-	if formatVersion >= Format2 {
-		prefixes = append([]byte{historyPrefix}, prefixes...)
-	}
-	for _, prefix := range prefixes {
+	for _, prefix := range namespacedPrefixes {
 		start, end := getNamespaceRange(prefix, namespace)
 		store.DeleteRange([]byte{prefix}, start)
 		store.DeleteRange(end, []byte{prefix + 1})
@@ -70,13 +63,10 @@ func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNum
 	return l.loadLineage(store)
 }
 
-// copyBlocks repeats in namespace the blocks, and from Format4 the unblocks, that were applied while the ledger had no task.
+// copyBlocks repeats in namespace the blocks and unblocks that were applied while the ledger had no task.
 // The default ledger's unblocks can precede an imported block, whereas a named ledger is added for the import.
-func (l *Ledger) copyBlocks(store kv.Store, taskNumber uint64, namespace, formatVersion uint32) (err error) {
+func (l *Ledger) copyBlocks(store kv.Store, taskNumber uint64, namespace uint32) (err error) {
 	scanErr := l.view.ScanClients(store, func(entry *ledgerpb.ClientEntry) bool {
-		if !entry.Client.Blocked && formatVersion < Format4 {
-			return true
-		}
 		client := &ledgerpb.Client{}
 		if err = readRecord(store, buildKey(clientPrefix, namespace, entry.Key), client); err != nil {
 			return false
@@ -112,14 +102,12 @@ func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
 	return nil
 }
 
-func (l *Ledger) abortImport(store kv.Store, namespace, formatVersion uint32) error {
+func (l *Ledger) abortImport(store kv.Store, namespace uint32) error {
 	if err := l.checkNamespaceOpen(store, namespace); err != nil {
 		return err
 	}
 	recordOperation(store, formatAbortID(namespace))
-	if formatVersion >= Format4 {
-		l.updateControl(store, func(control *ledgerpb.Control) { control.AbortCount++ })
-	}
+	l.updateControl(store, func(control *ledgerpb.Control) { control.AbortCount++ })
 	for _, prefix := range namespacedPrefixes {
 		store.DeleteRange(getNamespaceRange(prefix, namespace))
 	}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
@@ -54,7 +54,7 @@ type Monitor struct {
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// reports lacks the voters that did not answer the last poll, such as those of release 0.2.0.
+	// reports lacks the voters that did not answer the last poll.
 	reports map[uint64]*capacitypb.Report
 	limiter limiter
 	quota   quotaBucket
@@ -104,7 +104,7 @@ func (m *Monitor) pollVoters(ctx context.Context) {
 	for _, voter := range voters {
 		calls.Go(func() {
 			report := &capacitypb.Report{}
-			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, wrapperspb.UInt32(ledger.Format4), report)
+			err := transport.CallProto(ctx, m.Transport, voter, methodGetReport, &emptypb.Empty{}, report)
 			m.RecordAttempt(report.LastAttempt)
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
@@ -135,12 +135,10 @@ func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Repo
 	return math.Inf(1)
 }
 
-// handleGetReport takes the caller's ledger format, which release 0.3.0 omits. This node cannot work in the epochs of that release,
-// whose leader would assign it work again and again once most nodes are upgraded.
-func (m *Monitor) handleGetReport(_ context.Context, _ uint64, callerFormat *wrapperspb.UInt32Value) (*capacitypb.Report, error) {
+func (m *Monitor) handleGetReport(_ context.Context, _ uint64, _ *emptypb.Empty) (*capacitypb.Report, error) {
 	health := m.Ledger.Replica.GetHealth()
 	report := &capacitypb.Report{
-		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging && callerFormat.Value >= ledger.Format4,
+		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
 		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
 		LastAttempt:    m.GetLastAttempt(),
@@ -158,14 +156,6 @@ func countFreeFragments(space segment.Space) float64 {
 		return 0
 	}
 	return float64(freeBytes) / space.MeanRecordBytes
-}
-
-// IsReportedFull reports whether the last report of node leaves no room for the fragment of another update.
-func (m *Monitor) IsReportedFull(node uint64) bool {
-	unpublishedCount := countUnpublishedUpdates(m.Ledger.GetView())
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.reports[node] != nil && m.reports[node].UpdateCapacity < float64(unpublishedCount+1)
 }
 
 // SelectWorkers returns the candidates that can sum the updates of an epoch.

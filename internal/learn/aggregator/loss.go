@@ -60,3 +60,15 @@ func (b *privateBatch) ExcludeSums(lostNames []string) Batch {
 	b.rule.RemoveSums(next.state, lostNames)
 	return &next
 }
+
+// EstimateSlotSums returns a replacement of lost SlotSums, in which every slot has the distribution of squareSums.
+func (b *Buffer) EstimateSlotSums(squareSums []float32) []float32 {
+	vectors, total := Sums{}, math.SmallestNonzeroFloat32
+	for _, square := range squareSums {
+		total += float64(square)
+	}
+	for index, slot := range b.Slots {
+		vectors.addValues(SlotSums, index%maxSegmentCount*len(squareSums), slot.getSquaredNorm()/total, squareSums)
+	}
+	return vectors[SlotSums]
+}

@@ -22,7 +22,6 @@ const (
 )
 
 // State holds the scalars of one group's aggregation. A mass is a sum of update weights.
-// Release 0.2.0 stored the fields below 20 in the optimizer's state, under the same numbers.
 type State struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Buffer *Buffer                `protobuf:"bytes,3,opt,name=buffer,proto3" json:"buffer,omitempty"`
@@ -367,8 +366,6 @@ type Buffer struct {
 	// The largest norm of a delta after clipping.
 	MaxNorm float64 `protobuf:"fixed64,3,opt,name=max_norm,json=maxNorm,proto3" json:"max_norm,omitempty"`
 	Slots   []*Slot `protobuf:"bytes,4,rep,name=slots,proto3" json:"slots,omitempty"`
-	// Set only by release 0.2.0: the squared norms of the contributions that had no slot.
-	LegacySquaredNorms float64 `protobuf:"fixed64,5,opt,name=legacy_squared_norms,json=legacySquaredNorms,proto3" json:"legacy_squared_norms,omitempty"`
 	// The models that the sum was trained from.
 	Bases []*Base `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
 	// Includes excluded updates.
@@ -445,13 +442,6 @@ func (x *Buffer) GetSlots() []*Slot {
 		return x.Slots
 	}
 	return nil
-}
-
-func (x *Buffer) GetLegacySquaredNorms() float64 {
-	if x != nil {
-		return x.LegacySquaredNorms
-	}
-	return 0
 }
 
 func (x *Buffer) GetBases() []*Base {
@@ -772,77 +762,6 @@ func (x *RecentUpdate) GetAge() uint64 {
 	return 0
 }
 
-// LegacySeedState reads the parts of grouping.SeedState in which earlier releases described the buffer.
-type LegacySeedState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Release 0.1.x: the mass of all updates, the clients of those that the served model lacks, and from 0.1.1 their mass.
-	AbsorbedMass   float64  `protobuf:"fixed64,8,opt,name=absorbed_mass,json=absorbedMass,proto3" json:"absorbed_mass,omitempty"`
-	Contributors   []uint64 `protobuf:"fixed64,10,rep,packed,name=contributors,proto3" json:"contributors,omitempty"`
-	UnreleasedMass float64  `protobuf:"fixed64,33,opt,name=unreleased_mass,json=unreleasedMass,proto3" json:"unreleased_mass,omitempty"`
-	// Release 0.2.0.
-	Optimizer     *State `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LegacySeedState) Reset() {
-	*x = LegacySeedState{}
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LegacySeedState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LegacySeedState) ProtoMessage() {}
-
-func (x *LegacySeedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_aggregator_state_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LegacySeedState.ProtoReflect.Descriptor instead.
-func (*LegacySeedState) Descriptor() ([]byte, []int) {
-	return file_internal_learn_aggregator_state_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *LegacySeedState) GetAbsorbedMass() float64 {
-	if x != nil {
-		return x.AbsorbedMass
-	}
-	return 0
-}
-
-func (x *LegacySeedState) GetContributors() []uint64 {
-	if x != nil {
-		return x.Contributors
-	}
-	return nil
-}
-
-func (x *LegacySeedState) GetUnreleasedMass() float64 {
-	if x != nil {
-		return x.UnreleasedMass
-	}
-	return 0
-}
-
-func (x *LegacySeedState) GetOptimizer() *State {
-	if x != nil {
-		return x.Optimizer
-	}
-	return nil
-}
-
 var File_internal_learn_aggregator_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_aggregator_state_proto_rawDesc = "" +
@@ -873,13 +792,12 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
-	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xec\x03\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xc0\x03\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
 	"\bmax_norm\x18\x03 \x01(\x01R\amaxNorm\x12+\n" +
-	"\x05slots\x18\x04 \x03(\v2\x15.acfl.aggregator.SlotR\x05slots\x120\n" +
-	"\x14legacy_squared_norms\x18\x05 \x01(\x01R\x12legacySquaredNorms\x12+\n" +
+	"\x05slots\x18\x04 \x03(\v2\x15.acfl.aggregator.SlotR\x05slots\x12+\n" +
 	"\x05bases\x18\x06 \x03(\v2\x15.acfl.aggregator.BaseR\x05bases\x12!\n" +
 	"\fupdate_count\x18\a \x01(\x04R\vupdateCount\x12\x14\n" +
 	"\x05scale\x18\b \x01(\x01R\x05scale\x12!\n" +
@@ -888,7 +806,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	" \x01(\x04R\x13sketchedUpdateCount\x12%\n" +
 	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\x12\x17\n" +
 	"\ais_lost\x18\f \x01(\bR\x06isLost\x12.\n" +
-	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlots\"\xce\x02\n" +
+	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlotsJ\x04\b\x05\x10\x06\"\xce\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +
@@ -910,13 +828,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\rexample_count\x18\x03 \x01(\x02R\fexampleCount\x12\x1c\n" +
 	"\tstaleness\x18\x04 \x01(\x02R\tstaleness\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x02R\x06weight\x12\x10\n" +
-	"\x03age\x18\x06 \x01(\x04R\x03age\"\xb9\x01\n" +
-	"\x0fLegacySeedState\x12#\n" +
-	"\rabsorbed_mass\x18\b \x01(\x01R\fabsorbedMass\x12\"\n" +
-	"\fcontributors\x18\n" +
-	" \x03(\x06R\fcontributors\x12'\n" +
-	"\x0funreleased_mass\x18! \x01(\x01R\x0eunreleasedMass\x124\n" +
-	"\toptimizer\x18# \x01(\v2\x16.acfl.aggregator.StateR\toptimizerB0Z.github.com/acfl/acfl/internal/learn/aggregatorb\x06proto3"
+	"\x03age\x18\x06 \x01(\x04R\x03ageB0Z.github.com/acfl/acfl/internal/learn/aggregatorb\x06proto3"
 
 var (
 	file_internal_learn_aggregator_state_proto_rawDescOnce sync.Once
@@ -930,17 +842,16 @@ func file_internal_learn_aggregator_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_aggregator_state_proto_rawDescData
 }
 
-var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_learn_aggregator_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_learn_aggregator_state_proto_goTypes = []any{
-	(*State)(nil),           // 0: acfl.aggregator.State
-	(*Backups)(nil),         // 1: acfl.aggregator.Backups
-	(*BackupNoise)(nil),     // 2: acfl.aggregator.BackupNoise
-	(*ClosedWindow)(nil),    // 3: acfl.aggregator.ClosedWindow
-	(*Buffer)(nil),          // 4: acfl.aggregator.Buffer
-	(*Slot)(nil),            // 5: acfl.aggregator.Slot
-	(*Base)(nil),            // 6: acfl.aggregator.Base
-	(*RecentUpdate)(nil),    // 7: acfl.aggregator.RecentUpdate
-	(*LegacySeedState)(nil), // 8: acfl.aggregator.LegacySeedState
+	(*State)(nil),        // 0: acfl.aggregator.State
+	(*Backups)(nil),      // 1: acfl.aggregator.Backups
+	(*BackupNoise)(nil),  // 2: acfl.aggregator.BackupNoise
+	(*ClosedWindow)(nil), // 3: acfl.aggregator.ClosedWindow
+	(*Buffer)(nil),       // 4: acfl.aggregator.Buffer
+	(*Slot)(nil),         // 5: acfl.aggregator.Slot
+	(*Base)(nil),         // 6: acfl.aggregator.Base
+	(*RecentUpdate)(nil), // 7: acfl.aggregator.RecentUpdate
 }
 var file_internal_learn_aggregator_state_proto_depIdxs = []int32{
 	4, // 0: acfl.aggregator.State.buffer:type_name -> acfl.aggregator.Buffer
@@ -951,12 +862,11 @@ var file_internal_learn_aggregator_state_proto_depIdxs = []int32{
 	1, // 5: acfl.aggregator.ClosedWindow.backups:type_name -> acfl.aggregator.Backups
 	5, // 6: acfl.aggregator.Buffer.slots:type_name -> acfl.aggregator.Slot
 	6, // 7: acfl.aggregator.Buffer.bases:type_name -> acfl.aggregator.Base
-	0, // 8: acfl.aggregator.LegacySeedState.optimizer:type_name -> acfl.aggregator.State
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_aggregator_state_proto_init() }
@@ -970,7 +880,7 @@ func file_internal_learn_aggregator_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_aggregator_state_proto_rawDesc), len(file_internal_learn_aggregator_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

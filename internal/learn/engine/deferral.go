@@ -27,10 +27,7 @@ func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchInde
 	if seed.Spare {
 		return seed, nil, nil
 	}
-	group, err := e.beginStep(ctx, id)
-	if err != nil {
-		return nil, nil, err
-	}
+	group := e.beginStep(id)
 	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: batchIndexes, batches: e.batches}
 	if len(lostNames) > 0 {
 		batch, err := e.replaceLostVectors(ctx, seed, group, lostNames)

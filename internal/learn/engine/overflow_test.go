@@ -1,14 +1,11 @@
 package engine
 
 import (
-	"encoding/json"
-	"math"
 	"testing"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
-	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func TestRepeatedTrialsOfAPausedCandidateRaiseTheStepSizeOnce(t *testing.T) {
@@ -23,22 +20,6 @@ func TestRepeatedTrialsOfAPausedCandidateRaiseTheStepSizeOnce(t *testing.T) {
 	}
 	if ratio := c.Pool.GetSeed(1).GetState().Optimizer.StepSize / initial; ratio <= 1 || ratio > 2 {
 		t.Errorf("the step size grew by a factor of %v, expected one in (1, 2]", ratio)
-	}
-}
-
-func TestStoredStepSizeThatOverflowedIsRepaired(t *testing.T) {
-	for _, stepSize := range []float64{math.Inf(1), math.NaN(), 1e300} {
-		c := newTraining(t, []float32{10, 0}, []float32{-10, 0})
-		for _, seed := range c.Pool.ListGroups() {
-			seed.GetState().Optimizer.StepSize, seed.GetState().Optimizer.StepSizeEvidence = stepSize, 1
-			require.NoError(t, c.MigrateSeed(t.Context(), seed.ID, seed.MarshalState(), 0))
-		}
-		_, err := json.Marshal(c.ListGroups(func(uint64) uint64 { return 0 }))
-		require.NoError(t, err)
-		for range 20 {
-			c.runEpoch(c.trainClients(6, 1))
-		}
-		c.expectErrorBelow(1, 0.2)
 	}
 }
 

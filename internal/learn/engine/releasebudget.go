@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"slices"
@@ -40,12 +39,12 @@ func (e *Epoch) planReleases() {
 }
 
 // beginStep returns a mutable copy of the group id.
-func (e *Epoch) beginStep(ctx context.Context, id uint64) (*Group, error) {
+func (e *Epoch) beginStep(id uint64) *Group {
 	group := e.previous.Groups[id].clone()
 	if e.isReleasePlanned[id] {
 		group.Check.BudgetedVersion = e.version
 	}
-	return group, group.finishMigration(ctx)
+	return group
 }
 
 // IsReleasePlanned reports whether the epoch may release the group id.

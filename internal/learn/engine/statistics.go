@@ -18,8 +18,6 @@ import (
 const (
 	// statisticsSum names the slots of a round's deltas, in Sums and in a Group. A group without it starts a new round.
 	statisticsSum = "statistics_slots"
-	// format2StatisticsSum is the unfinished round of release 0.2.0. No outlier can be removed from a sum, so that round starts again.
-	format2StatisticsSum = "statistics_sum"
 )
 
 // statisticsDelta is a Delta of a task with running statistics, which its AddTo leaves out.
@@ -80,7 +78,6 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	}
 	if seed.GetState().StatisticsRound = round; isNewRound {
 		group.Vectors[statisticsSum] = make(Values, e.previous.countSlotValues())
-		delete(group.Vectors, format2StatisticsSum)
 	}
 	// A mix of other groups' models needs the same mix of their statistics.
 	if isAdopted || group.Check.CandidateVersion == e.version && e.batches[seed.ID].NeedsPrediction() {

@@ -13,10 +13,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if seed.Spare {
 		return seed, nil, nil
 	}
-	group, err := e.beginStep(ctx, id)
-	if err != nil {
-		return nil, nil, err
-	}
+	group := e.beginStep(id)
 	e.recordSignatureNorms(id, group, sums)
 	isAdopted, err := e.adoptSubstitute(ctx, seed, group)
 	if err != nil {

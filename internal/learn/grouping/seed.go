@@ -68,7 +68,6 @@ func (s *Seed) MarshalState() []byte {
 }
 
 // UnmarshalSeed is the inverse of MarshalState. The seed keeps centroid.
-// A seed that an earlier release stored has no Aggregator until engine.State.MigrateSeed.
 func UnmarshalSeed(id uint64, data []byte, centroid []float32) (*Seed, error) {
 	state := &SeedState{}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, state); err != nil {

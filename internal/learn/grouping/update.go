@@ -87,26 +87,21 @@ func (u *Update) GetWeight() float64 {
 	return float64(min(max(u.Balance, 1), BalanceOne)) / BalanceOne
 }
 
-// Statistics layout, little-endian. An absent loss is NaN. A seed ID is a u64 in version 1, and a uvarint in version 2.
+// Statistics layout, little-endian. An absent loss is NaN. A seed ID is a uvarint.
 //
 //	version  winner  rival  base  BaseMass  Distance  staleness  norm  examples  served  local
 //	u8       ID      ID     ID    f64       f32       f32        f32   u32       f32     f32
 const (
-	fixedStatisticsVersion   = 1
-	compactStatisticsVersion = 2
+	statisticsVersion = 2
 	// statisticsTailBytes follow the seed IDs.
 	statisticsTailBytes = 32
 )
 
-// MarshalStatistics encodes the fields in the statistics layout. Release 0.2.0 cannot read the version that isCompact selects.
-func (u *Update) MarshalStatistics(isCompact bool) []byte {
-	version, appendID := byte(fixedStatisticsVersion), binary.LittleEndian.AppendUint64
-	if isCompact {
-		version, appendID = compactStatisticsVersion, binary.AppendUvarint
-	}
-	data := append(make([]byte, 0, 2*statisticsTailBytes), version)
+// MarshalStatistics encodes the fields in the statistics layout.
+func (u *Update) MarshalStatistics() []byte {
+	data := append(make([]byte, 0, 2*statisticsTailBytes), statisticsVersion)
 	for _, id := range [...]uint64{u.Winner, u.Rival, u.BaseGroup} {
-		data = appendID(data, id)
+		data = binary.AppendUvarint(data, id)
 	}
 	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(u.BaseMass))
 	for _, word := range [...]uint32{
@@ -120,18 +115,13 @@ func (u *Update) MarshalStatistics(isCompact bool) []byte {
 
 // UnmarshalStatistics sets the fields that MarshalStatistics encodes.
 func (u *Update) UnmarshalStatistics(data []byte) error {
-	if len(data) == 0 || data[0] != fixedStatisticsVersion && data[0] != compactStatisticsVersion {
-		return fmt.Errorf("update statistics %x do not have version %d or %d", data, fixedStatisticsVersion, compactStatisticsVersion)
+	if len(data) == 0 || data[0] != statisticsVersion {
+		return fmt.Errorf("update statistics %x do not have version %d", data, statisticsVersion)
 	}
 	order, tail := binary.LittleEndian, data[1:]
 	for _, id := range [...]*uint64{&u.Winner, &u.Rival, &u.BaseGroup} {
-		byteCount := 0
-		if data[0] == compactStatisticsVersion {
-			*id, byteCount = binary.Uvarint(tail)
-		} else if len(tail) >= 8 {
-			*id, byteCount = order.Uint64(tail), 8
-		}
-		if byteCount <= 0 {
+		var byteCount int
+		if *id, byteCount = binary.Uvarint(tail); byteCount <= 0 {
 			return fmt.Errorf("update statistics %x have a malformed seed ID", data)
 		}
 		tail = tail[byteCount:]

@@ -69,7 +69,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		decoded.BaseVersion, decoded.IsBaseDiscarded, decoded.FormerGroup = expected.BaseVersion, expected.IsBaseDiscarded, expected.FormerGroup
 		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
 		decoded.IsProtected, decoded.WasErased = expected.IsProtected, expected.WasErased
-		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics(rapid.Bool().Draw(t, "isCompact"))); err != nil || !reflect.DeepEqual(decoded, expected) {
+		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics()); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)
 		}
 	})
@@ -77,7 +77,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	var update Update
-	data := update.MarshalStatistics(true)
+	data := update.MarshalStatistics()
 	if update.UnmarshalStatistics(data[:len(data)-1]) == nil {
 		t.Error("truncated statistics were accepted")
 	}

@@ -27,13 +27,6 @@ const (
 	maxAdaptation = 16
 )
 
-// RepairStepSize clears a step size that is NaN or exceeds maxStepSize, which release 0.3.0 could store. The next release estimates a new one.
-func (s *State) RepairStepSize() {
-	if !(s.GetStepSize() <= maxStepSize) {
-		s.StepSize, s.StepSizeEvidence = 0, 0
-	}
-}
-
 // selectStepSize brings the group's step size within its limits, and returns its combination with the task's.
 func (s *State) selectStepSize(settings Settings, r *Release, deltaScale float64) float64 {
 	extrapolation, maxExtrapolation := r.estimateExtrapolation(r.CoefficientSum * deltaScale)

@@ -34,7 +34,7 @@ func (c *Coordinator) abortAbandonedCreations(ctx context.Context) {
 func (c *Coordinator) isCreationAbandoned(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if !c.Catalog.HasBlobs() || c.GetStatus().LeaderID != c.NodeID || c.requireUpgradedVoters(ctx) != nil {
+	if !c.Catalog.HasBlobs() || c.GetStatus().LeaderID != c.NodeID || c.Ledger.IsMigrating() {
 		return false
 	}
 	for _, voter := range c.Ledger.GetView().Control.Voters {

@@ -46,6 +46,9 @@ func (c *Coordinator) checkQuorum() error {
 		}
 		return api.NewProblem(api.CodeUnavailable, "node %d has no leader", c.NodeID)
 	}
+	if c.Ledger.IsMigrating() {
+		return api.NewProblem(api.CodeUnavailable, "node %d waits for the leader to migrate the data of the earlier release", c.NodeID)
+	}
 	if health.IsLagging {
 		return api.NewProblem(api.CodeUnavailable, "node %d is behind the cluster: it is catching up, or its disk is slow", c.NodeID)
 	}
@@ -126,8 +129,7 @@ func (c *Coordinator) checkUploadCapacity(clientID string) error {
 	if err := c.Payloads.CheckWritable(); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot store updates: its disk is full or failing", c.NodeID)
 	}
-	// During an upgrade, an epoch may wait for the operator to stop a node. ledger.MaxEpochUpdates and the disk reserve still apply.
-	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout && !c.Epochs.IsUpgradePending() {
+	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
 		return c.newOverloadProblem("publication is stalled")
 	}
 	limit := c.Capacity.GetLimit()

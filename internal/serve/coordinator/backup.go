@@ -13,14 +13,10 @@ import (
 
 // WriteBackup writes a backup that holds every update acknowledged before the call.
 func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
-	view, err := c.readTaskView(ctx)
-	if err == nil && view.IsPrivate() {
-		err = c.requireFormat(ledger.Format4, "a backup of a private task")
-	}
-	if err != nil {
+	if _, err := c.readTaskView(ctx); err != nil {
 		return err
 	}
-	err = backup.Write(ctx, c.Ledger, c.Catalog, output)
+	err := backup.Write(ctx, c.Ledger, c.Catalog, output)
 	if errors.Is(err, blob.ErrTooManyReaders) {
 		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, blob.MaxReaderCount)
 	}
@@ -40,9 +36,6 @@ func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, 
 	}
 	if view.HasTask() {
 		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "task %q exists with ID %s; a restore needs an unused task name", c.TaskName, view.Control.Task.Id)
-	}
-	if err := c.requireUpgradedVoters(ctx); err != nil {
-		return api.Event{}, err
 	}
 	switch sequence, err := backup.Restore(ctx, c.Ledger, c.DefaultLedger, c.Catalog, c.TaskName, input, c.Now()); {
 	case errors.Is(err, backup.ErrInvalid):

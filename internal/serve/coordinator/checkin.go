@@ -9,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bufferpool"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/serve/ticket"
@@ -69,7 +68,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	c.deployments.WithLabelValues(formatSource(deployment)).Inc()
 	base := deployment.Base
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
-	if request.IsEvaluator && state.Privacy == nil && state.View.IsFormatActive(ledger.Format3) {
+	if request.IsEvaluator && state.Privacy == nil {
 		assignment := state.Router.AssignApplicant(deployment, c.newApplicant(state, request.ClientID, client))
 		if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request, reply.BaseName); err != nil {
 			return api.CheckInReply{}, err
@@ -77,7 +76,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		base = assignment.Base
 	}
 	reply.Ticket, err = c.issueTicket(state, deployment.Group, base, request.ClientID)
-	if locale != "" && state.View.IsFormatActive(ledger.Format3) {
+	if locale != "" {
 		reply.Ticket += ticketLocaleSeparator + locale
 	}
 	return reply, err
@@ -119,7 +118,7 @@ func (c *Coordinator) computeCost() uint64 {
 func (c *Coordinator) issueTicket(state *catalog.State, group uint64, base engine.Base, clientID string) (string, error) {
 	var modelAge uint64
 	// A private task refuses every ticket of a version that a restore discarded.
-	if state.Privacy == nil && state.View.IsFormatActive(ledger.Format4) {
+	if state.Privacy == nil {
 		modelAge = base.Version - state.GetFirstVersion(group, base)
 	}
 	return c.TicketKeys.Sign(ticket.Ticket{

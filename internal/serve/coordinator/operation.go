@@ -38,18 +38,8 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 	if err := validateOperation(request, settings); err != nil {
 		return api.Event{}, err
 	}
-	if request.Type.IsReleaseControl() {
-		if err := c.requireFormat(ledger.Format3, "an operation of type "+string(request.Type)); err != nil {
-			return api.Event{}, err
-		}
-	}
 	// An update from a model that a rollback discards would use a window of its client's privacy budget, and have no weight.
 	operation := &ledgerpb.Operation{Id: generateID(), Exclusive: request.Type == api.EventRollback && view.IsPrivate()}
-	if operation.Exclusive {
-		if err := c.requireFormat(ledger.Format4, "a rollback in a private task"); err != nil {
-			return api.Event{}, err
-		}
-	}
 	if operation.Request, err = json.Marshal(request); err != nil {
 		return api.Event{}, err
 	}
@@ -145,9 +135,6 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	if view, err := c.readView(ctx); err != nil || !view.HasTask() {
 		return err
 	}
-	if err := c.requireFormat(ledger.Format3, "an erasure"); err != nil {
-		return err
-	}
 	if err := c.changeClient(ctx, computeClientKey(clientID), ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
 		return err
 	}
@@ -165,17 +152,14 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	view, err := c.readView(ctx)
-	if err != nil {
+	if _, err := c.readView(ctx); err != nil {
 		return err
 	}
 	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
-	// A ledger without a task publishes no catalog, so this command raises its format once another task has completed the upgrade.
-	canRecordTime := view.IsFormatActive(ledger.Format4) || !view.HasTask() && !c.Epochs.IsUpgradePending()
-	if action != ledgerpb.ChangeClient_ACTION_ERASE && canRecordTime {
+	if action != ledgerpb.ChangeClient_ACTION_ERASE {
 		change.UnixMilliseconds = c.Now().UnixMilli()
 	}
-	_, err = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
+	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
 	return err
 }
 
@@ -199,9 +183,6 @@ func (c *Coordinator) ReplaceMember(ctx context.Context, member api.Member) erro
 func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if nodeID == c.NodeID && len(c.Ledger.GetView().Control.Voters) > 1 {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot remove itself; send the request to another node", nodeID)
-	}
-	if err := c.checkRemovalDuringUpgrade(ctx, nodeID); err != nil {
-		return err
 	}
 	return c.changeMembers(ctx, func(ctx context.Context) error {
 		err := c.Ledger.Replica.RemoveMember(ctx, nodeID)

@@ -137,9 +137,6 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api
 }
 
 func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error {
-	if err := c.requireUpgradedVoters(ctx); err != nil {
-		return err
-	}
 	settings := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}
 	state := engine.NewState(c.Grouping, engine.GetLayout(definition), engine.Values(definition.InitialParameters), rand.Uint64())
 	if hasAudit {

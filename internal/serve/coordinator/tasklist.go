@@ -35,12 +35,6 @@ func (c *Coordinator) AddTask(ctx context.Context, name string) (_ *ledgerpb.Nam
 		if rejection != nil && list.LastNumber < added.Number {
 			return nil, false, api.NewProblem(api.CodeOperationRejected, "%v", rejection)
 		}
-		if err := c.requireUpgradedVoters(ctx); err != nil {
-			return nil, false, err
-		}
-		if err := c.requireFormat(ledger.Format3, "a named task"); err != nil && c.Ledger.GetView().HasTask() {
-			return nil, false, err
-		}
 		added.Number = list.LastNumber + 1
 		_, rejection = c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddTask{AddTask: added}})
 		if !errors.Is(rejection, ledger.ErrRejected) {

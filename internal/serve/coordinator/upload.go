@@ -112,9 +112,6 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		return err
 	}
 	defer bufferpool.PutFloats(parsed.Signature)
-	if err := c.requireFormat(ledger.Format2, "an update"); err != nil {
-		return err
-	}
 	if state, err = c.getLocalState(ctx, base.Version); err != nil {
 		return err
 	}
@@ -141,7 +138,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 		ServedLoss:       parsed.ServedLoss,
 		LocalLoss:        parsed.LocalLoss,
 	}, assignClient(state, client, parsed.Signature))
-	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics(state.View.IsFormatActive(ledger.Format3))
+	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
 	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
 	upload.version, upload.needsEvaluation, upload.isPacked = state.GetVersion(), state.NeedsEvaluation(&evaluated), parsed.IsPacked
@@ -165,7 +162,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 	}
 	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
 	update, payload := upload.update, request.Body
-	if upload.isPacked && c.Ledger.GetView().IsFormatActive(ledger.Format3) {
+	if upload.isPacked {
 		payload = c.Epochs.CompressBody(payload)
 	}
 	for {

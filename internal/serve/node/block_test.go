@@ -10,11 +10,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/backupframe"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestBlockHoldsForTheTicketsOfARestoredTask(t *testing.T) {
@@ -82,30 +80,13 @@ func TestRestoreKeepsUnblockThatFollowedBackup(t *testing.T) {
 	})
 }
 
-// addTaskInFormat3 proposes the command of release 0.3.0, which leaves the default ledger at format 3.
-func (c *testCluster) addTaskInFormat3(name string) {
-	command := &ledgerpb.Command{FormatVersion: ledger.Format3, Kind: &ledgerpb.Command_AddTask{AddTask: &ledgerpb.NamedTask{Number: 1, Name: name}}}
-	require.Value(c.nodes[1].ledger.Replica.Propose(c.ctx, require.Value(proto.Marshal(command))))
-}
-
-func TestRestoreKeepsUnblockInUpgradedClusterWithoutDefaultTask(t *testing.T) {
+func TestRestoreKeepsUnblockInClusterWithoutDefaultTask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		c.addTaskInFormat3("emoji")
 		named := c.addNamedTask("emoji")
 		request := named.prepareUpload(1, 0, 0)
 		named.restoreAfterUnblock(request.ClientID)
 		require.NoError(c, named.serveUpload(1, request))
-	})
-}
-
-// A command of format 4 would stop the nodes of release 0.3.0.
-func TestBlockKeepsFormatWhileUpgradeIsPending(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t)
-		c.addTaskInFormat3("emoji")
-		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "client0", true))
-		require.True(c, c.getCoordinator(1).Epochs.IsUpgradePending(), "the block raised a ledger to format 4")
 	})
 }
 
@@ -126,7 +107,7 @@ func (c *testCluster) blockClientWithoutTime(clientID string) {
 // removeBlockTimes returns backup with the client records that release 0.3.0 would write.
 func removeBlockTimes(t require.TestingT, backup []byte) []byte {
 	var output bytes.Buffer
-	reader, writer := require.Value(backupframe.NewReader(bytes.NewReader(backup))), require.Value(backupframe.NewWriter(&output, ledger.Format3))
+	reader, writer := require.Value(backupframe.NewReader(bytes.NewReader(backup))), require.Value(backupframe.NewWriter(&output, 3))
 	for record := (&backuppb.Record{}); record.GetState() == nil; {
 		require.NoError(t, reader.ReadFrame(func(data []byte) error { return proto.Unmarshal(data, record) }))
 		for _, entry := range record.GetEntries().GetClients() {
@@ -153,11 +134,7 @@ func TestRestoreOfLegacyBackupKeepsUnblock(t *testing.T) {
 		request := named.prepareUpload(1, 0, 0)
 		named.blockClientWithoutTime(request.ClientID)
 		named.unblockAndRestore(request.ClientID, removeBlockTimes(c, named.writeBackupBytes()))
-		err := named.serveUpload(1, request)
-		if err != nil {
-			c.expectCode(err, api.CodeClientBlocked)
-		}
-		require.NoError(xfail.Mark(c), err)
+		require.NoError(c, named.serveUpload(1, request))
 	})
 }
 

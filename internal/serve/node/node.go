@@ -25,6 +25,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/migration"
+	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/serve/config"
 	"github.com/acfl/acfl/internal/serve/coordinator"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -152,7 +154,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		FS: o.FS, Directory: o.getPath(ledgerDirectory), ClusterID: o.ClusterID, NodeID: o.NodeID, Peers: o.Peers,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
 		PrepareToVote: n.prepareToVote, PrepareToReconfigure: n.prepareToReconfigure,
-	})
+	}, &replay.Machine{})
 	if err != nil {
 		return fmt.Errorf("open the ledger: %w", err)
 	}
@@ -179,6 +181,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	}
 	n.ledger.Replica.Start()
 	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart)
+	n.runInBackground(migration.Leader{Ledger: n.ledger, OpenStore: n.openCatalog, Logger: o.Logger}.Run)
 	return nil
 }
 

@@ -42,11 +42,6 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 	status := n.ledger.Replica.GetStatus()
 	leaderID, _ := binary.Uvarint(reply)
 	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
-	case transport.IsUnknownMethod(err):
-		// The node runs release 0.3.0, so only its role and its capacity are known.
-		if err := n.checkReportedCapacity(ctx, nodeID); err != nil {
-			return err
-		}
 	case isRemote:
 		return errors.New(remote.Message)
 	case errors.Is(err, transport.ErrUnreachable):
@@ -63,16 +58,6 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 		return errors.New("it does not vote yet")
 	}
 	return nil
-}
-
-// checkReportedCapacity replaces checkPayloadStores for a node that lacks methodCheckServing.
-func (n *Node) checkReportedCapacity(ctx context.Context, nodeID uint64) error {
-	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, _ context.Context) error {
-		if t.ledger.GetView().HasTask() && t.coordinator.Capacity.IsReportedFull(nodeID) {
-			return errors.New("it stores no payloads: its disk has no space beyond the reserve")
-		}
-		return nil
-	})
 }
 
 func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {

@@ -95,7 +95,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	})
 	epochs := epoch.NewRunner(epoch.Options{
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
-		Capacity: monitor, Transport: peers, DefaultTransport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
+		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	t.ledger.GetMinEpochDuration, t.ledger.SendSealRequest = epochs.GetMinEpochDuration, epochs.RequestSeal
 	t.coordinator = coordinator.New(coordinator.Options{
@@ -106,6 +106,18 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	})
 	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, t.coordinator.Run)
 	return t, nil
+}
+
+// openCatalog returns the catalog store of a task in this node's list.
+func (n *Node) openCatalog(ctx context.Context, record *ledgerpb.NamedTask) (*catalog.Store, error) {
+	if record.Number == ledger.DefaultTaskNumber {
+		return n.defaultTask.catalog, nil
+	}
+	task, err := n.ensureOpenTask(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	return task.catalog, nil
 }
 
 func (t *runningTask) isDeleted() bool {

@@ -37,7 +37,7 @@ type Ticket struct {
 	engine.Base
 	TaskTimeMilliseconds uint64
 	IssueTimeUnixSeconds int64
-	// ModelAge is the number of versions before Version that had the same model. Release 0.3.0 verifies a ticket only if it is 0.
+	// ModelAge is the number of versions before Version that had the same model.
 	ModelAge uint64
 }
 

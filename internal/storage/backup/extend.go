@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/acfl/acfl/internal/base/backupframe"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
@@ -20,7 +19,7 @@ func AddSyntheticClients(input io.Reader, output io.Writer, keys iter.Seq[[]byte
 	if err != nil {
 		return err
 	}
-	writer, err := newFrameWriter(output, backupframe.LatestVersion)
+	writer, err := newFrameWriter(output, reader.frames.GetVersion())
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/migration"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -49,12 +51,16 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 			abortImport(ctx, replica, namespace)
 		}
 	}()
+	converter := &migration.Backup{FormatVersion: reader.frames.GetVersion()}
+	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
+		if err := clearLiftedBlocks(defaultLedger, entries.Clients); err != nil {
+			return err
+		}
+		return proposeImport(ctx, replica, namespace, entries)
+	}
 	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
 		if entries := record.GetEntries(); entries != nil {
-			if err := clearLiftedBlocks(defaultLedger, entries.Clients); err != nil {
-				return err
-			}
-			return proposeImport(ctx, replica, namespace, entries)
+			return importEntries(ctx, converter.ConvertEntries(entries))
 		}
 		// No node collects these blobs before an abort or a task, and from then on they are in the catalog.
 		// Each node then fetches those that it needs whole.
@@ -67,6 +73,14 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	}
 	if state.Task == nil || state.Catalog == nil {
 		return 0, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
+	}
+	for clients := range slices.Chunk(converter.ListRemainingClients(), maxClientsPerRecord) {
+		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
+			return 0, err
+		}
+	}
+	if err := converter.ConvertState(ctx, state, store, control.AbortCount, control.Voters); err != nil {
+		return 0, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
 	}
 	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
 	record := &ledgerpb.Restore{BackupVersion: restored.Version}

@@ -86,8 +86,7 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	}
 	counters.Applied, counters.Discarded = view.Counters.Applied, view.Counters.Discarded
 
-	// An earlier release must refuse the fields of a later format: it would store them, and its replicas would diverge at the next upgrade.
-	writer, err := newFrameWriter(output, max(view.Control.FormatVersion, ledger.Format3))
+	writer, err := newFrameWriter(output, ledger.FormatVersion)
 	if err != nil {
 		return err
 	}
@@ -164,8 +163,8 @@ func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) erro
 	w := &entryWriter{writer: writer, entries: &ledgerpb.Import{}}
 	now := time.Now()
 	err := view.ScanClients(atSeal, func(entry *ledgerpb.ClientEntry) bool {
-		// A block from before Format4 has no time. With an upper bound, a restore recognizes an unblock that follows the backup.
-		if client := entry.Client; client.Blocked && client.BlockChangeUnixMilliseconds == 0 && view.IsFormatActive(ledger.Format4) {
+		// A migrated block can lack its time. With an upper bound, a restore recognizes an unblock that follows the backup.
+		if client := entry.Client; client.Blocked && client.BlockChangeUnixMilliseconds == 0 {
 			client.BlockChangeUnixMilliseconds = now.UnixMilli()
 		}
 		w.entries.Clients = append(w.entries.Clients, entry)

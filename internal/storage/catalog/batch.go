@@ -39,8 +39,8 @@ func (b *Batch) addPlacedBlob(data []byte, placement blob.Placement) []byte {
 	return digest[:]
 }
 
-// addVector adds the blob of values, which must not change afterwards, and returns its digest. It refuses non-finite values.
-func (b *Batch) addVector(values []float32) ([]byte, error) {
+// AddVector adds the blob of values, which must not change afterwards, and returns its digest. It refuses non-finite values.
+func (b *Batch) AddVector(values []float32) ([]byte, error) {
 	var identity sliceIdentity
 	if len(values) > 0 {
 		identity = sliceIdentity{&values[0], len(values)}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/task"
 )
@@ -48,8 +47,9 @@ func listDefinitionParts(record *ledgerpb.Task) [][]byte {
 	return append([][]byte{record.GetDefinition()}, record.GetFurtherDefinitionParts()...)
 }
 
-func (s *Store) readTask(ctx context.Context, view *ledger.View) (*task.Task, error) {
-	digests := listDefinitionParts(view.Control.Task)
+// ReadTask returns the definition of the task that record describes.
+func (s *Store) ReadTask(ctx context.Context, record *ledgerpb.Task) (*task.Task, error) {
+	digests := listDefinitionParts(record)
 	var definition []byte
 	for index, digest := range digests {
 		part, err := s.ReadBlob(ctx, digest)
@@ -62,7 +62,7 @@ func (s *Store) readTask(ctx context.Context, view *ledger.View) (*task.Task, er
 		definition = append(definition, part...)
 	}
 	parsed, err := task.Parse(definition)
-	if record := view.Control.Task; err == nil && record.Name != "" {
+	if err == nil && record.Name != "" {
 		parsed.ID = record.Id
 	}
 	return parsed, err

@@ -28,7 +28,7 @@ func (b *Batch) DeriveServedModel(ctx context.Context, previous, group *engine.G
 	if point == nil {
 		return err
 	}
-	digest, err := b.addVector(values)
+	digest, err := b.AddVector(values)
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,7 @@ func (s *Store) repairBatch(ctx context.Context, view *ledger.View, digests []bl
 		}
 		failure = err
 	}
-	if err := errors.Join(failure, s.blobs.Ensure(ctx, view.Catalog.Version, fetched, view.Control.Voters, limitGoal(view, blob.GoalOwnShare))); err != nil {
+	if err := errors.Join(failure, s.blobs.Ensure(ctx, view.Catalog.Version, fetched, view.Control.Voters, blob.GoalOwnShare)); err != nil {
 		s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
 	}
 	return digests
@@ -159,18 +159,10 @@ func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 		return slices.DeleteFunc(ListDigests(latest), func(digest blob.Digest) bool { return slices.Contains(discarded, digest) }), nil
 	}
 	common, dispersed := listDigests(view)
-	if err := s.blobs.EnsureLive(ctx, view.Catalog.Version, dispersed, view.Control.Voters, limitGoal(view, goal), listLive); err != nil {
+	if err := s.blobs.EnsureLive(ctx, view.Catalog.Version, dispersed, view.Control.Voters, goal, listLive); err != nil {
 		return err
 	}
 	return s.blobs.EnsureLive(ctx, view.Catalog.Version, common, view.Control.Voters, blob.GoalCopy, listLive)
-}
-
-// limitGoal requires whole copies while nodes of release 0.2.0, which cannot decode a repaired fragment, may share the cluster.
-func limitGoal(view *ledger.View, goal blob.Goal) blob.Goal {
-	if !view.IsFormatActive(ledger.Format3) {
-		return blob.GoalCopy
-	}
-	return goal
 }
 
 func (s *Store) scrubPeriodically(ctx context.Context) {

@@ -12,6 +12,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
@@ -22,12 +23,12 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 		c := storetest.StartCluster(t, 1, func(node *storetest.Node[*blob.Store]) (*blob.Store, error) {
 			return blob.Open(blob.Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
 		})
-		replica := require.Value(replicated.Open(consensus.Options{FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport}))
+		replica := require.Value(replicated.Open(consensus.Options{FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport}, &replay.Machine{}))
 		defer replica.Replica.Close()
 		for parameterCount, expected := range map[int]bool{1000: false, client.MinPackedParameterCount: true} {
 			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBaseCache(), nil), make([]float32, parameterCount)
 			var batch Batch
-			digest := require.Value(batch.addVector(parameters))
+			digest := require.Value(batch.AddVector(parameters))
 			require.NoError(t, s.Replicate(t.Context(), &batch, 0, c.Voters))
 			definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}}))
 			state := &State{State: &engine.State{}, Task: require.Value(task.Parse(definition)), View: &ledger.View{

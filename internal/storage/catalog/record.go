@@ -144,7 +144,7 @@ func (e *recordEncoder) addVector(name string, vector engine.Vector) []byte {
 	if stored, isStored := vector.(blobVector); isStored {
 		return stored.digest
 	}
-	digest, err := e.batch.addVector(vector.(engine.Values))
+	digest, err := e.batch.AddVector(vector.(engine.Values))
 	if err != nil && e.err == nil {
 		e.err = fmt.Errorf("%s: %w", name, err)
 	}

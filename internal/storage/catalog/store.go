@@ -134,7 +134,7 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	state := &State{View: view, Settings: settings}
 	if previous != nil {
 		state.Task = previous.Task
-	} else if state.Task, err = s.readTask(ctx, view); err != nil {
+	} else if state.Task, err = s.ReadTask(ctx, view.Control.Task); err != nil {
 		return nil, err
 	}
 	decoded, err := s.DecodeSeeds(ctx, view.Catalog.Seeds, state.Task.SignatureSize)
@@ -150,11 +150,6 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	if view.IsPrivate() {
 		state.Privacy = privacy.NewMechanism(*state.Task.Privacy)
 		state.Privacy.Schedule = ledger.DecodeSchedule(view.Control.Task.Windows)
-	}
-	for _, record := range view.Catalog.Seeds {
-		if err := state.MigrateSeed(ctx, record.Id, record.State, record.AppliedUpdateCount); err != nil {
-			return nil, fmt.Errorf("migrate seed %d: %w", record.Id, err)
-		}
 	}
 	if state.Router, err = s.buildRouter(ctx, state.State); err != nil {
 		return nil, err

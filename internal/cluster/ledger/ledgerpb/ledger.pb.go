@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -92,6 +92,7 @@ type Command struct {
 	//	*Command_EndGeneration
 	//	*Command_AddTask
 	//	*Command_DeleteTask
+	//	*Command_MigrationPart
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -260,6 +261,15 @@ func (x *Command) GetDeleteTask() *DeleteTask {
 	return nil
 }
 
+func (x *Command) GetMigrationPart() *Part {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MigrationPart); ok {
+			return x.MigrationPart
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -324,6 +334,11 @@ type Command_DeleteTask struct {
 	DeleteTask *DeleteTask `protobuf:"bytes,91,opt,name=delete_task,json=deleteTask,proto3,oneof"`
 }
 
+type Command_MigrationPart struct {
+	// A slice of an encoded Migration. Package migration applies it; a migrated ledger rejects it.
+	MigrationPart *Part `protobuf:"bytes,100,opt,name=migration_part,json=migrationPart,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -350,7 +365,9 @@ func (*Command_AddTask) isCommand_Kind() {}
 
 func (*Command_DeleteTask) isCommand_Kind() {}
 
-// Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command. From format 4.
+func (*Command_MigrationPart) isCommand_Kind() {}
+
+// Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommandId     []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
@@ -419,6 +436,120 @@ func (x *Part) GetData() []byte {
 	return nil
 }
 
+// Migration replaces the records that an earlier release stored, in every task at once.
+type Migration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The membership generation of the default task, in which the storage nodes of the new blobs were counted.
+	Generation    uint64          `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Tasks         []*MigratedTask `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Migration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Migration) GetTasks() []*MigratedTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+type MigratedTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Control       *Control               `protobuf:"bytes,2,opt,name=control,proto3" json:"control,omitempty"`
+	Catalog       *Catalog               `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigratedTask) Reset() {
+	*x = MigratedTask{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigratedTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigratedTask) ProtoMessage() {}
+
+func (x *MigratedTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigratedTask.ProtoReflect.Descriptor instead.
+func (*MigratedTask) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MigratedTask) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *MigratedTask) GetControl() *Control {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *MigratedTask) GetCatalog() *Catalog {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
 // TaskList holds the tasks other than the default one.
 type TaskList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -426,9 +557,9 @@ type TaskList struct {
 	Tasks []*NamedTask `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Numbers are never reused, so a task is deleted if its number is at most this one and not in tasks.
 	LastNumber uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	// From format 4: the highest version or next seed ID of a deleted task. A restore continues above it.
+	// The highest version or next seed ID of a deleted task. A restore continues above it.
 	MaxDeletedCounter uint64 `protobuf:"varint,3,opt,name=max_deleted_counter,json=maxDeletedCounter,proto3" json:"max_deleted_counter,omitempty"`
-	// From format 4, oldest first.
+	// Oldest first.
 	SpentTimes    []*SpentTime `protobuf:"bytes,4,rep,name=spent_times,json=spentTimes,proto3" json:"spent_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -436,7 +567,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +579,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +592,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TaskList) GetTasks() []*NamedTask {
@@ -505,7 +636,7 @@ type SpentTime struct {
 
 func (x *SpentTime) Reset() {
 	*x = SpentTime{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +648,7 @@ func (x *SpentTime) String() string {
 func (*SpentTime) ProtoMessage() {}
 
 func (x *SpentTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +661,7 @@ func (x *SpentTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentTime.ProtoReflect.Descriptor instead.
 func (*SpentTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpentTime) GetName() string {
@@ -565,7 +696,7 @@ type NamedTask struct {
 
 func (x *NamedTask) Reset() {
 	*x = NamedTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +708,7 @@ func (x *NamedTask) String() string {
 func (*NamedTask) ProtoMessage() {}
 
 func (x *NamedTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +721,7 @@ func (x *NamedTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTask.ProtoReflect.Descriptor instead.
 func (*NamedTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NamedTask) GetNumber() uint64 {
@@ -619,7 +750,7 @@ type DeleteTask struct {
 
 func (x *DeleteTask) Reset() {
 	*x = DeleteTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +762,7 @@ func (x *DeleteTask) String() string {
 func (*DeleteTask) ProtoMessage() {}
 
 func (x *DeleteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +775,7 @@ func (x *DeleteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTask.ProtoReflect.Descriptor instead.
 func (*DeleteTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteTask) GetNumber() uint64 {
@@ -678,7 +809,7 @@ type CreateTask struct {
 
 func (x *CreateTask) Reset() {
 	*x = CreateTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +821,7 @@ func (x *CreateTask) String() string {
 func (*CreateTask) ProtoMessage() {}
 
 func (x *CreateTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +834,7 @@ func (x *CreateTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTask.ProtoReflect.Descriptor instead.
 func (*CreateTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTask) GetGeneration() uint64 {
@@ -765,7 +896,7 @@ type Task struct {
 	// The name of the task whose groups this one inherited, if any, and its version at that time.
 	Predecessor        string `protobuf:"bytes,80,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	PredecessorVersion uint64 `protobuf:"varint,81,opt,name=predecessor_version,json=predecessorVersion,proto3" json:"predecessor_version,omitempty"`
-	// The latest restores, oldest first. From format 4.
+	// The latest restores, oldest first.
 	Restores      []*Restore `protobuf:"bytes,20,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,7 +904,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +916,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +929,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Task) GetId() string {
@@ -884,7 +1015,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1027,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1040,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -941,7 +1072,7 @@ type Windows struct {
 	RestoredWindow       uint64                 `protobuf:"varint,3,opt,name=restored_window,json=restoredWindow,proto3" json:"restored_window,omitempty"`
 	// Set only in a backup: the wall clock of the node that wrote it.
 	BackupUnixMilliseconds int64 `protobuf:"varint,4,opt,name=backup_unix_milliseconds,json=backupUnixMilliseconds,proto3" json:"backup_unix_milliseconds,omitempty"`
-	// The wall time up to which task time has been counted, or 0. From format 4.
+	// The wall time up to which task time has been counted, or 0.
 	CountedUnixMilliseconds int64 `protobuf:"varint,5,opt,name=counted_unix_milliseconds,json=countedUnixMilliseconds,proto3" json:"counted_unix_milliseconds,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -949,7 +1080,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1092,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1105,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1021,7 +1152,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1164,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1177,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1077,7 +1208,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1220,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1233,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1166,7 +1297,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1309,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1322,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1243,7 +1374,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1386,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1399,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Update) GetClient() []byte {
@@ -1394,7 +1525,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1537,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1550,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -1458,7 +1589,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1601,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1614,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetClient() []byte {
@@ -1582,7 +1713,7 @@ type Seal struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Epoch               uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ElapsedMilliseconds uint64                 `protobuf:"varint,2,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
-	// Only a private task has the remaining fields, from format 4. The leader sets the next value of Windows.counted_unix_milliseconds.
+	// Only a private task has the remaining fields. The leader sets the next value of Windows.counted_unix_milliseconds.
 	CountedUnixMilliseconds int64 `protobuf:"varint,3,opt,name=counted_unix_milliseconds,json=countedUnixMilliseconds,proto3" json:"counted_unix_milliseconds,omitempty"`
 	// Set if the epoch's catalog may be written to a backup.
 	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
@@ -1592,7 +1723,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1735,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1748,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -1661,7 +1792,7 @@ type Publish struct {
 	Events   []*Event `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	// The outcomes of a prefix of the pending operations.
 	Outcomes []*Outcome `protobuf:"bytes,8,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// One for each group of seeds. Release 0.1.x sent none.
+	// One for each group of seeds.
 	Samples       []*GroupSample `protobuf:"bytes,60,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1669,7 +1800,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1812,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1825,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -1774,7 +1905,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1917,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1930,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -1838,7 +1969,7 @@ type Operation struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// If not 0, the epoch that may be published without its unrecoverable payloads.
 	DiscardEpoch uint64 `protobuf:"varint,3,opt,name=discard_epoch,json=discardEpoch,proto3" json:"discard_epoch,omitempty"`
-	// If set, no update is accepted between the seal and the Publish of the operation's epoch. From format 4.
+	// If set, no update is accepted between the seal and the Publish of the operation's epoch.
 	Exclusive     bool `protobuf:"varint,10,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1846,7 +1977,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1989,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2002,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operation) GetId() []byte {
@@ -1914,7 +2045,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2057,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2070,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -1968,7 +2099,7 @@ type ChangeClient struct {
 	OperationId []byte                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Client      []byte                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
 	Action      ChangeClient_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=acfl.ledger.ChangeClient_Action" json:"action,omitempty"`
-	// The wall time of a block or an unblock, from format 4.
+	// The wall time of a block or an unblock.
 	UnixMilliseconds int64 `protobuf:"varint,4,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1976,7 +2107,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2119,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2132,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2045,7 +2176,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2188,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2201,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2111,7 +2242,7 @@ type AbortImport struct {
 
 func (x *AbortImport) Reset() {
 	*x = AbortImport{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2254,7 @@ func (x *AbortImport) String() string {
 func (*AbortImport) ProtoMessage() {}
 
 func (x *AbortImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2267,7 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
 func (*AbortImport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbortImport) GetNamespace() uint32 {
@@ -2156,7 +2287,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2299,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2312,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -2216,9 +2347,9 @@ type Client struct {
 	Window uint64 `protobuf:"varint,9,opt,name=window,proto3" json:"window,omitempty"`
 	// The client's last group in the predecessor task, or 0. It outlasts later updates.
 	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
-	// The number of blocks that were lifted, from format 4. It outlasts later updates and an erasure.
+	// The number of blocks that were lifted. It outlasts later updates and an erasure.
 	UnblockCount uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
-	// The wall time of the last block or unblock, or 0 if it preceded format 4. It outlasts later updates and an erasure.
+	// The wall time of the last block or unblock, or 0 if it is unknown. It outlasts later updates and an erasure.
 	BlockChangeUnixMilliseconds int64 `protobuf:"varint,11,opt,name=block_change_unix_milliseconds,json=blockChangeUnixMilliseconds,proto3" json:"block_change_unix_milliseconds,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
@@ -2226,7 +2357,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2369,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2382,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -2356,7 +2487,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2499,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2512,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -2412,9 +2543,9 @@ type Control struct {
 	PendingErasures []*Erasure `protobuf:"bytes,30,rep,name=pending_erasures,json=pendingErasures,proto3" json:"pending_erasures,omitempty"`
 	// The exclusive operations that were submitted after the seal. The next Publish makes them pending.
 	DeferredOperations []*Operation `protobuf:"bytes,40,rep,name=deferred_operations,json=deferredOperations,proto3" json:"deferred_operations,omitempty"`
-	// The last version that changed the settings or had an exclusive operation. From format 4.
+	// The last version that changed the settings or had an exclusive operation.
 	MinValidatedVersion uint64 `protobuf:"varint,41,opt,name=min_validated_version,json=minValidatedVersion,proto3" json:"min_validated_version,omitempty"`
-	// The number of aborted imports, from format 4. While there is no task, the blobs with a lower stamp are garbage.
+	// The number of aborted imports. While there is no task, the blobs with a lower stamp are garbage.
 	AbortCount    uint64 `protobuf:"varint,20,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2422,7 +2553,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2565,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2578,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -2526,7 +2657,7 @@ type Counters struct {
 	AppliedUpdateCount   uint64                 `protobuf:"varint,2,opt,name=applied_update_count,json=appliedUpdateCount,proto3" json:"applied_update_count,omitempty"`
 	DiscardedUpdateCount uint64                 `protobuf:"varint,3,opt,name=discarded_update_count,json=discardedUpdateCount,proto3" json:"discarded_update_count,omitempty"`
 	ClientCount          uint64                 `protobuf:"varint,4,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
-	// The fields of grouping.Activity. They are 0 before format 3.
+	// The fields of grouping.Activity.
 	DepartedClientCount     uint64 `protobuf:"varint,5,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
 	LastDepartedIndex       uint64 `protobuf:"varint,6,opt,name=last_departed_index,json=lastDepartedIndex,proto3" json:"last_departed_index,omitempty"`
 	IdleClientCount         uint64 `protobuf:"varint,7,opt,name=idle_client_count,json=idleClientCount,proto3" json:"idle_client_count,omitempty"`
@@ -2538,7 +2669,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2681,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2694,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -2647,7 +2778,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2790,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2803,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -2742,11 +2873,11 @@ type Seed struct {
 	AppliedUpdateCount uint64 `protobuf:"varint,10,opt,name=applied_update_count,json=appliedUpdateCount,proto3" json:"applied_update_count,omitempty"`
 	// The group's vectors other than its working and served model, in order of name.
 	Vectors []*NamedVector `protobuf:"bytes,11,rep,name=vectors,proto3" json:"vectors,omitempty"`
-	// Set by the ledger. Release 0.1.x did not count its releases.
+	// Set by the ledger.
 	ReleaseCount uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
-	// Opaque to the ledger: check.MarshalState. Releases before 0.3.0 did not store it.
+	// Opaque to the ledger: check.MarshalState.
 	Check []byte `protobuf:"bytes,70,opt,name=check,proto3" json:"check,omitempty"`
-	// The engine's counts of what became of the applied updates, from format version 3. The ledger verifies them.
+	// The engine's counts of what became of the applied updates. The ledger verifies them.
 	BufferedUpdateCount uint64 `protobuf:"varint,30,opt,name=buffered_update_count,json=bufferedUpdateCount,proto3" json:"buffered_update_count,omitempty"`
 	ReleasedUpdateCount uint64 `protobuf:"varint,31,opt,name=released_update_count,json=releasedUpdateCount,proto3" json:"released_update_count,omitempty"`
 	RemovedUpdateCount  uint64 `protobuf:"varint,32,opt,name=removed_update_count,json=removedUpdateCount,proto3" json:"removed_update_count,omitempty"`
@@ -2756,7 +2887,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2899,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2912,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -2907,7 +3038,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3050,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3063,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NamedVector) GetName() string {
@@ -2956,12 +3087,12 @@ type Checkpoint struct {
 	ServedModel          []byte                 `protobuf:"bytes,3,opt,name=served_model,json=servedModel,proto3" json:"served_model,omitempty"`
 	// The seed that was merged in just after this checkpoint, if any.
 	Merged *Seed `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
-	// The ID, state and centroid of the checkpoint's own seed before that merge. Release 0.1.x did not store it.
-	// From format 4, both seeds also hold the coverage of their served model, and a checkpoint without a merge has this seed for that alone.
+	// The ID, state and centroid of the checkpoint's own seed before that merge, if they are known.
+	// Both seeds also hold the coverage of their served model, and a checkpoint without a merge has this seed for that alone.
 	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
 	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
-	// The released mass that served_model holds, if it lagged behind the candidate. Release 0.3.0 did not store it.
+	// The released mass that served_model holds, if it lagged behind the candidate.
 	ServedMass    *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2969,7 +3100,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3112,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3125,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -3060,7 +3191,7 @@ type Event struct {
 	// If set, a new group.
 	Child    uint64 `protobuf:"varint,8,opt,name=child,proto3" json:"child,omitempty"`
 	Evidence []byte `protobuf:"bytes,9,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// The proposer's wall clock, for display only. Release 0.1.x did not store it.
+	// The proposer's wall clock, for display only, or 0 if it is unknown.
 	UnixMilliseconds int64 `protobuf:"varint,60,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// The name of group after a rename.
 	Name          string `protobuf:"bytes,61,opt,name=name,proto3" json:"name,omitempty"`
@@ -3070,7 +3201,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3213,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3226,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3197,7 +3328,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3340,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3353,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -3302,7 +3433,7 @@ func (x *GroupSample) GetReleaseCount() uint64 {
 	return 0
 }
 
-// EndGeneration fences every Accept and Publish that may have counted a lost disk as a storage node. From format 4.
+// EndGeneration fences every Accept and Publish that may have counted a lost disk as a storage node.
 type EndGeneration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3311,7 +3442,7 @@ type EndGeneration struct {
 
 func (x *EndGeneration) Reset() {
 	*x = EndGeneration{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3454,7 @@ func (x *EndGeneration) String() string {
 func (*EndGeneration) ProtoMessage() {}
 
 func (x *EndGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,14 +3467,14 @@ func (x *EndGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndGeneration.ProtoReflect.Descriptor instead.
 func (*EndGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xb2\x06\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xee\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -3360,7 +3491,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eend_generation\x18\x16 \x01(\v2\x1a.acfl.ledger.EndGenerationH\x00R\rendGeneration\x123\n" +
 	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
 	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
-	"deleteTask\x12\x1f\n" +
+	"deleteTask\x12:\n" +
+	"\x0emigration_part\x18d \x01(\v2\x11.acfl.ledger.PartH\x00R\rmigrationPart\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
 	"\x04kind\"c\n" +
@@ -3369,7 +3501,16 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xc2\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\\\n" +
+	"\tMigration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12/\n" +
+	"\x05tasks\x18\x02 \x03(\v2\x19.acfl.ledger.MigratedTaskR\x05tasks\"\x86\x01\n" +
+	"\fMigratedTask\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
+	"\acontrol\x18\x02 \x01(\v2\x14.acfl.ledger.ControlR\acontrol\x12.\n" +
+	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\"\xc2\x01\n" +
 	"\bTaskList\x12,\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.acfl.ledger.NamedTaskR\x05tasks\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -3669,98 +3810,104 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
 	(*Part)(nil),             // 2: acfl.ledger.Part
-	(*TaskList)(nil),         // 3: acfl.ledger.TaskList
-	(*SpentTime)(nil),        // 4: acfl.ledger.SpentTime
-	(*NamedTask)(nil),        // 5: acfl.ledger.NamedTask
-	(*DeleteTask)(nil),       // 6: acfl.ledger.DeleteTask
-	(*CreateTask)(nil),       // 7: acfl.ledger.CreateTask
-	(*Task)(nil),             // 8: acfl.ledger.Task
-	(*Restore)(nil),          // 9: acfl.ledger.Restore
-	(*Windows)(nil),          // 10: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 11: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 12: acfl.ledger.Accept
-	(*Observation)(nil),      // 13: acfl.ledger.Observation
-	(*Update)(nil),           // 14: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 15: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 16: acfl.ledger.Report
-	(*Seal)(nil),             // 17: acfl.ledger.Seal
-	(*Publish)(nil),          // 18: acfl.ledger.Publish
-	(*Tally)(nil),            // 19: acfl.ledger.Tally
-	(*Operation)(nil),        // 20: acfl.ledger.Operation
-	(*Outcome)(nil),          // 21: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 22: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 23: acfl.ledger.Import
-	(*AbortImport)(nil),      // 24: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 25: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 26: acfl.ledger.Client
-	(*Erasure)(nil),          // 27: acfl.ledger.Erasure
-	(*Control)(nil),          // 28: acfl.ledger.Control
-	(*Counters)(nil),         // 29: acfl.ledger.Counters
-	(*Catalog)(nil),          // 30: acfl.ledger.Catalog
-	(*Seed)(nil),             // 31: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 32: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 33: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 34: acfl.ledger.Event
-	(*GroupSample)(nil),      // 35: acfl.ledger.GroupSample
-	(*EndGeneration)(nil),    // 36: acfl.ledger.EndGeneration
+	(*Migration)(nil),        // 3: acfl.ledger.Migration
+	(*MigratedTask)(nil),     // 4: acfl.ledger.MigratedTask
+	(*TaskList)(nil),         // 5: acfl.ledger.TaskList
+	(*SpentTime)(nil),        // 6: acfl.ledger.SpentTime
+	(*NamedTask)(nil),        // 7: acfl.ledger.NamedTask
+	(*DeleteTask)(nil),       // 8: acfl.ledger.DeleteTask
+	(*CreateTask)(nil),       // 9: acfl.ledger.CreateTask
+	(*Task)(nil),             // 10: acfl.ledger.Task
+	(*Restore)(nil),          // 11: acfl.ledger.Restore
+	(*Windows)(nil),          // 12: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 13: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 14: acfl.ledger.Accept
+	(*Observation)(nil),      // 15: acfl.ledger.Observation
+	(*Update)(nil),           // 16: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 17: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 18: acfl.ledger.Report
+	(*Seal)(nil),             // 19: acfl.ledger.Seal
+	(*Publish)(nil),          // 20: acfl.ledger.Publish
+	(*Tally)(nil),            // 21: acfl.ledger.Tally
+	(*Operation)(nil),        // 22: acfl.ledger.Operation
+	(*Outcome)(nil),          // 23: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 24: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 25: acfl.ledger.Import
+	(*AbortImport)(nil),      // 26: acfl.ledger.AbortImport
+	(*ClientEntry)(nil),      // 27: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 28: acfl.ledger.Client
+	(*Erasure)(nil),          // 29: acfl.ledger.Erasure
+	(*Control)(nil),          // 30: acfl.ledger.Control
+	(*Counters)(nil),         // 31: acfl.ledger.Counters
+	(*Catalog)(nil),          // 32: acfl.ledger.Catalog
+	(*Seed)(nil),             // 33: acfl.ledger.Seed
+	(*NamedVector)(nil),      // 34: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 35: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 36: acfl.ledger.Event
+	(*GroupSample)(nil),      // 37: acfl.ledger.GroupSample
+	(*EndGeneration)(nil),    // 38: acfl.ledger.EndGeneration
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	7,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	11, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	17, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	18, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	20, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	22, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	23, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	24, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	16, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
+	13, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	19, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	20, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	22, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	24, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	25, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	26, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
+	18, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 9: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	36, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
-	5,  // 11: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	6,  // 12: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
-	5,  // 13: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	4,  // 14: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	8,  // 15: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	30, // 16: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	29, // 17: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	34, // 18: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	10, // 19: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	9,  // 20: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	12, // 21: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	14, // 22: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	13, // 23: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	26, // 24: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	14, // 25: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	31, // 26: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	19, // 27: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	34, // 28: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	21, // 29: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	35, // 30: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 31: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	25, // 32: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	34, // 33: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	35, // 34: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	26, // 35: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	8,  // 36: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	17, // 37: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	20, // 38: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	27, // 39: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	20, // 40: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	31, // 41: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	33, // 42: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	32, // 43: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	31, // 44: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	31, // 45: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	38, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
+	7,  // 11: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	8,  // 12: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	2,  // 13: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
+	4,  // 14: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
+	30, // 15: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	32, // 16: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	7,  // 17: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	6,  // 18: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	10, // 19: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	32, // 20: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	31, // 21: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	36, // 22: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	12, // 23: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	11, // 24: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	14, // 25: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	16, // 26: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	15, // 27: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	28, // 28: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	16, // 29: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	33, // 30: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	21, // 31: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	36, // 32: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	23, // 33: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	37, // 34: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 35: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	27, // 36: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	36, // 37: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	37, // 38: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	28, // 39: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	10, // 40: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	19, // 41: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	22, // 42: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	29, // 43: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	22, // 44: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	33, // 45: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	35, // 46: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	34, // 47: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	33, // 48: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	33, // 49: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3782,17 +3929,18 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_EndGeneration)(nil),
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
+		(*Command_MigrationPart)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,8 @@ import (
 // stateMachine publishes an immutable copy of the ledgers at each commit.
 type stateMachine struct {
 	*ledger.Set
-	latest atomic.Pointer[committedState]
+	migration Migration
+	latest    atomic.Pointer[committedState]
 	// loadCount changes before a view can go back in time: a replica that discards a damaged disk loads an older state.
 	loadCount atomic.Uint64
 }
@@ -25,6 +26,8 @@ type committedState struct {
 	namedTasks []committedView
 	// absentTask stands for every task that taskList lacks. It changes with taskList.
 	absentTask committedView
+	// isMigrating is set while the views are empty because the stored state has an earlier format.
+	isMigrating bool
 	// loadCount identifies the Load that the views descend from.
 	loadCount uint64
 }
@@ -37,8 +40,8 @@ type committedView struct {
 	sealTime time.Time
 }
 
-func newStateMachine() *stateMachine {
-	machine := &stateMachine{Set: ledger.NewSet()}
+func newStateMachine(migration Migration) *stateMachine {
+	machine := &stateMachine{Set: ledger.NewSet(), migration: migration}
 	machine.latest.Store(&committedState{taskList: machine.GetTaskList(), defaultTask: newEmptyView(nil), absentTask: newEmptyView(nil)})
 	return machine
 }
@@ -81,7 +84,7 @@ func (c committedView) wakeWaiters(next *committedView) {
 
 func (m *stateMachine) Load(reader kv.Reader) error {
 	m.loadCount.Add(1)
-	if err := m.Set.Load(reader); err != nil {
+	if err := m.loadState(reader); err != nil {
 		return err
 	}
 	m.Commit()
@@ -90,6 +93,20 @@ func (m *stateMachine) Load(reader kv.Reader) error {
 
 func (m *stateMachine) Commit() {
 	previous := m.latest.Load()
+	next := m.buildMigratingState()
+	if next == nil {
+		next = m.buildState(previous)
+	}
+	m.latest.Store(next)
+
+	previous.defaultTask.wakeWaiters(&next.defaultTask)
+	previous.absentTask.wakeWaiters(&next.absentTask)
+	for index, task := range previous.taskList.Tasks {
+		previous.namedTasks[index].wakeWaiters(next.findTask(task.Number))
+	}
+}
+
+func (m *stateMachine) buildState(previous *committedState) *committedState {
 	advanceTask := func(taskNumber uint64) committedView {
 		return previous.findTask(taskNumber).replaceView(m.GetLedger(taskNumber).GetView())
 	}
@@ -100,13 +117,7 @@ func (m *stateMachine) Commit() {
 	if next.taskList != previous.taskList {
 		next.absentTask = newEmptyView(next.defaultTask.view.Control.Voters)
 	}
-	m.latest.Store(next)
-
-	previous.defaultTask.wakeWaiters(&next.defaultTask)
-	previous.absentTask.wakeWaiters(&next.absentTask)
-	for index, task := range previous.taskList.Tasks {
-		previous.namedTasks[index].wakeWaiters(next.findTask(task.Number))
-	}
+	return next
 }
 
 func (m *stateMachine) observeClient(taskNumber uint64, reader ledger.Getter, client []byte) (*ledgerpb.Observation, error) {

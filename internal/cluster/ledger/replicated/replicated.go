@@ -27,8 +27,8 @@ type Ledger struct {
 }
 
 // Open opens the consensus replica with the ledgers as its state machine, and returns that of the default task.
-func Open(options consensus.Options) (*Ledger, error) {
-	machine := newStateMachine()
+func Open(options consensus.Options, migration Migration) (*Ledger, error) {
+	machine := newStateMachine(migration)
 	options.StateMachine = machine
 	replica, err := consensus.Open(options)
 	if err != nil {
@@ -90,7 +90,11 @@ func (l *Ledger) readState(ctx context.Context) (*committedState, error) {
 		if err := l.Replica.WaitForRead(ctx); err != nil {
 			return nil, err
 		}
-		if state := l.machine.latest.Load(); l.machine.loadCount.Load() == loadCount {
+		if state := l.machine.latest.Load(); state.isMigrating {
+			if err := state.waitForChange(ctx); err != nil {
+				return nil, err
+			}
+		} else if l.machine.loadCount.Load() == loadCount {
 			return state, nil
 		}
 	}
@@ -147,7 +151,7 @@ func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger
 // ProposeInMembership is Propose with the condition of consensus.Replica.ProposeInMembership.
 func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Command, membershipIndex uint64) (ledger.Result, error) {
 	command.TaskNumber = l.taskNumber
-	encoded, err := l.GetView().EncodeCommand(command)
+	encoded, err := ledger.EncodeCommand(command)
 	if err != nil {
 		return ledger.Result{}, err
 	}
@@ -167,7 +171,7 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 // ProposeReport is Propose for report. The block that rejects one copy of the command need not hold for another,
 // so the rejection of a repeated proposal leaves the outcome unknown.
 func (l *Ledger) ProposeReport(ctx context.Context, report *ledgerpb.Report) error {
-	encoded, err := l.GetView().EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Report{Report: report}})
+	encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Report{Report: report}})
 	if err != nil {
 		return err
 	}
@@ -208,7 +212,7 @@ func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration, checkView
 	return l.proposeSeal(ctx, &ledgerpb.Seal{ElapsedMilliseconds: uint64(elapsed.Milliseconds())}, checkView)
 }
 
-// SealBackupEpoch is SealEpoch for an epoch whose catalog is written to a backup. A private task must have ledger.Format4.
+// SealBackupEpoch is SealEpoch for an epoch whose catalog is written to a backup.
 func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapshot, error) {
 	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()}, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -14,7 +15,7 @@ type getterFunc func(key []byte) ([]byte, error)
 func (get getterFunc) Get(key []byte) ([]byte, error) { return get(key) }
 
 func TestObservationOfADiscardedStoreHasNoCount(t *testing.T) {
-	machine, store := newStateMachine(), kv.NewMemory()
+	machine, store := newStateMachine(&replay.Machine{}), kv.NewMemory()
 	create := &ledgerpb.CreateTask{Task: &ledgerpb.Task{}, Catalog: &ledgerpb.Catalog{}, Counters: ledger.Counters{Accepted: 7}.Encode()}
 	command, err := ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
 	require.NoError(t, err)

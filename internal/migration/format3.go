@@ -1,0 +1,96 @@
+package migration
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/acfl/acfl/internal/migration/format4pb"
+)
+
+const (
+	maxStepSize   = 1e6
+	maxNoiseRatio = 4
+)
+
+// raiseSeed decodes seed.oldRecord, and converts it from any earlier format to format 4.
+// A catalog of format 4 can hold the values of format 3, so the content selects each conversion.
+func (c *conversion) raiseSeed(seed *seedConversion) error {
+	record := seed.oldRecord
+	state, stateErr := format4pb.Decode[format4pb.SeedState](record.State)
+	checkState, checkErr := format4pb.Decode[format4pb.CheckState](record.Check)
+	if err := errors.Join(stateErr, checkErr); err != nil {
+		return err
+	}
+	seed.oldState, seed.oldCheck = state, checkState
+	if len(record.Check) == 0 {
+		checkState.CandidateVersion = record.ReleasedVersion
+	}
+	if state.Aggregator == nil {
+		if err := c.raiseFormat2Seed(record, state); err != nil {
+			return err
+		}
+	}
+	repairSeedState(state)
+	// No outlier can be removed from the sum of an unfinished round of format 2, so that round starts again.
+	removeVector(record, "statistics_sum")
+	dropClientLosses(state)
+	return raiseCheckpoints(record)
+}
+
+// raiseCheckpoints converts the seeds that a merge saved. Formats 1 and 2 stored client keys in them.
+func raiseCheckpoints(record *format4pb.Seed) error {
+	for _, checkpoint := range record.Checkpoints {
+		for _, saved := range []*format4pb.Seed{checkpoint.Merged, checkpoint.Successor} {
+			if len(saved.GetState()) == 0 {
+				continue
+			}
+			state, err := format4pb.Decode[format4pb.SeedState](saved.State)
+			if err != nil {
+				return err
+			}
+			state.StatisticsRound = nil
+			repairSeedState(state)
+			dropClientLosses(state)
+			saved.State = format4pb.Encode(state)
+		}
+	}
+	return nil
+}
+
+// repairSeedState replaces the invalid values that release 0.3.0 could store.
+func repairSeedState(state *format4pb.SeedState) {
+	if !(state.Optimizer.GetStepSize() <= maxStepSize) {
+		state.Optimizer.StepSize, state.Optimizer.StepSizeEvidence = 0, 0
+	}
+	if radius := state.SquaredRadius; radius != nil && state.CentroidNoise > maxNoiseRatio*radius.Value {
+		state.CentroidNoise = radius.Value / max(state.CentroidMass, 1)
+	}
+}
+
+// findVector returns the digest of the vector with that name, or nil.
+func findVector(record *format4pb.Seed, name string) []byte {
+	for _, vector := range record.Vectors {
+		if vector.Name == name {
+			return vector.Digest
+		}
+	}
+	return nil
+}
+
+func removeVector(record *format4pb.Seed, name string) {
+	record.Vectors = slices.DeleteFunc(record.Vectors, func(vector *format4pb.NamedVector) bool { return vector.Name == name })
+}
+
+// replaceVector stores values as the vector of record with that name.
+func (c *conversion) replaceVector(record *format4pb.Seed, name string, values []float32) error {
+	digest, err := c.addVector(values)
+	setVector(record, name, digest)
+	return err
+}
+
+func setVector(record *format4pb.Seed, name string, digest []byte) {
+	removeVector(record, name)
+	record.Vectors = append(record.Vectors, &format4pb.NamedVector{Name: name, Digest: digest})
+	slices.SortFunc(record.Vectors, func(left, right *format4pb.NamedVector) int { return strings.Compare(left.Name, right.Name) })
+}

@@ -1,0 +1,70 @@
+package replay
+
+import (
+	"encoding/binary"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/migration/format4pb"
+)
+
+// A group's history is a set of ring buffers of GroupSample records. Ring 0 has its last releases. Each further ring has
+// the first epoch of each of its last sampling periods. A new record overwrites a slot, so publishing reads nothing.
+const (
+	historyRingLength = 64
+	// maxEndedHistories is the number of merged or retired groups that keep their history.
+	maxEndedHistories = 256
+)
+
+// samplingPeriodSeconds are in task time. The rings span 10 minutes, 2 hours, 32 hours, 16 days and 320 days.
+var samplingPeriodSeconds = []uint64{10, 120, 1800, 6 * 3600, 5 * 24 * 3600}
+
+func (v *View) buildHistoryPrefix(group uint64) []byte {
+	return buildKey(historyPrefix, v.getNamespace(), encodeUint64(group))
+}
+
+func writeSample(store kv.Store, namespace uint32, sample *format4pb.GroupSample) {
+	writeRecord(store, buildKey(historyPrefix, namespace, binary.BigEndian.AppendUint32(encodeUint64(sample.Group), sample.Slot)), sample)
+}
+
+// assignReleaseCounts sets the release count of each seed, unless publish is of format1 and so has no samples.
+func (l *Ledger) assignReleaseCounts(publish *format4pb.Publish) {
+	if len(publish.Samples) == 0 {
+		return
+	}
+	for _, seed := range publish.Seeds {
+		seed.ReleaseCount = l.view.findSeed(seed.Id).GetReleaseCount()
+		if seed.ReleasedVersion == publish.Epoch {
+			seed.ReleaseCount++
+		}
+	}
+}
+
+// recordHistory stores the samples of the catalog that was just installed. previous is the view before it.
+// A Publish of format1, which a stored log can hold, has no samples and writes nothing.
+func (l *Ledger) recordHistory(store kv.Store, previous *View, samples []*format4pb.GroupSample) {
+	if len(samples) == 0 {
+		return
+	}
+	catalog := l.view.Catalog
+	for _, sample := range samples {
+		seed := l.view.findSeed(sample.Group)
+		sample.Version, sample.TaskTimeMilliseconds = catalog.Version, catalog.TaskTimeMilliseconds
+		sample.AppliedUpdateCount, sample.ReleaseCount = seed.GetAppliedUpdateCount(), seed.GetReleaseCount()
+		writeToRing := func(ring int, position uint64) {
+			sample.Slot = uint32(ring*historyRingLength) + uint32(position%historyRingLength)
+			writeSample(store, l.view.getNamespace(), sample)
+		}
+		if seed.GetReleasedVersion() == catalog.Version {
+			writeToRing(0, sample.ReleaseCount)
+		}
+		for index, seconds := range samplingPeriodSeconds {
+			if period := catalog.TaskTimeMilliseconds / 1000 / seconds; period != previous.Catalog.TaskTimeMilliseconds/1000/seconds {
+				writeToRing(1+index, period)
+			}
+		}
+	}
+	countExpired := func(view *View) int { return max(0, len(view.endedGroups)-maxEndedHistories) }
+	for _, group := range l.view.endedGroups[countExpired(previous):countExpired(&l.view)] {
+		store.DeleteRange(l.view.buildHistoryPrefix(group), l.view.buildHistoryPrefix(group+1))
+	}
+}

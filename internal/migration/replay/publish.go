@@ -1,0 +1,138 @@
+package replay
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/migration/format4pb"
+)
+
+// hashUpdate returns the update's term in the checksum of a Tally.
+func hashUpdate(attempt, bodyDigest []byte) uint64 {
+	return xxh3.HashSeed(bodyDigest, xxh3.Hash(attempt))
+}
+
+func (l *Ledger) sealEpoch(store kv.Store, seal *format4pb.Seal) error {
+	if !l.view.HasTask() || l.view.Control.Sealed != nil || seal.Epoch != l.view.getOpenEpoch() {
+		return newRejection("epoch %d cannot be sealed at version %d", seal.Epoch, l.view.Catalog.Version)
+	}
+	l.updateControl(store, func(control *format4pb.Control) {
+		if control.Sealed = seal; seal.CountedUnixMilliseconds != 0 {
+			control.Task.Windows.CountedUnixMilliseconds = seal.CountedUnixMilliseconds
+		}
+	})
+	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
+	l.sealedKeys, l.openKeys = l.openKeys, nil
+	return l.loadSealedReports(store)
+}
+
+func (l *Ledger) publishEpoch(store kv.Store, publish *format4pb.Publish, formatVersion uint32) error {
+	if err := l.checkPublish(publish); err != nil {
+		return err
+	}
+	if err := l.assignUpdateCounts(publish, formatVersion); err != nil {
+		return err
+	}
+	if err := deleteParts(store); err != nil {
+		return err
+	}
+	catalog := &format4pb.Catalog{
+		Version:              publish.Epoch,
+		Seeds:                publish.Seeds,
+		NextSeedId:           publish.NextSeedId,
+		Settings:             l.view.Catalog.Settings,
+		SettingsVersion:      l.view.Catalog.SettingsVersion,
+		EventCount:           l.view.Catalog.EventCount,
+		TaskTimeMilliseconds: l.view.getSealedTaskTime(),
+	}
+	if len(publish.Settings) > 0 {
+		catalog.Settings, catalog.SettingsVersion = publish.Settings, publish.Epoch
+	}
+	for _, tally := range publish.Tallies {
+		l.view.Counters.AppliedUpdateCount += tally.AppliedCount
+		l.view.Counters.DiscardedUpdateCount += tally.DiscardedCount
+	}
+	if formatVersion >= format3 {
+		advanceActivity(l.view.Counters, catalog.TaskTimeMilliseconds)
+	}
+	previous := l.GetView()
+	l.assignReleaseCounts(publish)
+	l.installCatalog(store, catalog, publish.Events)
+	l.recordHistory(store, previous, publish.Samples)
+	for _, outcome := range publish.Outcomes {
+		writeRecord(store, buildOutcomeKey(outcome.OperationId), outcome)
+	}
+	for _, key := range l.sealedKeys {
+		store.Delete(key)
+	}
+	l.view.SealedUpdates, l.sealedKeys = nil, nil
+	l.deleteSealedReports(store)
+	l.updateControl(store, func(control *format4pb.Control) {
+		control.Sealed = nil
+		control.PendingOperations = slices.Concat(control.PendingOperations[len(publish.Outcomes):], control.DeferredOperations)
+		control.DeferredOperations, control.MinValidatedVersion = nil, previous.getMinValidatedVersion()
+		if len(publish.Settings) > 0 && formatVersion >= format4 {
+			control.MinValidatedVersion = publish.Epoch
+		}
+		control.PendingErasures = control.PendingErasures[len(previous.listSealedErasures()):]
+	})
+	return nil
+}
+
+// installCatalog numbers and stores the events, and stores the catalog and the counters.
+func (l *Ledger) installCatalog(store kv.Store, catalog *format4pb.Catalog, events []*format4pb.Event) {
+	for _, event := range events {
+		catalog.EventCount++
+		event.Sequence, event.Version = catalog.EventCount, catalog.Version
+		event.TaskTimeMilliseconds = catalog.TaskTimeMilliseconds
+		writeEvent(store, l.view.getNamespace(), event)
+		l.view.addEvent(event)
+	}
+	l.view.Catalog = catalog
+	writeRecord(store, catalogKey, catalog)
+	writeRecord(store, countersKey, l.view.Counters)
+}
+
+func (l *Ledger) checkPublish(publish *format4pb.Publish) error {
+	control := l.view.Control
+	if control.Sealed == nil || publish.Epoch != control.Sealed.Epoch {
+		return newRejection("epoch %d cannot be published at version %d", publish.Epoch, l.view.Catalog.Version)
+	}
+	if err := l.checkGeneration(publish.Generation); err != nil {
+		return err
+	}
+	for index, outcome := range publish.Outcomes {
+		if index >= len(control.PendingOperations) || !bytes.Equal(outcome.OperationId, control.PendingOperations[index].Id) {
+			return newRejection("outcome %d does not match a pending operation", index)
+		}
+	}
+	return l.checkTallies(publish.Tallies)
+}
+
+// checkTallies verifies that every sealed update was summed exactly once, into its group's successor.
+func (l *Ledger) checkTallies(tallies []*format4pb.Tally) error {
+	type total struct{ count, checksum uint64 }
+	expected := map[uint64]total{}
+	for _, update := range l.view.SealedUpdates {
+		group := l.view.resolveGroup(update.Group).Id
+		sum := expected[group]
+		expected[group] = total{sum.count + 1, sum.checksum + hashUpdate(update.Attempt, update.BodyDigest)}
+	}
+	for _, tally := range tallies {
+		actual := total{tally.AppliedCount + tally.DiscardedCount, tally.Checksum}
+		if sum, found := expected[tally.Group]; !found || actual != sum {
+			return newRejection("group %d has tally %v, expected %v", tally.Group, actual, sum)
+		}
+		if tally.DiscardedCount > 0 && !l.view.isDiscardAllowed() {
+			return newRejection("group %d discards %d updates without an operation", tally.Group, tally.DiscardedCount)
+		}
+		delete(expected, tally.Group)
+	}
+	if len(expected) > 0 {
+		return newRejection("%d groups with sealed updates have no tally", len(expected))
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package replay
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/migration/format4pb"
+)
+
+const (
+	// DefaultTaskNumber identifies the task that every cluster has. Its keys have no prefix.
+	DefaultTaskNumber = 0
+	// maxTaskCount includes the default task. Each task has its own caches, files and epochs on every node.
+	maxTaskCount = 8
+)
+
+// Set is the state machine of a cluster: one Ledger for each task. It is not safe for concurrent use.
+type Set struct {
+	defaultLedger *Ledger
+	// list is replaced, never modified. named has a ledger for each of its numbers.
+	list  *format4pb.TaskList
+	named map[uint64]*Ledger
+}
+
+// NewSet returns a set with an empty default task.
+func NewSet() *Set {
+	return &Set{defaultLedger: New(), list: &format4pb.TaskList{}, named: map[uint64]*Ledger{}}
+}
+
+// GetKeyPrefix returns the prefix of a task's keys.
+func GetKeyPrefix(taskNumber uint64) kv.Prefix {
+	if taskNumber == DefaultTaskNumber {
+		return nil
+	}
+	return slices.Concat([]byte{taskPrefix}, encodeUint64(taskNumber), []byte("/"))
+}
+
+// findTask returns the task of list with that name, or nil.
+func findTask(list *format4pb.TaskList, name string) *format4pb.NamedTask {
+	for _, task := range list.GetTasks() {
+		if task.Name == name {
+			return task
+		}
+	}
+	return nil
+}
+
+// GetTaskList returns the named tasks. Later commands do not modify it.
+func (s *Set) GetTaskList() *format4pb.TaskList { return s.list }
+
+// GetLedger returns the ledger of a task, or nil if there is no such task.
+func (s *Set) GetLedger(taskNumber uint64) *Ledger {
+	if taskNumber == DefaultTaskNumber {
+		return s.defaultLedger
+	}
+	return s.named[taskNumber]
+}
+
+// Load replaces the cached state with the one that reader holds.
+func (s *Set) Load(reader kv.Reader) error {
+	*s = *NewSet()
+	err := errors.Join(s.defaultLedger.Load(reader), readRecord(reader, taskListKey, s.list))
+	for _, task := range s.list.Tasks {
+		s.named[task.Number] = New()
+		err = errors.Join(err, s.named[task.Number].Load(GetKeyPrefix(task.Number).WrapReader(reader)))
+	}
+	return err
+}
+
+// Apply executes an encoded command. After an error the replica must stop.
+func (s *Set) Apply(store kv.Store, encoded []byte) error {
+	command, err := decodeCommand(encoded)
+	if err != nil {
+		return err
+	}
+	switch target := s.GetLedger(command.TaskNumber); {
+	case command.GetAddTask() != nil:
+		err = s.addTask(store, command.GetAddTask())
+	case command.GetDeleteTask() != nil:
+		err = s.deleteTask(store, command.GetDeleteTask())
+	case target == nil:
+		err = newRejection("task %d is deleted", command.TaskNumber)
+	default:
+		return target.applyCommand(GetKeyPrefix(command.TaskNumber).WrapStore(store), command)
+	}
+	return s.defaultLedger.finishCommand(store, command.FormatVersion, err)
+}
+
+// ApplyVoters is Ledger.ApplyVoters for every task.
+func (s *Set) ApplyVoters(store kv.Store, voters []uint64) error {
+	err := s.defaultLedger.ApplyVoters(store, voters)
+	for _, task := range s.list.Tasks {
+		err = errors.Join(err, s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), voters))
+	}
+	return err
+}
+
+func (s *Set) addTask(store kv.Store, task *format4pb.NamedTask) error {
+	view := &s.defaultLedger.view
+	switch {
+	case view.HasTask() && !view.isFormatActive(format3):
+		return newRejection("a named task needs ledger format %d, and the cluster has format %d", format3, view.Control.FormatVersion)
+	case task.Number != s.list.LastNumber+1:
+		return newRejection("the next task number is %d, not %d", s.list.LastNumber+1, task.Number)
+	case findTask(s.list, task.Name) != nil:
+		return newRejection("task %q already exists", task.Name)
+	case 1+len(s.list.Tasks) >= maxTaskCount:
+		return newRejection("the cluster has its limit of %d tasks, the default task included; delete one first", maxTaskCount)
+	}
+	s.replaceList(store, &format4pb.TaskList{Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes})
+	s.named[task.Number] = New()
+	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
+}
+
+func (s *Set) deleteTask(store kv.Store, deletion *format4pb.DeleteTask) error {
+	deleted := s.named[deletion.Number]
+	if deleted == nil {
+		return nil
+	}
+	if deletion.OnlyIfEmpty && deleted.view.HasTask() {
+		return newRejection("task %d is not empty", deletion.Number)
+	}
+	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *format4pb.NamedTask) bool { return task.Number == deletion.Number })
+	list := &format4pb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes}
+	if deleted.view.isFormatActive(format4) {
+		list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
+		if deleted.view.isPrivate() {
+			list.SpentTimes = addSpentTime(s.list, &deleted.view)
+		}
+	}
+	s.replaceList(store, list)
+	delete(s.named, deletion.Number)
+	store.DeleteRange(GetKeyPrefix(deletion.Number).GetRange())
+	return nil
+}
+
+func (s *Set) replaceList(store kv.Store, list *format4pb.TaskList) {
+	s.list = list
+	writeRecord(store, taskListKey, list)
+}
