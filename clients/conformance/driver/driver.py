@@ -25,6 +25,18 @@ class ConstantLearner(acfl.Learner):
         return parameters, 1
 
 
+class DistanceLearner(ConstantLearner):
+    def __init__(self, target: str, step: str, held_out_target: str = "NaN") -> None:
+        super().__init__(step)
+        self.target, self.held_out_target = float(target), float(held_out_target)
+
+    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float:
+        return 1 + abs(float(parameters["w"].flat[0]) - self.held_out_target)
+
+    def evaluate_all_data(self, parameters: acfl.Parameters, config: Any) -> float:
+        return 1 + abs(float(parameters["w"].flat[0]) - self.target)
+
+
 class Driver:
     assignment: acfl.Assignment
 
@@ -51,6 +63,13 @@ class Driver:
         )
 
     def run_command(self, name: str, *arguments: str) -> str:
+        if name == "deployed":
+            is_open, path = "client" in vars(self), Path(sys.argv[3], "state")
+            stored = self.client.load_deployment() if is_open else acfl.load_deployment(path)
+            return f"deployed {stored.parameters['w'].flat[0] if stored else 'none'}"
+        if name == "decide":
+            result = acfl.run_round(self.client, DistanceLearner(*arguments))
+            return f"deployed {result.best_source} {result.parameters['w'].flat[0]}"
         reference = self.client.get_reference()
         signature = reference.compute_signature(reference.parameters)
         if name == "evaluate":

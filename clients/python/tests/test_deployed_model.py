@@ -37,7 +37,7 @@ def test_failure_at_any_step_keeps_model(cluster, proxy, framework, step):
     for index in range(100):
         remaining_counts = count(index, -1)
         if step == "request":
-            proxy.faults = [proxy.forward_request] * index + [lambda _: httpx.Response(403)] * 9
+            proxy.faults = [proxy.forward_request] * index + [lambda _: httpx.Response(413)] * 9
         try:
             acfl.run_round(acfl.Client(acfl.Cluster(proxy.url), str(index), None), learner)
         except acfl.AcflError:

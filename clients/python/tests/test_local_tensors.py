@@ -53,7 +53,7 @@ def test_stored_nan_signature_is_computed_again(client):
     assert acfl.run_round(client, learner).receipt.sequence == 2
 
 
-@pytest.mark.parametrize("step", ["upload", "save_local_tensors", "load_model"])
+@pytest.mark.parametrize("step", ["upload", "_write_local_tensors", "load_model"])
 def test_failed_round_keeps_model_and_local_tensors(client, proxy, monkeypatch, step):
     def raise_error(_):
         raise acfl.AcflError("injected")
@@ -160,11 +160,15 @@ class SensitiveLearner(PersonalLearner):
         trained, example_count = super().train(parameters, config)
         return {**trained, "mean": parameters["mean"] + parameters["personal"].max()}, example_count
 
+    def evaluate(self, parameters, config):
+        return 1 + float(np.abs(parameters["personal"]).max())
 
-@expect_failure("diverged: tensor 'mean'", ValueError)
+
 def test_device_recovers_from_stored_tensor_that_makes_training_diverge(client):
     client.save_local_tensors({"personal": np.array([5, 1e30], np.float32)})
     assert acfl.run_round(client, SensitiveLearner(2), LOCAL_NAMES).receipt.sequence == 2
+    assert client.load_deployment().parameters["personal"].tolist() == [0, 0]
+    assert client.load_local_tensors()["personal"].tolist() == [0, 0]
 
 
 def test_stored_nan_resets_no_other_tensor(client):

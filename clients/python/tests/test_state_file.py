@@ -11,7 +11,6 @@ import pytest
 import acfl
 from acfl._cache import Cache
 from acfl._state import State
-from known_issue import expect_failure
 
 # The byte of a SQLite header above whose value 2 the database is read-only.
 WRITE_VERSION_OFFSET = 18
@@ -57,14 +56,19 @@ def test_outbox_is_emptied_on_full_disk(cluster, proxy, tmp_path):
             client.save_local_tensors({"personal": np.ones(1_000_000)})
 
 
-@expect_failure("database or disk is full", acfl.AcflError)
 def test_check_in_with_empty_outbox_succeeds_on_full_disk(cluster, tmp_path):
     cluster.create_task(acfl.encode_task({"weight": np.zeros(16)}, signature_size=16))
     with acfl.Client(cluster, "a", tmp_path / "state.db") as client:
-        client.upload(client.check_in(np.ones(16)), {"weight": np.ones(16)}, 1)
+        assignment = client.check_in(np.ones(16))
+        client.upload(assignment, {"weight": np.ones(16)}, 1)
         cluster.flush()
         client._state._database = FullDiskConnection(client._state._database, tmp_path)
-        assert client.check_in(np.ones(16)).version > 1
+        version = client.check_in(np.ones(16)).version
+        assert client._state.get_value("min_version") == version > assignment.version
+        client._state._database = client._state._database.connection
+        client.check_in(np.ones(16))
+    with closing(State(tmp_path / "state.db")) as state:
+        assert state.get_value("min_version") >= version
 
 
 def test_upload_succeeds_without_space_for_reserve(cluster, tmp_path, monkeypatch):

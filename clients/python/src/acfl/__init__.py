@@ -5,11 +5,13 @@ acfl.torch adapts a PyTorch module, and acfl.flower adapts a Flower NumPyClient.
 
 from acfl._client import Assignment, Client, Model, Receipt
 from acfl._cluster import Cluster
+from acfl._deployment import Deployment, load_deployment
 from acfl._encoding import Encoding, Parameters
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._fine_tuning import PersonalModel, fine_tune
 from acfl._learner import Learner
 from acfl._round import RoundResult, run_round
+from acfl._selection import select_model
 from acfl._signature import Reference, Signature, compute_signature_scales
 from acfl._task import Task, TensorSchema, encode_task
 
@@ -18,6 +20,7 @@ __all__ = [
     "Assignment",
     "Client",
     "Cluster",
+    "Deployment",
     "Encoding",
     "Learner",
     "Model",
@@ -34,5 +37,7 @@ __all__ = [
     "compute_signature_scales",
     "encode_task",
     "fine_tune",
+    "load_deployment",
     "run_round",
+    "select_model",
 ]

@@ -1,14 +1,15 @@
-"""Bodies that a client keeps in its state file, and can download or compute again."""
+"""Bodies that a client keeps in its state file, and can continue without."""
 
 import io
 import logging
 from itertools import count
 
+from acfl._errors import AcflError
 from acfl._state import ChecksumError, State
 
 _logger = logging.getLogger("acfl")
 
-CACHE_NAMES = ("reference", "frozen", "base", "signature")
+CACHE_NAMES = ("reference", "frozen", "base", "signature", "deployment")
 # SQLite refuses a value of more than 10**9 bytes, and copies each value in memory.
 _PART_BYTES = 32 << 20
 
@@ -44,6 +45,13 @@ class Cache:
             self._state.set_values({}, deleted_namespaces=[name])
             return None
         return buffer.getvalue()
+
+    def save_optional_body(self, name: str, body: bytes, fingerprint: str) -> None:
+        """Call save_body, and only log its failure."""
+        try:
+            self.save_body(name, body, fingerprint)
+        except AcflError as error:
+            _logger.warning("not caching the body %r: %s", name, error)
 
     def save_body(self, name: str, body: bytes, fingerprint: str = "") -> None:
         if self.get_fingerprint(name) is None:

@@ -16,8 +16,9 @@ import numpy as np
 
 from acfl._cache import CACHE_NAMES, Cache
 from acfl._cluster import Cluster
+from acfl._deployment import Deployment, read_deployment, write_deployment
 from acfl._encoding import Encoding, Parameters, encode_signature
-from acfl._errors import AcflError, RefusedError
+from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
 from acfl._models import ModelReader, parse_model_paths
 from acfl._parameters import copy_parameters
@@ -32,10 +33,12 @@ _ModelType = TypeVar("_ModelType", bound="Model")
 _logger = logging.getLogger("acfl")
 
 _OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
-_TASK_KEYS = (*_OUTBOX_KEYS, "min_version", "local_tensors")
+_TASK_KEYS = (*_OUTBOX_KEYS, "min_version", "received", "local_tensors")
 _MAX_RENUMBERING_COUNT = 3
-# The number of check-ins of one call that offer to evaluate.
+# The number of check-ins of one call that accept a training URL.
 _MAX_OFFER_COUNT = 2
+_MAX_ENTRY_BYTES = 64
+_MAX_RECEIVED_BYTES = 1024
 
 
 class _TrainingModelExpiredError(Exception):
@@ -54,15 +57,17 @@ class Model:
 
 @dataclass(frozen=True)
 class Assignment(Model):
-    """The reply to a check-in. parameters is the served model, which is the one to deploy.
+    """The reply to a check-in. parameters is the served model; see select_model.
 
     Attributes:
+        entry: The cluster's name of the served model, or "" if it gave none.
         ticket: None if the check-in had no signature.
         next_upload_seconds: Positive if a private task would refuse an upload now. It is the time
             until the client's next round.
         served_loss: The served model's held-out loss, or None if the check-in did not measure it.
     """
 
+    entry: str
     ticket: str | None = field(repr=False)
     signature: Signature | None = field(repr=False)
     last_sequence: int
@@ -71,6 +76,10 @@ class Assignment(Model):
     _base_parameters: Parameters = field(repr=False)
     _training_path: str | None = field(repr=False)
     _evaluation_request: EvaluationRequest | None = field(repr=False)
+    _head_path: str | None = field(repr=False)
+    _head_entry: str = field(repr=False)
+    _is_incumbent_withdrawn: bool = field(repr=False)
+    _is_deciding: bool = field(repr=False)
     served_loss: float | None = None
     _evaluate: EvaluateFunction | None = field(default=None, repr=False)
 
@@ -78,7 +87,7 @@ class Assignment(Model):
     def training_parameters(self) -> Parameters:
         """The model to train from, which the caller owns. upload subtracts its initial values.
 
-        After a check-in with evaluate it can be an unchecked candidate, so never deploy it.
+        With evaluate or is_deciding it can be an unchecked candidate, so never deploy it.
         """
         return copy_parameters(self._base_parameters)
 
@@ -100,8 +109,8 @@ class Client:
     Args:
         cluster: The connection. On a secure cluster its token's subject must be client_id.
         client_id: The identifier of this device.
-        state_file: The file that holds the outbox, the version floor, local tensors and cached
-            downloads across restarts. None uses memory, which suits only simulations.
+        state_file: The file that holds the outbox, the version floor, the deployed model, local
+            tensors and cached downloads. None uses memory, which suits only simulations.
         upload_encoding: The encoding of updates. None selects "packed" for a model of at least
             500,000 trainable parameters, and otherwise "i8".
         download_encoding: The encoding of the trainable tensors of models, with the same default.
@@ -162,15 +171,21 @@ class Client:
         return self.cluster.shared_bodies.get_reference(self._download_cache).create_copy()
 
     def check_in(
-        self, signature: Signature | None, evaluate: EvaluateFunction | None = None
+        self,
+        signature: Signature | None,
+        evaluate: EvaluateFunction | None = None,
+        *,
+        is_deciding: bool = False,
     ) -> Assignment:
-        """Return the nearest group's model or a substitute; without a signature, a default one.
+        """Return the model that the cluster offers; without a signature, a default one.
 
         Args:
             signature: The signature of the device's data.
             evaluate: Returns a model's held-out loss, on the same examples in every call. If the
                 cluster asks, this call reports the losses of the models in its release check.
                 Train from the result's training_parameters.
+            is_deciding: The caller deploys the result of select_model, and trains from
+                training_parameters.
         """
         task = self.cluster.get_task()
         headers = {"Acfl-Task": task.task_id, **self._model_reader.get_request_headers()}
@@ -178,6 +193,10 @@ class Client:
             headers["Acfl-Locale"] = quote(self._locale)
         if self._use_model_urls:
             headers["Prefer"] = "return=minimal"
+        if received := self._state.get_value("received"):
+            headers["Acfl-Received"] = received
+        if is_deciding and (incumbent_entry := self._cache.get_fingerprint("deployment")):
+            headers["Acfl-Incumbent"] = incumbent_entry
         body = b""
         if signature is not None:
             signature = np.array(signature, dtype=np.float32)
@@ -190,12 +209,13 @@ class Client:
                 try:
                     base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
                 except RefusedError as refusal:
-                    if refusal.code != "model_not_found" or "Acfl-Evaluate" not in headers:
+                    if refusal.code != "model_not_found" or not offers.keys() & headers:
                         raise
                     self._last_model = model
                     raise _TrainingModelExpiredError from refusal
             return Assignment(
                 **vars(model),
+                entry=_parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
                 ticket=reply.headers.get("Acfl-Ticket") or None,
                 signature=signature,
                 last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
@@ -204,15 +224,21 @@ class Client:
                 _base_parameters=base,
                 _training_path=training_path,
                 _evaluation_request=EvaluationRequest.from_reply(reply),
+                _head_path=next(iter(parse_model_paths(reply, "Acfl-Head-Url", 1)), None),
+                _head_entry=_parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
+                _is_incumbent_withdrawn=reply.headers.get("Acfl-Withdrawn") == "1",
+                _is_deciding=is_deciding,
             )
 
         # After an expired training URL the next check-in names the served model in Acfl-Have, so it
         # is fast unless that model was replaced too. A check-in without an offer has no such URL.
-        offer_count = 0 if evaluate is None or signature is None else _MAX_OFFER_COUNT
+        offers = {"Acfl-Decide": "1"} if is_deciding else {}
+        if evaluate is not None and signature is not None:
+            offers["Acfl-Evaluate"] = "1"
+        headers |= offers
         for index in count():
-            headers.pop("Acfl-Evaluate", None)
-            if index < offer_count:
-                headers["Acfl-Evaluate"] = "1"
+            if index == _MAX_OFFER_COUNT:
+                headers = {key: value for key, value in headers.items() if key not in offers}
             if self._last_model is not None:
                 headers["Acfl-Have"] = self._last_model.etag
             with suppress(_TrainingModelExpiredError):
@@ -257,7 +283,7 @@ class Client:
         if assignment.ticket is None or assignment.signature is None:
             raise ValueError("assignment has no ticket, because its check-in had no signature")
         if assignment._training_path and "training_parameters" not in vars(assignment):
-            raise ValueError("after a check-in with evaluate, train assignment.training_parameters")
+            raise ValueError("train assignment.training_parameters, not assignment.parameters")
         if example_count < 1:
             raise ValueError(f"example_count is {example_count}, expected at least 1")
         body = assignment.task.encode_update(
@@ -277,7 +303,9 @@ class Client:
         receipt, is_evaluation_requested = self._send_outbox(*update)
         if is_evaluation_requested and assignment._evaluate is not None:
             try:
-                self.check_in(assignment.signature, assignment._evaluate)
+                self.check_in(
+                    assignment.signature, assignment._evaluate, is_deciding=assignment._is_deciding
+                )
             except Exception:
                 # The update is acknowledged, so no failure may hide its receipt.
                 _logger.warning("omitting the evaluation after an upload", exc_info=True)
@@ -299,8 +327,15 @@ class Client:
         return {} if body is None else copy_parameters(decode_tensors(body)[0])
 
     def save_local_tensors(self, tensors: Parameters) -> None:
-        """Store tensors that never leave the device."""
-        self._state.set_values({"local_tensors": encode_tensors(tensors)})
+        """Store tensors that never leave the device. They replace the deployed model's too."""
+        self._write_local_tensors(tensors)
+        if (deployment := self.load_deployment()) is not None:
+            parameters = {**deployment.parameters, **tensors}
+            self._save_deployment(replace(deployment, parameters=parameters))
+
+    def load_deployment(self) -> Deployment | None:
+        """Return the model that the last round selected, or None before the first of this task."""
+        return read_deployment(self._cache, self._get_frozen_tensors())
 
     def load_signature(self, fingerprint: str) -> Signature | None:
         """Return the signature of the last save_signature call, if it had this fingerprint."""
@@ -309,7 +344,39 @@ class Client:
 
     def save_signature(self, fingerprint: str, signature: Signature) -> None:
         """Store signature. fingerprint must change whenever the device's data does."""
-        self._cache.save_body("signature", np.asarray(signature, "<f4").tobytes(), fingerprint)
+        self._cache.save_optional_body(
+            "signature", np.asarray(signature, "<f4").tobytes(), fingerprint
+        )
+
+    def _write_local_tensors(self, tensors: Parameters) -> None:
+        self._state.set_values({"local_tensors": encode_tensors(tensors)})
+
+    def _get_frozen_tensors(self) -> Parameters:
+        return self.cluster.shared_bodies.get_frozen_tensors(self._download_cache)
+
+    def _save_deployment(self, deployment: Deployment) -> None:
+        task = self.cluster.get_task()
+        write_deployment(self._cache, task, self._get_frozen_tensors(), deployment)
+
+    def _delete_deployment(self) -> None:
+        self._state.delete_values(["deployment.key"])
+
+    def _download_head(self, assignment: Assignment) -> Parameters | None:
+        """Return the head of the client's group, unless it is the served model or unavailable."""
+        try:
+            return (
+                self._get_model(assignment, assignment._head_path)
+                if assignment._head_path
+                else None
+            )
+        except (RefusedError, UnavailableError) as error:
+            _logger.info("omitting the group's head from the candidates: %s", error)
+            return None
+
+    def _get_model(self, assignment: Assignment, path: str) -> Parameters:
+        if path == assignment._training_path:
+            return assignment._base_parameters
+        return self._model_reader.download_parameters(path)
 
     def _claim_state(self, client_id: str, task_id: str) -> None:
         stored_client_id = self._state.get_value("client_id", client_id)
@@ -329,12 +396,7 @@ class Client:
         """Answer the assignment's evaluation request, and return the served model's loss."""
         if (request := assignment._evaluation_request) is None:
             return None
-
-        def get_model(path: str) -> Parameters:
-            if path == assignment._training_path:
-                return assignment._base_parameters
-            return self._model_reader.download_parameters(path)
-
+        get_model = partial(self._get_model, assignment)
         loss = compute_loss(evaluate, assignment.parameters)
         if loss is not None and math.isfinite(loss):
             request.send_report(self.cluster.connection, self._path, loss, get_model, evaluate)
@@ -348,20 +410,21 @@ class Client:
         headers: dict[str, str],
         body: bytes | None = None,
     ) -> _ModelType:
-        def read_reply(reply: httpx.Response) -> _ModelType:
+        def read_reply(reply: httpx.Response) -> tuple[_ModelType, str]:
+            received = _parse_token(reply, "Acfl-Received", _MAX_RECEIVED_BYTES)
             try:
-                return parse_reply(reply)
+                return parse_reply(reply), received
             except RefusedError as refusal:
                 if refusal.code == "model_not_found":
                     # This repeats the request, whose next reply names a newer model.
                     raise ValueError(str(refusal)) from refusal
                 raise
 
-        model = self.cluster.connection.send_request(
+        model, received = self.cluster.connection.send_request(
             method, path, read_reply, headers, body, is_streamed=True
         )
-        if model.version > self._state.get_value("min_version", 0):
-            self._state.set_values({"min_version": model.version})
+        received = received or self._state.get_value("received", "")
+        self._state.update_values({"min_version": model.version, "received": received})
         self._last_model = model
         return replace(model, parameters=copy_parameters(model.parameters))
 
@@ -407,6 +470,14 @@ class Client:
                 raise
             self._state.delete_values(_OUTBOX_KEYS)
             return result
+
+
+def _parse_token(reply: httpx.Response, header: str, max_bytes: int) -> str:
+    """Return an opaque value that later requests repeat, or "" if header is absent."""
+    token: str = reply.headers.get(header, "")
+    if len(token) > max_bytes or not (token.isascii() and token.isprintable()):
+        raise ValueError(f"{header} is {token!r}, expected up to {max_bytes} ASCII characters")
+    return token
 
 
 def _parse_receipt(sequence: int, reply: httpx.Response) -> tuple[Receipt, bool]:

@@ -41,9 +41,12 @@ class Learner(ABC):
         """
         return None
 
-    def _compute_training_loss(self, parameters: Parameters) -> float | None:
-        """Return the mean loss on the training data, or None if the learner cannot measure it."""
-        return None
+    def evaluate_all_data(self, parameters: Parameters, config: Any) -> float | None:
+        """Return the mean loss on the training and held-out data, or None without data.
+
+        It selects the model to deploy. The default has only the held-out data of evaluate.
+        """
+        return self.evaluate(parameters, config)
 
     def preserve_model(self) -> AbstractContextManager[None]:
         """Return a context manager that restores the deployed model if its block raises.

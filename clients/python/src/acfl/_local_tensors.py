@@ -37,6 +37,10 @@ class LocalTensors:
         # A view is not a shared array, so the learner gets a writable copy of it.
         self.values: Parameters = {name: tensors[name].view() for name in names}
 
+    def reset_values(self) -> None:
+        """Make the round start from the initial values."""
+        self.values, self._outlier_masks = dict(self._initial), {}
+
     def validate_values(self, model: Parameters) -> None:
         """Raise ValueError unless later rounds can start from the local tensors of model."""
         for name in self._initial:
@@ -69,9 +73,9 @@ class LocalTensors:
         if model is None or not self._initial:
             yield
             return
-        self._client.save_local_tensors({name: model[name] for name in self._initial})
+        self._client._write_local_tensors({name: model[name] for name in self._initial})
         try:
             yield
         except BaseException:
-            self._client.save_local_tensors(self._stored)
+            self._client._write_local_tensors(self._stored)
             raise

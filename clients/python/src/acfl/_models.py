@@ -100,7 +100,7 @@ class ModelReader:
         if self._cache is not None:
             # An offset is a 7-bit integer times a power of two, so BF16 is exact.
             offsets = {key: BFloat16.from_float32(values) for key, values in base.offsets.items()}
-            self._cache.save_body("base", encode_tensors(offsets), name)
+            self._cache.save_optional_body("base", encode_tensors(offsets), name)
         return base
 
     def _load_base(self) -> _Base | None:

@@ -35,6 +35,16 @@ def copy_parameters(parameters: Parameters) -> dict[str, Array]:
     return {name: copies.get(id(values), values) for name, values in originals.items()}
 
 
+def are_equal(first: Array, second: Array) -> bool:
+    return first is second or np.array_equal(first, second)
+
+
+def are_models_equal(first: Parameters, second: Parameters) -> bool:
+    return first.keys() == second.keys() and all(
+        are_equal(first[key], second[key]) for key in first
+    )
+
+
 def interpolate_parameters(start: Parameters, end: Parameters, fraction: float) -> Parameters:
     """Return start + fraction * (end - start).
 
@@ -45,7 +55,7 @@ def interpolate_parameters(start: Parameters, end: Parameters, fraction: float) 
         if (
             values.dtype.kind == "f"
             and values.shape == start[name].shape
-            and not (values is start[name] or np.array_equal(values, start[name]))
+            and not are_equal(values, start[name])
         ):
             result[name] = np.asarray((1 - fraction) * start[name] + fraction * values)
     return result

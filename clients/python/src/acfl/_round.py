@@ -2,25 +2,26 @@
 
 import logging
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
 
 from acfl._autocast import disable_autocast_cache
 from acfl._client import Client, Receipt
+from acfl._decision import ModelSource
+from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError, RefusedError
 from acfl._evaluation import compute_loss
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
 from acfl._parameters import copy_parameters
+from acfl._selection import Selection
 from acfl._signature import Signature
 from acfl._task import Task
-
-ModelSource = Literal["served", "fine_tuned", "local"]
 
 _logger = logging.getLogger("acfl")
 
@@ -34,8 +35,10 @@ class RoundResult:
         version: The version of the served model.
         receipt: The acknowledgment, or None if the client has no data or skipped its upload.
         losses: The held-out loss of the "served" model, of that model "fine_tuned" on the device,
-            and of the initial model trained on "local" data alone. Empty without held-out data.
-        best_source: The model with the lowest held-out loss, or "served" without held-out data.
+            of the initial model trained on "local" data alone, and of the device rule's choice.
+            Empty without held-out data.
+        best_source: The model to deploy: one of the first three, the "head" of the client's group,
+            the "incumbent", which an earlier round deployed, or the "initial" model.
         parameters: The tensors of that model.
         next_upload_seconds: Positive if a private task takes no further update in this window, so
             the round skipped its upload. It is the time until the next round.
@@ -52,8 +55,9 @@ class RoundResult:
 
 @disable_autocast_cache()
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
-    """Check in, report held-out losses, train, upload one update, and give learner the best model.
+    """Check in, report held-out losses, train, upload one update, and load the model to deploy.
 
+    On the device's data, that model is at most 1% worse than the last one and the initial model.
     If the outbox holds the update of an interrupted round, that update is this round's upload.
 
     Args:
@@ -70,14 +74,18 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
     local_names = _get_local_names(client.cluster.get_task(), local_tensors)
     receipt = _resume_interrupted_upload(client)
     local = LocalTensors(client, local_names)
+    initial_model = client.get_reference().parameters
 
     def evaluate_model(parameters: Parameters) -> float | None:
         model = {**parameters, **copy_parameters(local.values)}
         return learner.evaluate(model, _copy_config(client))
 
+    def evaluate_all_data(parameters: Parameters) -> float | None:
+        return learner.evaluate_all_data(parameters, _copy_config(client))
+
     def prepare_check_in() -> tuple[Signature | None, bool]:
         signature = _get_signature(client, learner)
-        loss = None if signature is None else evaluate_model(client.get_reference().parameters)
+        loss = None if signature is None else evaluate_model(copy_parameters(initial_model))
         return signature, loss is not None and not math.isnan(loss)
 
     settings_version = client.cluster.get_task().settings_version
@@ -91,11 +99,26 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
             raise
         signature, has_held_out_data = prepare_check_in()
     # The cluster delays its releases for the reports of the devices that offer to evaluate.
-    assignment = client.check_in(signature, evaluate_model if has_held_out_data else None)
-    models: dict[ModelSource, Parameters] = {"served": {**assignment.parameters, **local.values}}
+    assignment = client.check_in(
+        signature,
+        evaluate_model if has_held_out_data else None,
+        is_deciding=has_held_out_data or compute_loss(evaluate_all_data, initial_model) is not None,
+    )
+    selection = Selection(client, assignment, evaluate_all_data, local.values)
+    stored_model: Parameters | None = None
+    if local_names and not _check_stored_tensors(selection, initial_model):
+        _logger.warning("discarding the stored local tensors, which double the initial loss")
+        local.reset_values()
+        stored_model = initial_model
+    choice = selection.select_candidate()
+    served_model = {**assignment.parameters, **local.values}
     losses: dict[ModelSource, float] = {}
     example_count = 0
-    stored_model: Parameters | None = None
+
+    def record_loss(model: Deployment) -> None:
+        if (loss := evaluate_copy(learner, model.parameters, _copy_config(client))) is not None:
+            losses[model.source] = loss
+
     if assignment.ticket is not None:
         trained, example_count = train_copy(
             learner, {**assignment.training_parameters, **local.values}, _copy_config(client)
@@ -105,47 +128,53 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
             trained = assignment.task.revert_large_statistics(
                 assignment.training_parameters, trained
             )
-        models["fine_tuned"] = trained
         # A round that skips its upload must not deploy or store a diverged model either.
-        assignment.task.validate_update(assignment.training_parameters, models["fine_tuned"])
-        local.validate_values(models["fine_tuned"])
-        if (served_loss := assignment.served_loss) is None:
-            served_loss = evaluate_copy(learner, models["served"], _copy_config(client))
-        if served_loss is not None:
+        assignment.task.validate_update(assignment.training_parameters, trained)
+        local.validate_values(trained)
+        if assignment.served_loss is None:
+            record_loss(Deployment("served", assignment.entry, served_model))
+        else:
+            losses["served"] = assignment.served_loss
+        if losses:
             with learner.isolate_training():
-                models["local"], _ = train_copy(
-                    learner,
-                    {**client.get_reference().parameters, **local.values},
-                    _copy_config(client),
+                local_model, _ = train_copy(
+                    learner, {**initial_model, **local.values}, _copy_config(client)
                 )
-            losses["served"] = served_loss
-            for source in ("fine_tuned", "local"):
-                loss = evaluate_copy(learner, models[source], _copy_config(client))
-                if loss is not None:
-                    losses[source] = loss
-        if not _have_local_tensors_diverged(client, learner, local_names, models, losses):
+            if choice.source != "served":
+                record_loss(choice)
+            models = (
+                Deployment("fine_tuned", assignment._head_entry or assignment.entry, trained),
+                Deployment("local", "", local_model),
+            )
+            for model in models:
+                record_loss(model)
+            is_local_better = _is_lower(losses.get("local"), losses.get("fine_tuned"))
+            personal = models[is_local_better]
+            if _is_lower(losses.get(personal.source), losses.get(choice.source)):
+                selection.add_candidate(personal)
+                choice = selection.select_candidate()
+        if local_names and not _has_diverged(selection, served_model, trained, local_names):
             stored_model = trained
         if receipt is None and not assignment.next_upload_seconds:
             receipt = client.upload(
                 assignment,
-                models["fine_tuned"],
+                trained,
                 example_count,
-                served_loss=served_loss,
+                served_loss=losses.get("served"),
                 local_loss=losses.get("local"),
             )
 
-    finite_sources = [source for source, loss in losses.items() if math.isfinite(loss)]
-    best_source: ModelSource = min(finite_sources, key=losses.__getitem__, default="served")
     # load_model is the last step that can fail, because a learner need not be able to undo it.
     with local.replace_stored(stored_model):
-        learner.load_model(copy_parameters(models[best_source]))
+        choice = selection.store_choice(choice)
+        learner.load_model(copy_parameters(choice.parameters))
     return RoundResult(
         assignment.group,
         assignment.version,
         receipt,
         losses,
-        best_source,
-        models[best_source],
+        choice.source,
+        choice.parameters,
         assignment.next_upload_seconds,
     )
 
@@ -165,42 +194,39 @@ def _copy_config(client: Client) -> Any:
     return client.cluster.get_task().client_config
 
 
-def _have_local_tensors_diverged(
-    client: Client,
-    learner: Learner,
-    names: Collection[str],
-    models: Mapping[ModelSource, Parameters],
-    losses: Mapping[ModelSource, float],
-) -> bool:
-    """Report whether training raised the loss, and its local tensors double the served model's.
+def _is_lower(loss: float | None, other_loss: float | None) -> bool:
+    """Report whether loss is finite, and other_loss is higher or not finite."""
+    if loss is None or not math.isfinite(loss):
+        return False
+    return other_loss is None or not -math.inf < other_loss <= loss
 
-    Without held-out losses it compares training losses, if the learner can measure them.
-    """
-    if not names:
-        return False
 
-    def measure_loss(model: Parameters) -> float | None:
-        if losses:
-            return evaluate_copy(learner, model, _copy_config(client))
-        return compute_loss(learner._compute_training_loss, model)
-
-    served_loss = losses["served"] if losses else measure_loss(models["served"])
-    if served_loss is None or not math.isfinite(served_loss):
-        return False
-    trained_loss = losses.get("fine_tuned") if losses else measure_loss(models["fine_tuned"])
-    if trained_loss is None or trained_loss <= served_loss:
-        return False
-    local_tensors = {name: models["fine_tuned"][name] for name in names}
-    loss = measure_loss({**models["served"], **local_tensors})
-    if loss is None or loss <= served_loss + abs(served_loss):
-        return False
-    _logger.warning(
-        "discarding the trained local tensors, which raise the %s loss from %g to %g",
-        "held-out" if losses else "training",
-        served_loss,
-        loss,
+def _is_doubled(loss: float | None, base_loss: float | None) -> bool:
+    return (
+        loss is not None and base_loss is not None and _is_lower(base_loss + abs(base_loss), loss)
     )
-    return True
+
+
+def _check_stored_tensors(selection: Selection, initial_model: Parameters) -> bool:
+    """Add the candidate without stored local tensors. Return False if the rest double its loss."""
+    losses = list(selection.losses.values())
+    selection.add_candidate(Deployment("initial", INITIAL_ENTRY, initial_model))
+    return not all(_is_doubled(loss, selection.losses["initial"]) for loss in losses)
+
+
+def _has_diverged(
+    selection: Selection, served: Parameters, trained: Parameters, local_names: Collection[str]
+) -> bool:
+    """Report whether training raised the loss, and its local tensors double the served model's."""
+    served_loss = selection.measure_loss(served)
+    if not _is_lower(served_loss, selection.measure_loss(trained)):
+        return False
+    loss = selection.measure_loss({**served, **{name: trained[name] for name in local_names}})
+    if has_diverged := _is_doubled(loss, served_loss):
+        _logger.warning(
+            "discarding trained local tensors with a loss of %g, not %g", loss, served_loss
+        )
+    return has_diverged
 
 
 def _refresh_settings(client: Client, settings_version: int) -> bool:

@@ -6,6 +6,7 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
     client_id, task_id    the owner of the other rows
     last_sequence         the highest sequence number that this client has used
     min_version           the highest model version that this client has received
+    received              the last Acfl-Received token
     outbox.sequence, outbox.ticket, outbox.example_count, outbox.body
                           the update in flight; all four rows exist, or none does
     local_tensors         safetensors of the tensors that never leave the device
@@ -17,6 +18,8 @@ The cached bodies are:
     reference, frozen     the replies to GET /v1/task/reference?form=compact and /v1/task/frozen
     base                  safetensors of the offsets of the packed model named FINGERPRINT
     signature             little-endian float32 values
+    deployment            safetensors of the deployed model without its unchanged frozen tensors;
+                          FINGERPRINT is its entry
 
 While the outbox holds an update, the file PATH-reserve holds the disk space for emptying it.
 """
@@ -51,7 +54,7 @@ class State:
 
     def __init__(self, path: str | os.PathLike[str] | None) -> None:
         self._path = path
-        self._pending_deletions: set[str] = set()
+        self._pending_values: dict[str, int | str | None] = {}
         self._reserve_path = None if path is None else Path(f"{os.path.abspath(path)}-reserve")
         try:
             if path is not None:
@@ -108,8 +111,8 @@ class State:
 
     def get_value(self, key: str, default: Any = None) -> Any:
         """Return the value of key. A damaged value raises ChecksumError."""
-        if key in self._pending_deletions:
-            return default
+        if key in self._pending_values:
+            return default if self._pending_values[key] is None else self._pending_values[key]
         query = "SELECT value, checksum FROM state WHERE key = ?"
         try:
             row = self._database.execute(query, (key,)).fetchone()
@@ -128,13 +131,24 @@ class State:
         with self._convert_write_errors(), self._database:
             for namespace in deleted_namespaces:
                 self._database.execute("DELETE FROM state WHERE key GLOB ?", (f"{namespace}.*",))
-            for key, value in {**dict.fromkeys(self._pending_deletions), **values}.items():
+            for key, value in {**self._pending_values, **values}.items():
                 if value is None:
                     self._database.execute("DELETE FROM state WHERE key = ?", (key,))
                 else:
                     row = (key, value, _compute_checksum(key, value))
                     self._database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
-        self._pending_deletions.clear()
+        self._pending_values.clear()
+
+    def update_values(self, values: Mapping[str, int | str]) -> None:
+        """Write the values that have changed. After a failure they wait in memory for a write."""
+        self._pending_values |= {
+            key: new for key, new in values.items() if new != self.get_value(key)
+        }
+        try:
+            if self._pending_values:
+                self.set_values({})
+        except AcflError as error:
+            _logger.warning("keeping %s in memory: %s", sorted(values), error)
 
     def reserve_space(self, value_bytes: int) -> None:
         """Allocate the disk space that delete_values needs for values of value_bytes in total.
@@ -150,19 +164,19 @@ class State:
                 with suppress(OSError):
                     self._reserve_path.unlink()
 
-    def delete_values(self, keys: Iterable[str]) -> None:
+    def delete_values(self, keys: Collection[str]) -> None:
         """Delete keys in one transaction. After reserve_space that succeeds on a full disk.
 
         If it fails, the keys read as absent, and stay in the file until the next successful write.
         """
-        self._pending_deletions.update(keys)
+        self._pending_values |= dict.fromkeys(keys)
         try:
             if self._reserve_path is not None:
                 with self._convert_write_errors():
                     self._reserve_path.unlink(missing_ok=True)
             self.write_deletions()
         except AcflError as error:
-            _logger.warning("postponing the deletion of a completed upload: %s", error)
+            _logger.warning("postponing the deletion of %s: %s", sorted(keys), error)
 
     def write_deletions(self, deleted_namespaces: Collection[str] = ()) -> None:
         """Delete the keys NAMESPACE.* and those of delete_values, even without space for a copy."""

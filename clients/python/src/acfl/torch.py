@@ -6,6 +6,7 @@ import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
+from itertools import chain
 from numbers import Real
 from typing import Any
 
@@ -113,7 +114,7 @@ def encode_task(
 
 
 class TorchLearner(acfl.Learner):
-    """Trains module on one device's data. After run_round, module holds the best model.
+    """Trains module on one device's data. After run_round, module holds the deployed model.
 
     Running statistics are estimated from training_batches whenever a model is evaluated or
     loaded. Signatures use the reference model's statistics, which keeps them linear in the data.
@@ -213,18 +214,19 @@ class TorchLearner(acfl.Learner):
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
         return self._compute_mean_loss(parameters, self._held_out_batches)
 
-    def _compute_training_loss(self, parameters: acfl.Parameters) -> float | None:
-        return self._compute_mean_loss(parameters, self._training_batches)
+    def evaluate_all_data(self, parameters: acfl.Parameters, config: Any) -> float | None:
+        return self._compute_mean_loss(parameters, self._training_batches, self._held_out_batches)
 
     @disable_autocast_cache()
     def _compute_mean_loss(
-        self, parameters: acfl.Parameters, batches: Iterable[Any]
+        self, parameters: acfl.Parameters, *datasets: Iterable[Any]
     ) -> float | None:
         total_loss, total_count = 0.0, 0
         with torch.no_grad(), torch.random.fork_rng(devices=[]):
             # Every model gets the same shuffling and random masks, so losses are comparable.
             torch.default_generator.manual_seed(0)
             self.load_model(parameters)
+            batches = chain(*datasets)
             for losses, example_count in compute_losses(self._module, self._loss_function, batches):
                 total_loss += losses.float().sum().item()
                 total_count += example_count

@@ -1,0 +1,95 @@
+"""The candidates of one check-in, and the durable choice among them."""
+
+import logging
+from dataclasses import replace
+
+from acfl._client import Assignment, Client
+from acfl._decision import ModelSource, select_source
+from acfl._deployment import INITIAL_ENTRY, Deployment
+from acfl._encoding import Parameters
+from acfl._errors import AcflError
+from acfl._evaluation import EvaluateFunction, compute_loss
+from acfl._parameters import are_models_equal
+
+_logger = logging.getLogger("acfl")
+
+
+def select_model(
+    client: Client, assignment: Assignment, evaluate_all_data: EvaluateFunction
+) -> Deployment:
+    """Apply the device rule to the result of check_in(is_deciding=True), and store the choice.
+
+    run_round does this itself. evaluate_all_data returns a model's mean loss on the device's
+    training and held-out data, or None if it has none.
+    """
+    selection = Selection(client, assignment, evaluate_all_data, {})
+    return selection.store_choice(selection.select_candidate())
+
+
+class Selection:
+    """Evaluates each distinct candidate once. The incumbent has its own local tensors."""
+
+    def __init__(
+        self,
+        client: Client,
+        assignment: Assignment,
+        evaluate_all_data: EvaluateFunction,
+        local_tensors: Parameters,
+    ) -> None:
+        self._client = client
+        self._evaluate_all_data = evaluate_all_data
+        self._candidates: dict[ModelSource, Deployment] = {}
+        self.losses: dict[ModelSource, float | None] = {}
+        if assignment._is_incumbent_withdrawn:
+            client._delete_deployment()
+        incumbent = client.load_deployment()
+        self._excess = incumbent.excess if incumbent else 1.0
+        if incumbent is not None:
+            self.add_candidate(incumbent)
+        models: list[tuple[ModelSource, str, Parameters | None]] = [
+            ("served", assignment.entry, assignment.parameters),
+            ("head", assignment._head_entry, client._download_head(assignment)),
+            ("initial", INITIAL_ENTRY, client.get_reference().parameters),
+        ]
+        for source, entry, parameters in models:
+            if parameters is not None:
+                self.add_candidate(Deployment(source, entry, {**parameters, **local_tensors}))
+
+    def add_candidate(self, candidate: Deployment) -> None:
+        """Add candidate, or let it replace one of its source that has a higher loss."""
+        loss = self.measure_loss(candidate.parameters)
+        other_loss = self.losses.get(candidate.source)
+        if other_loss is None or (loss is not None and not other_loss <= loss):
+            self._candidates[candidate.source], self.losses[candidate.source] = candidate, loss
+
+    def measure_loss(self, parameters: Parameters) -> float | None:
+        for source, candidate in self._candidates.items():
+            if are_models_equal(candidate.parameters, parameters):
+                return self.losses[source]
+        return compute_loss(self._evaluate_all_data, parameters)
+
+    def select_candidate(self) -> Deployment:
+        source, excess = select_source(self.losses, self._excess)
+        return replace(self._candidates[source], excess=excess)
+
+    def store_choice(self, choice: Deployment) -> Deployment:
+        """Return choice once it is durable, or else a model that needs no space in the file."""
+        incumbent = self._candidates.get("incumbent")
+        if (
+            incumbent is not None
+            and (incumbent.entry, incumbent.excess) == (choice.entry, choice.excess)
+            and are_models_equal(incumbent.parameters, choice.parameters)
+        ):
+            return choice
+        try:
+            self._client._save_deployment(choice)
+        except AcflError as error:
+            _logger.warning("cannot deploy the %s model: %s", choice.source, error)
+        else:
+            return choice
+        for source in self.losses.keys() - {"incumbent", "initial"}:
+            del self.losses[source]
+        if incumbent is not None and select_source(self.losses, self._excess)[0] != "initial":
+            return incumbent
+        self._client._delete_deployment()
+        return self._candidates["initial"]
