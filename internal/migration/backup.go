@@ -21,7 +21,8 @@ type Backup struct {
 	// timelessBlocks are the blocked clients of a format that stored no time of a block.
 	timelessBlocks []*ledgerpb.ClientEntry
 	// lastUnixMilliseconds is the latest wall time in the events and histories.
-	lastUnixMilliseconds int64
+	lastUnixMilliseconds        int64
+	hasChangedMinReleaseClients bool
 }
 
 // ConvertEntries returns the records to import in place of entries. It holds back some of them for ListRemainingClients.
@@ -34,6 +35,7 @@ func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 	old := format4pb.Transcode[format4pb.Import](entries)
 	for _, event := range old.Events {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, event.UnixMilliseconds)
+		b.hasChangedMinReleaseClients = b.hasChangedMinReleaseClients || setsMinReleaseClients(event)
 	}
 	for _, sample := range old.Samples {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, sample.UnixMilliseconds)
@@ -63,7 +65,8 @@ func (b *Backup) ListRemainingClients() []*ledgerpb.ClientEntry {
 func (b *Backup) ConvertState(ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64) (err error) {
 	if b.FormatVersion != ledger.FormatVersion {
 		old := format4pb.Transcode[format4pb.CreateTask](state)
-		state.Task, state.Catalog, err = convertTask(ctx, clusterBlobs{store: store, stamp: stamp, voters: voters}, old.Task, old.Catalog)
+		blobs := clusterBlobs{store: store, stamp: stamp, voters: voters}
+		state.Task, state.Catalog, err = convertTask(ctx, blobs, oldTask{old.Task, old.Catalog, b.hasChangedMinReleaseClients})
 	}
 	return err
 }

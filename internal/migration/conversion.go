@@ -23,6 +23,8 @@ type conversion struct {
 	layout     engine.Layout
 
 	oldCatalog *format4pb.Catalog
+	// didReleasesNeedSeveralClients is set if min_release_clients has always been above 1.
+	didReleasesNeedSeveralClients bool
 
 	task    *ledgerpb.Task
 	catalog *ledgerpb.Catalog
@@ -56,13 +58,22 @@ func (c *conversion) addVector(values []float32) ([]byte, error) {
 	return c.blobs.writeVector(c.ctx, values)
 }
 
-// convertTask converts the task of a data directory or of a backup. It modifies oldCatalog.
-func convertTask(ctx context.Context, blobs blobStore, oldTask *format4pb.Task, oldCatalog *format4pb.Catalog) (*ledgerpb.Task, *ledgerpb.Catalog, error) {
-	c := &conversion{ctx: ctx, blobs: blobs, oldCatalog: oldCatalog, task: format4pb.Transcode[ledgerpb.Task](oldTask)}
+// oldTask is a task of a data directory or of a backup.
+type oldTask struct {
+	record  *format4pb.Task
+	catalog *format4pb.Catalog
+	// hasChangedMinReleaseClients is set if any event satisfies setsMinReleaseClients.
+	hasChangedMinReleaseClients bool
+}
+
+// convertTask modifies old.catalog.
+func convertTask(ctx context.Context, blobs blobStore, old oldTask) (*ledgerpb.Task, *ledgerpb.Catalog, error) {
+	c := &conversion{ctx: ctx, blobs: blobs, oldCatalog: old.catalog, task: format4pb.Transcode[ledgerpb.Task](old.record)}
+	c.didReleasesNeedSeveralClients = !old.hasChangedMinReleaseClients && decodeMinReleaseClients(old.catalog.Settings) != 1
 	var err error
 	if c.definition, err = blobs.readDefinition(ctx, c.task); errors.Is(err, errLost) {
 		// No release can load this task, which must not keep the others from running.
-		return c.task, format4pb.Transcode[ledgerpb.Catalog](oldCatalog), nil
+		return c.task, format4pb.Transcode[ledgerpb.Catalog](old.catalog), nil
 	} else if err != nil {
 		return nil, nil, err
 	}

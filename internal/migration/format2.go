@@ -117,6 +117,7 @@ func (c *conversion) estimateSlotSums(record *format4pb.Seed, buffer *format4pb.
 	if len(buffer.Slots) == 0 {
 		return nil
 	}
+	buffer.HasEstimatedSlots = true
 	squares, err := c.readVector(findVector(record, oldSquareSums))
 	if errors.Is(err, errLost) {
 		setVector(record, oldSlotSums, findVector(record, oldSquareSums))

@@ -35,23 +35,29 @@ func (c *conversion) raiseSeed(seed *seedConversion) error {
 	// No outlier can be removed from the sum of an unfinished round of format 2, so that round starts again.
 	removeVector(record, "statistics_sum")
 	dropClientLosses(state)
-	return raiseCheckpoints(record)
+	return errors.Join(c.raiseCentroids(seed), editSavedSeeds(record, func(_ *format4pb.Seed, saved *format4pb.SeedState) error {
+		// Format 2 stored client keys in it.
+		saved.StatisticsRound = nil
+		repairSeedState(saved)
+		dropClientLosses(saved)
+		return nil
+	}))
 }
 
-// raiseCheckpoints converts the seeds that a merge saved. Formats 1 and 2 stored client keys in them.
-func raiseCheckpoints(record *format4pb.Seed) error {
+// editSavedSeeds calls edit for each seed that a merge saved in a checkpoint of record, and stores the modified state.
+func editSavedSeeds(record *format4pb.Seed, edit func(saved *format4pb.Seed, state *format4pb.SeedState) error) error {
 	for _, checkpoint := range record.Checkpoints {
 		for _, saved := range []*format4pb.Seed{checkpoint.Merged, checkpoint.Successor} {
 			if len(saved.GetState()) == 0 {
 				continue
 			}
 			state, err := format4pb.Decode[format4pb.SeedState](saved.State)
+			if err == nil {
+				err = edit(saved, state)
+			}
 			if err != nil {
 				return err
 			}
-			state.StatisticsRound = nil
-			repairSeedState(state)
-			dropClientLosses(state)
 			saved.State = format4pb.Encode(state)
 		}
 	}

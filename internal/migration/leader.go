@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -101,6 +102,7 @@ func (l Leader) migrateTask(ctx context.Context, task *ledgerpb.NamedTask, view 
 	}
 	// With the stamp of the next version, the blobs of an interrupted migration become garbage under either release.
 	blobs := clusterBlobs{store: store, stamp: view.Catalog.Version + 1, voters: view.Control.Voters}
-	migrated.Control.Task, migrated.Catalog, err = convertTask(ctx, blobs, view.Control.Task, view.Catalog)
+	old := oldTask{view.Control.Task, view.Catalog, slices.ContainsFunc(view.SettingsEvents, setsMinReleaseClients)}
+	migrated.Control.Task, migrated.Catalog, err = convertTask(ctx, blobs, old)
 	return migrated, err
 }

@@ -17,6 +17,8 @@ type View struct {
 	SealedUpdates []*format4pb.Update
 	// SealedReports are its reports, in order of client key.
 	SealedReports []*format4pb.Report
+	// SettingsEvents are the events that changed the settings.
+	SettingsEvents []*format4pb.Event
 
 	// successors maps each merged or retired group to the group that took it over. endedGroups has its keys, oldest first.
 	successors  map[uint64]uint64
@@ -80,10 +82,13 @@ func (v *View) addEvent(event *format4pb.Event) bool {
 	if event.Successor != 0 {
 		v.successors[event.Group], v.endedGroups = event.Successor, append(v.endedGroups, event.Group)
 	}
+	if event.Type == "settings" {
+		v.SettingsEvents = append(v.SettingsEvents, event)
+	}
 	return true
 }
 
 func (l *Ledger) loadLineage(reader kv.Reader) error {
-	l.view.successors, l.view.endedGroups = map[uint64]uint64{}, nil
+	l.view.successors, l.view.endedGroups, l.view.SettingsEvents = map[uint64]uint64{}, nil, nil
 	return l.view.scanEvents(reader, 0, l.view.addEvent)
 }

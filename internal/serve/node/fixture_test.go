@@ -63,28 +63,33 @@ func TestDataDirectoriesOfEveryReleaseOpen(t *testing.T) {
 		c := newCluster(t, fixtureNodeCount)
 		c.extractDataDirectories(filepath.Join(directory, fixtureDataFile))
 		c.startNodes()
-		c.expectContent(manifest.Content)
-		c.expectReceipts(manifest.PublishedReceipts)
-		c.expectReceipts(manifest.UnpublishedReceipts)
-		publishedCount, unpublishedCount := len(manifest.PublishedReceipts), len(manifest.UnpublishedReceipts)
-		c.expectUpdateCounts(publishedCount+unpublishedCount, publishedCount)
-
-		isResendDuplicate := c.sendUpload(1, manifest.Resend).Duplicate
-		c.flushEpoch(2)
-		if !isResendDuplicate || c.sendUpload(2, manifest.Unsent).Duplicate {
-			c.Error("expected Resend to be a duplicate, and Unsent to be accepted")
-		}
-		c.flushEpoch(1)
-		c.expectUpdateCounts(publishedCount+unpublishedCount+1, publishedCount+unpublishedCount+1)
-		for marker, receipt := range manifest.UnpublishedReceipts {
-			if model := c.readWorkingModel(receipt.Group); model[marker] <= 0 {
-				c.Errorf("update %d is missing from the model %v of group %d", marker, model, receipt.Group)
-			}
-		}
-		if manifest.NamedTasks != nil {
-			c.expectFixtureTasks(manifest.NamedTasks)
-		}
+		c.expectFixture(manifest)
 	})
+}
+
+// expectFixture checks the content of the data directories, and that the next epoch applies each unpublished update once.
+func (c *testCluster) expectFixture(manifest fixtureManifest) {
+	c.expectContent(manifest.Content)
+	c.expectReceipts(manifest.PublishedReceipts)
+	c.expectReceipts(manifest.UnpublishedReceipts)
+	publishedCount, unpublishedCount := len(manifest.PublishedReceipts), len(manifest.UnpublishedReceipts)
+	c.expectUpdateCounts(publishedCount+unpublishedCount, publishedCount)
+
+	isResendDuplicate := c.sendUpload(1, manifest.Resend).Duplicate
+	c.flushEpoch(2)
+	if !isResendDuplicate || c.sendUpload(2, manifest.Unsent).Duplicate {
+		c.Error("expected Resend to be a duplicate, and Unsent to be accepted")
+	}
+	c.flushEpoch(1)
+	c.expectUpdateCounts(publishedCount+unpublishedCount+1, publishedCount+unpublishedCount+1)
+	for marker, receipt := range manifest.UnpublishedReceipts {
+		if model := c.readWorkingModel(receipt.Group); model[marker] <= 0 {
+			c.Errorf("update %d is missing from the model %v of group %d", marker, model, receipt.Group)
+		}
+	}
+	if manifest.NamedTasks != nil {
+		c.expectFixtureTasks(manifest.NamedTasks)
+	}
 }
 
 func TestBackupOfEveryReleaseRestores(t *testing.T) {
@@ -103,9 +108,7 @@ func TestBackupOfEveryReleaseRestores(t *testing.T) {
 func runWithEachFixture(t *testing.T, test func(t *testing.T, directory string, manifest fixtureManifest)) {
 	for _, release := range require.Value(os.ReadDir("testdata")) {
 		t.Run(release.Name(), func(t *testing.T) {
-			directory := filepath.Join("testdata", release.Name())
-			var manifest fixtureManifest
-			require.NoError(t, json.Unmarshal(require.Value(os.ReadFile(filepath.Join(directory, fixtureManifestFile))), &manifest))
+			directory, manifest := filepath.Join("testdata", release.Name()), readManifest(release.Name())
 			synctest.Test(t, func(t *testing.T) { test(t, directory, manifest) })
 		})
 	}
@@ -125,9 +128,21 @@ func (c *testCluster) extractDataDirectories(archivePath string) {
 			}
 			file := require.Value(options.FS.Create(options.getPath(name), vfs.WriteCategoryUnspecified))
 			_, err = file.Write(require.Value(fs.ReadFile(source, name)))
-			return errors.Join(err, file.Close())
+			return errors.Join(err, file.Sync(), file.Close())
 		}))
+		syncDirectories(c, options.FS, "/")
 	}
+}
+
+func syncDirectories(t require.TestingT, disk vfs.FS, path string) {
+	if !require.Value(disk.Stat(path)).IsDir() {
+		return
+	}
+	for _, child := range require.Value(disk.List(path)) {
+		syncDirectories(t, disk, disk.PathJoin(path, child))
+	}
+	directory := require.Value(disk.OpenDir(path))
+	require.NoError(t, errors.Join(directory.Sync(), directory.Close()))
 }
 
 // readPublishedContent also sets c.task.
@@ -177,8 +192,8 @@ func (c *testCluster) expectUpdateCounts(acceptedCount, appliedCount int) {
 	time.Sleep(time.Second) // A status is local, so every follower must have applied the last commit.
 	for nodeID := range c.nodes {
 		status := c.getCoordinator(nodeID).GetStatus()
-		if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) || len(status.Alarms) > 0 {
-			c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm", status, acceptedCount, appliedCount)
+		if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) || len(status.Alarms) > 0 && len(c.nodes) == len(c.options) {
+			c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm if all nodes run", status, acceptedCount, appliedCount)
 		}
 	}
 }
