@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -85,4 +86,30 @@ func TestLedgerImportsNoSourceOfNondeterminism(t *testing.T) {
 			t.Errorf("the ledger imports %s", imported)
 		}
 	}
+}
+
+// The node and a restore start the migration. Every other package sees only the current format.
+func TestOnlyMigrationKnowsEarlierFormats(t *testing.T) {
+	const migrationPath = modulePath + "internal/migration"
+	callers := []string{modulePath + "internal/serve/node", modulePath + "internal/storage/backup"}
+	for importer, imports := range listImports(t) {
+		for _, imported := range imports {
+			isAllowed := strings.HasPrefix(importer, migrationPath) || slices.Contains(callers, importer) && imported != migrationPath+"/format4pb"
+			if strings.HasPrefix(imported, migrationPath) && !isAllowed {
+				t.Errorf("%s imports %s", importer, imported)
+			}
+		}
+	}
+	earlierFormat := regexp.MustCompile(`(?i)\bformat ?[1-4]\b`)
+	require.NoError(t, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if path == "migration" {
+			return fs.SkipDir
+		}
+		if err == nil && (filepath.Ext(path) == ".proto" || filepath.Ext(path) == ".go" && !strings.HasSuffix(path, "_test.go")) {
+			if name := earlierFormat.Find(require.Value(os.ReadFile(path))); name != nil {
+				t.Errorf("%s names %q", path, name)
+			}
+		}
+		return err
+	}))
 }

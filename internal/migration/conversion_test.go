@@ -107,9 +107,10 @@ func encodeState(state *format4pb.SeedState, recentClients ...uint64) []byte {
 func TestUnservedUpdatesOfFormats1And2AreBuffered(t *testing.T) {
 	for _, release := range []string{"0.1.0", "0.1.1", "0.2.0"} {
 		blobs, legacy := testBlobs{}, &format4pb.LegacySeedState{AbsorbedMass: 7, Contributors: []uint64{testClient}}
-		if release == "0.1.1" {
+		switch release {
+		case "0.1.1":
 			legacy.UnreleasedMass = 1
-		} else if release == "0.2.0" {
+		case "0.2.0":
 			buffer := &format4pb.Buffer{Mass: 1, CoefficientSum: 1, MaxNorm: 1, UpdateCount: 1, Slots: []*format4pb.Slot{{Client: testClient, Norm: 1}}}
 			legacy = &format4pb.LegacySeedState{Optimizer: &format4pb.AggregatorState{Buffer: buffer}}
 		}
