@@ -45,6 +45,8 @@ type Intent struct {
 	Estimate, ChildEstimate *Estimate
 	// ChildShare is the share of Group's support that moves to the child.
 	ChildShare float64
+	// Result, if set in a refit, is added to Group's results.
+	Result *SplitResult
 }
 
 // Fit is a boundary that passed the review, with the number of sampled clients on each side.
@@ -99,6 +101,9 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		next := group.clone()
 		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFits(next, intent.Fits)); err != nil {
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
+		}
+		if intent.Result != nil {
+			next.state.addSplitResults(intent.Result)
 		}
 		if next.state.Transition != nil {
 			next.state.Transition.Anchored = false
@@ -170,6 +175,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	to.Support += from.Support
 	to.Revision++
 	to.addTransition(from.Transition)
+	to.addSplitResults(from.SplitResults...)
 	to.addDiscardedRanges(from.DiscardedRanges...)
 	to.OtherLocaleMass += from.OtherLocaleMass
 	for _, count := range from.Locales {

@@ -70,6 +70,8 @@ type SeedState struct {
 	StatisticsRound *StatisticsRound `protobuf:"bytes,61,opt,name=statistics_round,json=statisticsRound,proto3" json:"statistics_round,omitempty"`
 	// Set by the engine, in a task whose clients report losses.
 	NeighborComparison *NeighborComparison `protobuf:"bytes,70,opt,name=neighbor_comparison,json=neighborComparison,proto3" json:"neighbor_comparison,omitempty"`
+	// The results of the group and of the groups that it took over, newest first.
+	SplitResults []*SplitResult `protobuf:"bytes,71,rep,name=split_results,json=splitResults,proto3" json:"split_results,omitempty"`
 	// The locale hints since the group's last split.
 	Locales []*LocaleCount `protobuf:"bytes,62,rep,name=locales,proto3" json:"locales,omitempty"`
 	// The mass of the updates since then that are in no element of locales.
@@ -304,6 +306,13 @@ func (x *SeedState) GetStatisticsRound() *StatisticsRound {
 func (x *SeedState) GetNeighborComparison() *NeighborComparison {
 	if x != nil {
 		return x.NeighborComparison
+	}
+	return nil
+}
+
+func (x *SeedState) GetSplitResults() []*SplitResult {
+	if x != nil {
+		return x.SplitResults
 	}
 	return nil
 }
@@ -626,6 +635,93 @@ func (x *NeighborComparison) GetStartedAt() float64 {
 	return 0
 }
 
+// SplitResult compares a young group's predicted loss gain with a NeighborComparison.
+type SplitResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The number of the group's sampled clients.
+	ClientCount   uint32  `protobuf:"varint,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	PredictedGain float64 `protobuf:"fixed64,3,opt,name=predicted_gain,json=predictedGain,proto3" json:"predicted_gain,omitempty"`
+	// For a group whose loss is below 1, these two are relative to that loss.
+	MeasuredGain  float64 `protobuf:"fixed64,4,opt,name=measured_gain,json=measuredGain,proto3" json:"measured_gain,omitempty"`
+	StandardError float64 `protobuf:"fixed64,5,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
+	MeasuredAt    float64 `protobuf:"fixed64,6,opt,name=measured_at,json=measuredAt,proto3" json:"measured_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitResult) Reset() {
+	*x = SplitResult{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitResult) ProtoMessage() {}
+
+func (x *SplitResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitResult.ProtoReflect.Descriptor instead.
+func (*SplitResult) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SplitResult) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *SplitResult) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *SplitResult) GetPredictedGain() float64 {
+	if x != nil {
+		return x.PredictedGain
+	}
+	return 0
+}
+
+func (x *SplitResult) GetMeasuredGain() float64 {
+	if x != nil {
+		return x.MeasuredGain
+	}
+	return 0
+}
+
+func (x *SplitResult) GetStandardError() float64 {
+	if x != nil {
+		return x.StandardError
+	}
+	return 0
+}
+
+func (x *SplitResult) GetMeasuredAt() float64 {
+	if x != nil {
+		return x.MeasuredAt
+	}
+	return 0
+}
+
 // DiscardedRange names the models that a group served from first_version until its rollback at end_version.
 type DiscardedRange struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -640,7 +736,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +748,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +761,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -709,7 +805,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +817,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +830,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -772,7 +868,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +880,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +893,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -834,7 +930,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +942,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +955,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -894,7 +990,7 @@ type ClientValue struct {
 
 func (x *ClientValue) Reset() {
 	*x = ClientValue{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1002,7 @@ func (x *ClientValue) String() string {
 func (*ClientValue) ProtoMessage() {}
 
 func (x *ClientValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1015,7 @@ func (x *ClientValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientValue.ProtoReflect.Descriptor instead.
 func (*ClientValue) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClientValue) GetClient() uint64 {
@@ -954,7 +1050,7 @@ type MainClient struct {
 
 func (x *MainClient) Reset() {
 	*x = MainClient{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1062,7 @@ func (x *MainClient) String() string {
 func (*MainClient) ProtoMessage() {}
 
 func (x *MainClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1075,7 @@ func (x *MainClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MainClient.ProtoReflect.Descriptor instead.
 func (*MainClient) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MainClient) GetClient() uint64 {
@@ -1007,7 +1103,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1115,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1128,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -1053,7 +1149,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xf4\f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xb5\r\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1090,7 +1186,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\tcomposite\x18\x17 \x01(\bR\tcomposite\x12H\n" +
 	"\x10discarded_ranges\x18< \x03(\v2\x1d.acfl.grouping.DiscardedRangeR\x0fdiscardedRanges\x12I\n" +
 	"\x10statistics_round\x18= \x01(\v2\x1e.acfl.grouping.StatisticsRoundR\x0fstatisticsRound\x12R\n" +
-	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparison\x124\n" +
+	"\x13neighbor_comparison\x18F \x01(\v2!.acfl.grouping.NeighborComparisonR\x12neighborComparison\x12?\n" +
+	"\rsplit_results\x18G \x03(\v2\x1a.acfl.grouping.SplitResultR\fsplitResults\x124\n" +
 	"\alocales\x18> \x03(\v2\x1a.acfl.grouping.LocaleCountR\alocales\x12*\n" +
 	"\x11other_locale_mass\x18T \x01(\x01R\x0fotherLocaleMass\x129\n" +
 	"\n" +
@@ -1125,7 +1222,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\tmean_gain\x18\x03 \x01(\x01R\bmeanGain\x12%\n" +
 	"\x0estandard_error\x18\x04 \x01(\x01R\rstandardError\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x05 \x01(\x01R\tstartedAt\"\xa8\x01\n" +
+	"started_at\x18\x05 \x01(\x01R\tstartedAt\"\xda\x01\n" +
+	"\vSplitResult\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12!\n" +
+	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12%\n" +
+	"\x0epredicted_gain\x18\x03 \x01(\x01R\rpredictedGain\x12#\n" +
+	"\rmeasured_gain\x18\x04 \x01(\x01R\fmeasuredGain\x12%\n" +
+	"\x0estandard_error\x18\x05 \x01(\x01R\rstandardError\x12\x1f\n" +
+	"\vmeasured_at\x18\x06 \x01(\x01R\n" +
+	"measuredAt\"\xa8\x01\n" +
 	"\x0eDiscardedRange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12\x1f\n" +
@@ -1169,48 +1274,50 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
 	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
 	(*Transition)(nil),         // 2: acfl.grouping.Transition
 	(*LocaleCount)(nil),        // 3: acfl.grouping.LocaleCount
 	(*NeighborComparison)(nil), // 4: acfl.grouping.NeighborComparison
-	(*DiscardedRange)(nil),     // 5: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 6: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 7: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 8: acfl.grouping.RunningMean
-	(*ClientValue)(nil),        // 9: acfl.grouping.ClientValue
-	(*MainClient)(nil),         // 10: acfl.grouping.MainClient
-	(*RunningMedian)(nil),      // 11: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 12: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 13: acfl.aggregator.State
+	(*SplitResult)(nil),        // 5: acfl.grouping.SplitResult
+	(*DiscardedRange)(nil),     // 6: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 7: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 8: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 9: acfl.grouping.RunningMean
+	(*ClientValue)(nil),        // 10: acfl.grouping.ClientValue
+	(*MainClient)(nil),         // 11: acfl.grouping.MainClient
+	(*RunningMedian)(nil),      // 12: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 13: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 14: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	11, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	10, // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
-	12, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	13, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	8,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	8,  // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	8,  // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	8,  // 7: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	8,  // 8: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	8,  // 9: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	8,  // 10: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	7,  // 11: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	5,  // 12: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	6,  // 13: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	12, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	11, // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
+	13, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	14, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	9,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	9,  // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	9,  // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	9,  // 7: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	9,  // 8: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	9,  // 9: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	9,  // 10: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	8,  // 11: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	6,  // 12: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	7,  // 13: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
 	4,  // 14: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	3,  // 15: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	2,  // 16: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	1,  // 17: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	9,  // 18: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 15: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
+	3,  // 16: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	2,  // 17: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	1,  // 18: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	10, // 19: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1219,14 +1326,14 @@ func file_internal_learn_grouping_state_proto_init() {
 		return
 	}
 	file_internal_learn_grouping_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,8 +71,14 @@ func (r *round) listLargerNeighbors(group *grouping.Seed) []*grouping.Seed {
 	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }
 	return r.listNeighbors(group.GetCentroid(), func(other *grouping.Seed) bool {
 		order := cmp.Or(getSize(other)-getSize(group), cmp.Compare(other.GetState().Support, group.GetState().Support), cmp.Compare(group.ID, other.ID))
-		return order > 0 && getSize(other) > 0 && !other.Pinned
+		return order > 0 && getSize(other) > 0 && !isPinnedApart(other, group)
 	})
+}
+
+// isPinnedApart reports whether an operator keeps pinned apart from group, as after a split or a rollback of their merge.
+// Any other group can be a duplicate of pinned, and may be merged into it.
+func isPinnedApart(pinned, group *grouping.Seed) bool {
+	return pinned.Pinned && slices.ContainsFunc(pinned.GetState().Boundaries, func(b *grouping.Boundary) bool { return b.Neighbor == group.ID })
 }
 
 // compareWithGroups tests whether members meet required against each of neighbors.

@@ -69,6 +69,8 @@ type evidence struct {
 	LossGainBound     float64 `json:"loss_gain_bound"`
 	// MeasuredLossGain is the loss that the inside's model saves it, if its clients have evaluated both models.
 	MeasuredLossGain *float64 `json:"measured_loss_gain,omitempty"`
+	// IsRefuted is set if the results of similar groups refute the prediction.
+	IsRefuted bool `json:"refuted,omitempty"`
 	// Separation is the gap between the sides' mean scores over the mean of their deviations.
 	Separation float64 `json:"separation"`
 	requirement

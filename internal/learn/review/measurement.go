@@ -20,13 +20,18 @@ func (r *round) getMeasurement(group *grouping.Seed) *grouping.NeighborCompariso
 }
 
 // isMeasuredBelow reports whether group's measured loss gain over neighbor is errorCount standard errors below cost.
-// For a loss below 1 the cost is relative to the loss, since no group could save more than all of it.
 func (r *round) isMeasuredBelow(group, neighbor *grouping.Seed, cost, errorCount float64) bool {
-	if loss := group.GetState().ServedLoss; loss.GetMass() > 0 {
-		cost *= min(math.Abs(loss.Value), 1)
-	}
 	measurement := r.getMeasurement(group)
-	return measurement.GetNeighbor() == neighbor.ID && measurement.MeanGain+errorCount*measurement.StandardError <= cost
+	return measurement.GetNeighbor() == neighbor.ID && measurement.MeanGain+errorCount*measurement.StandardError <= cost*getLossScale(group)
+}
+
+// getLossScale returns the factor of a cost for a measured loss gain. For a loss below 1 the cost is relative to the loss,
+// since no group could save more than all of it.
+func getLossScale(group *grouping.Seed) float64 {
+	if loss := group.GetState().ServedLoss; loss.GetMass() > 0 {
+		return min(max(math.Abs(loss.Value), minVariance), 1)
+	}
+	return 1
 }
 
 // canMerge reports whether group's clients would lose at most cost under successor's model, if they report losses.

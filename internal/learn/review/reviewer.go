@@ -105,6 +105,8 @@ type round struct {
 	isRemoved, isChanged map[uint64]bool
 	work                 float64
 	largestGroup         *grouping.Seed
+	// results are those of listCurrentResults.
+	results []*grouping.SplitResult
 }
 
 func (r *round) canFold(group, successor uint64) bool {
@@ -135,7 +137,7 @@ func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
 	}
 	return &round{
 		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
-		largestGroup: pool.GetSeed(pool.GetDefaultGroup()),
+		largestGroup: pool.GetSeed(pool.GetDefaultGroup()), results: listCurrentResults(pool, now),
 	}
 }
 

@@ -1,0 +1,96 @@
+package review
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// A group is a hypothesis: signatures predict a loss gain, and its clients later measure one. One young group's
+// measurement is too noisy to refute its prediction, but the results of several groups calibrate the task's predictions.
+// Each result is taken at the same early stage, since any set of clients gains from a model that has memorized their data.
+const (
+	// A group gives its result after resultHalfLives of support_half_life_s, and once it has released resultMass.
+	resultHalfLives, resultMass = 0.25, 20
+	// A result expires after this multiple of retire_after_s, so that a refuted prediction is eventually tried again.
+	resultExpiryMultiple = 4
+	// minRefutingResults is the fewest results that refute a prediction.
+	minRefutingResults = 4
+	// refutationErrors is the number of standard errors by which their mean must be below the cost of keeping a group.
+	refutationErrors = 3
+	// A result applies to a prediction of up to resultScope times its own, for up to resultScope times its clients.
+	resultScope = 2
+)
+
+// listCurrentResults returns the results that have not expired, in ascending order of their predicted loss gain.
+func listCurrentResults(pool *grouping.Pool, now float64) []*grouping.SplitResult {
+	results := slices.DeleteFunc(pool.ListSplitResults(), func(result *grouping.SplitResult) bool {
+		return now-result.MeasuredAt > resultExpiryMultiple*pool.GetConfig().RetireAfterSeconds
+	})
+	slices.SortStableFunc(results, func(a, b *grouping.SplitResult) int { return cmp.Compare(a.PredictedGain, b.PredictedGain) })
+	return results
+}
+
+// isResultDue reports whether group has no result, and a measurement that can be one.
+// Losses without any spread show that the two models are still the same.
+func (r *round) isResultDue(group *grouping.Seed) bool {
+	measurement := r.getMeasurement(group)
+	return measurement.GetStandardError() > 0 && group.GetReleasedMass() >= resultMass &&
+		measurement.StartedAt-group.GetState().CreatedAt >= resultHalfLives*r.config.SupportHalfLifeSeconds &&
+		!slices.ContainsFunc(r.results, func(result *grouping.SplitResult) bool { return result.Group == group.ID })
+}
+
+// makeResult returns nil unless a result of group is due, and one of comparisons has predicted it.
+func (r *round) makeResult(group *grouping.Seed, comparisons []comparison) *grouping.SplitResult {
+	measurement := r.getMeasurement(group)
+	index := slices.IndexFunc(comparisons, func(c comparison) bool { return c.neighbor.ID == measurement.GetNeighbor() })
+	if index < 0 || !comparisons[index].meetsRequirement() || !r.isResultDue(group) {
+		return nil
+	}
+	return &grouping.SplitResult{
+		Group: group.ID, ClientCount: uint32(len(r.getSample(group.ID).members)), MeasuredAt: measurement.StartedAt,
+		PredictedGain: comparisons[index].PredictedLossGain,
+		MeasuredGain:  measurement.MeanGain / getLossScale(group), StandardError: measurement.StandardError / getLossScale(group),
+	}
+}
+
+// isRefutedByResults reports whether groups of about clientCount clients or more, and with about lossGain or more
+// as their prediction, have saved their clients nothing. It adds the results in ascending order of their prediction,
+// so those of distinct communities cannot outweigh those of faint candidates.
+func (r *round) isRefutedByResults(lossGain float64, clientCount int) bool {
+	var count, gainingCount, sum, squareSum, squaredErrorSum float64
+	for _, result := range r.results {
+		if resultScope*result.PredictedGain < lossGain || resultScope*int(result.ClientCount) < clientCount {
+			continue
+		}
+		gain, standardError := result.MeasuredGain, result.StandardError
+		count, sum, squareSum, squaredErrorSum = count+1, sum+gain, squareSum+gain*gain, squaredErrorSum+standardError*standardError
+		// In a task that learns slowly, a true gain is still small, but already significant.
+		if gain > confidenceErrors*standardError {
+			gainingCount++
+		}
+		if count < minRefutingResults || 2*gainingCount >= count {
+			continue
+		}
+		mean := sum / count
+		variance := max((squareSum-sum*mean)/(count-1), squaredErrorSum/count)
+		if mean+refutationErrors*math.Sqrt(variance/count) < mergeCostShare*r.config.GroupCost {
+			return true
+		}
+	}
+	return false
+}
+
+// findRefutedComparison returns the comparison with the least predicted loss gain if the results refute it, or nil.
+func (r *round) findRefutedComparison(group *grouping.Seed, comparisons []comparison) *comparison {
+	var refuted *comparison
+	for index, c := range comparisons {
+		if (refuted == nil || c.PredictedLossGain < refuted.PredictedLossGain) &&
+			r.isRefutedByResults(c.PredictedLossGain, len(r.getSample(group.ID).members)) {
+			refuted = &comparisons[index]
+		}
+	}
+	return refuted
+}
