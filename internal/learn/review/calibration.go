@@ -12,7 +12,8 @@ import (
 // measurement is too noisy to refute its prediction, but the results of several groups calibrate the task's predictions.
 // Each result is taken at the same early stage, since any set of clients gains from a model that has memorized their data.
 const (
-	// A group gives its result after resultHalfLives of support_half_life_s, and once it has released resultMass.
+	// A group gives its result after resultHalfLives of support_half_life_s, and once it has released
+	// resultMass, or one update for each of its clients.
 	resultHalfLives, resultMass = 0.25, 20
 	// A result expires after this multiple of retire_after_s, so that a refuted prediction is eventually tried again.
 	resultExpiryMultiple = 4
@@ -20,8 +21,9 @@ const (
 	minRefutingResults = 4
 	// refutationErrors is the number of standard errors by which their mean must be below the cost of keeping a group.
 	refutationErrors = 3
-	// A result applies to a prediction of up to resultScope times its own, for up to resultScope times its clients.
-	resultScope = 2
+	// A result applies to a candidate with up to these multiples of its predicted loss gain and of its client count.
+	// A young group has only a part of its eventual clients.
+	resultGainMultiple, resultClientMultiple = 2, 4
 )
 
 // listCurrentResults returns the results that have not expired, in ascending order of their predicted loss gain.
@@ -36,8 +38,8 @@ func listCurrentResults(pool *grouping.Pool, now float64) []*grouping.SplitResul
 // isResultDue reports whether group has no result, and a measurement that can be one.
 // Losses without any spread show that the two models are still the same.
 func (r *round) isResultDue(group *grouping.Seed) bool {
-	measurement := r.getMeasurement(group)
-	return measurement.GetStandardError() > 0 && group.GetReleasedMass() >= resultMass &&
+	measurement, requiredMass := r.getMeasurement(group), min(resultMass, len(r.getSample(group.ID).members))
+	return measurement.GetStandardError() > 0 && group.GetReleasedMass() >= float64(requiredMass) &&
 		measurement.StartedAt-group.GetState().CreatedAt >= resultHalfLives*r.config.SupportHalfLifeSeconds &&
 		!slices.ContainsFunc(r.results, func(result *grouping.SplitResult) bool { return result.Group == group.ID })
 }
@@ -62,7 +64,7 @@ func (r *round) makeResult(group *grouping.Seed, comparisons []comparison) *grou
 func (r *round) isRefutedByResults(lossGain float64, clientCount int) bool {
 	var count, gainingCount, sum, squareSum, squaredErrorSum float64
 	for _, result := range r.results {
-		if resultScope*result.PredictedGain < lossGain || resultScope*int(result.ClientCount) < clientCount {
+		if resultGainMultiple*result.PredictedGain < lossGain || resultClientMultiple*int(result.ClientCount) < clientCount {
 			continue
 		}
 		gain, standardError := result.MeasuredGain, result.StandardError
