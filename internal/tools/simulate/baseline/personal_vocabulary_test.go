@@ -15,7 +15,7 @@ import (
 func TestPersonalVocabulariesDoNotFragmentCommunity(t *testing.T) {
 	t.Parallel()
 	m := workload.ResizeMixture(1)
-	m.ClientCount, m.CheckInCount, m.MedianTokenCount, m.QuirkShare = 500, 3000, 1000, 0.2
+	m.ClientCount, m.CheckInCount, m.DurationHours, m.MedianTokenCount, m.QuirkShare = 600, 9500, 100, 1000, 0.2
 	w := require.Value(workload.Generate(m, 1))
 	e := Experiment{Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), Seed: 1}
 	e.Population.OmitsUploadLosses, e.Config.InitialSeeds = true, 1
