@@ -13,8 +13,6 @@ const (
 	HeaderTrainingURL = "Acfl-Training-Url"
 	// HeaderModelGroup names the group whose model a check-in returned, if that is not HeaderGroup. It is 0 for the initial model.
 	HeaderModelGroup = "Acfl-Model-Group"
-	// HeaderModelVersion is a version at which that group served the model. It is present only if the group has since released another.
-	HeaderModelVersion = "Acfl-Model-Version"
 
 	EvaluateOffer = "1"
 )

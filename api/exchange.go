@@ -23,6 +23,9 @@ type CheckInRequest struct {
 	Encoding Encoding
 	// IsEvaluator is set if the request has HeaderEvaluate.
 	IsEvaluator bool
+	// Decides is set if the request has HeaderDecide. Incumbent and Received are the texts of those headers.
+	Decides             bool
+	Incumbent, Received string
 	// Locale is the text of HeaderLocale.
 	Locale string
 	Body   []byte
@@ -31,16 +34,22 @@ type CheckInRequest struct {
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
 type CheckInReply struct {
 	Model
-	// ModelGroup is the value of HeaderModelGroup, and ModelVersion that of HeaderModelVersion or 0.
+	// ModelGroup is the value of HeaderModelGroup.
 	ModelGroup      uint64
-	ModelVersion    uint64
 	Ticket          string
 	LastSequence    uint64
 	SettingsVersion uint64
 	Cost            uint64
 	Evaluation      EvaluationRequest
+	Offer           Offer
 	// NextUploadSeconds is the value of HeaderNextUpload, or 0.
 	NextUploadSeconds uint64
+}
+
+// Offer holds the values of a check-in's reply headers for the device rule. All but Entry may be empty.
+type Offer struct {
+	Entry, HeadURL, HeadEntry, Received string
+	IsIncumbentWithdrawn                bool
 }
 
 // UploadRequest is PUT /v1/clients/{client_id}/updates/{sequence}.

@@ -123,7 +123,7 @@ paths:
     post:
       operationId: check_in
       tags: [clients]
-      summary: Get the nearest group's model or a substitute, and a ticket
+      summary: Get a group, the offer of a model, and a ticket
       security: [client: []]
       parameters:
         - $ref: "#/components/parameters/ClientID"
@@ -133,6 +133,9 @@ paths:
         - $ref: "#/components/parameters/Frozen"
         - {name: Acfl-Locale, in: header, description: "A BCP 47 language tag, which selects the model if the body is empty", schema: {type: string, maxLength: 128}}
         - {name: Acfl-Evaluate, in: header, description: "The client follows Acfl-Evaluation-Ticket, Acfl-Evaluation-Urls and Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
+        - {name: Acfl-Decide, in: header, description: "The client applies the device rule, and follows Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
+        - {name: Acfl-Incumbent, in: header, description: "The entry that the deployed model is, or was trained from", schema: {type: string, maxLength: 64}}
+        - {name: Acfl-Received, in: header, description: The last such header of a reply, schema: {type: string, maxLength: 1024}}
         - {name: Prefer, in: header, description: Omits a body that has an Acfl-Model-Url, schema: {type: string, enum: [return=minimal]}}
       requestBody:
         description: The tensor `__signature__`. An empty body gets a default model and no ticket.
@@ -148,10 +151,14 @@ paths:
             Acfl-Model-Url: {$ref: "#/components/headers/ModelURL"}
             Acfl-Ticket: {description: Opaque; valid on every node for limits.ticket_lifetime_s, schema: {type: string}}
             Acfl-Evaluation-Ticket: {description: Opaque; asks the client for an EvaluationReport, schema: {type: string}}
-            Acfl-Evaluation-Urls: {description: "The paths of up to 8 models to evaluate, separated by spaces", schema: {type: string}}
-            Acfl-Training-Url: {description: "The path of the model to train from, if that is not the served one", schema: {type: string}}
-            Acfl-Model-Group: {description: "Present if the model is not that of Acfl-Group: the group that released it, or 0 for the initial model", schema: {type: integer}}
-            Acfl-Model-Version: {description: "Present if the group of Acfl-Model-Group has since released another model: a version at which it served this one", schema: {type: integer}}
+            Acfl-Evaluation-Urls: {description: "The paths of up to 5 models to evaluate, separated by spaces", schema: {type: string}}
+            Acfl-Training-Url: {description: "The path of the model to train from, if that is not the offer", schema: {type: string}}
+            Acfl-Model-Group: {description: "Present if the offer is not the head of Acfl-Group: the group that published it, or 0 for the initial model", schema: {type: integer}}
+            Acfl-Entry: {description: "Opaque; the entry of the offer, or 0 for the initial model", schema: {type: string, maxLength: 64}}
+            Acfl-Head-Url: {description: "With Acfl-Decide: the path of the head of Acfl-Group, if that is not the offer", schema: {type: string}}
+            Acfl-Head-Entry: {description: The entry of that head, schema: {type: string, maxLength: 64}}
+            Acfl-Withdrawn: {description: A rollback has withdrawn Acfl-Incumbent, schema: {type: string, enum: ["1"]}}
+            Acfl-Received: {description: "Opaque; replaces the value that the client stores and echoes", schema: {type: string, maxLength: 1024}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
             Acfl-Next-Upload: {description: "Present if a private task has the client's update of this window: the seconds until its next round", schema: {type: integer, minimum: 1}}

@@ -70,7 +70,9 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	e.addCentroidEvents()
 	d.estimateCentroids(ctx, sealed.state, decoded.Seeds, e.resetSeedIDs)
 	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
-	e.state = d.eraseClients(ctx, sealed, stepped)
+	eraser := engine.NewEditor(stepped)
+	eraser.EraseClient(sealed.erasedClients...)
+	e.state = eraser.GetState()
 	for _, operation := range operations {
 		if err := e.applyOperation(ctx, operation); err != nil {
 			return err

@@ -3,7 +3,6 @@ package epoch
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -31,7 +30,7 @@ func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, se
 	if len(resetSeedIDs) == 0 {
 		return
 	}
-	signatures := d.fetchSignatures(ctx, state, nil)
+	signatures := d.fetchSignatures(ctx, state)
 	for _, seed := range seeds {
 		if err := state.Pool.ReplaceLostCentroid(seed, review.EstimateLostCentroid(signatures[seed.ID])); err != nil {
 			d.Logger.Warn("cannot estimate a lost centroid", "group", seed.ID, "error", err)
@@ -39,30 +38,8 @@ func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, se
 	}
 }
 
-// eraseClients returns stepped without the clients that sealed erases.
-func (d *driver) eraseClients(ctx context.Context, sealed *sealedEpoch, stepped *engine.State) *engine.State {
-	eraser := engine.NewEditor(stepped)
-	eraser.EraseClient(sealed.erasedClients...)
-	getSignatures := sync.OnceValue(func() map[uint64][][]float32 { return d.fetchSignatures(ctx, sealed.state, sealed.erasedClients) })
-	err := eraser.EstimateErasedCentroids(ctx, stepped, func(isSelected func(uint64, []float32) bool) *grouping.Estimate {
-		var selected [][]float32
-		for group, signatures := range getSignatures() {
-			for _, signature := range signatures {
-				if isSelected(group, signature) {
-					selected = append(selected, signature)
-				}
-			}
-		}
-		return review.EstimateLostCentroid(selected)
-	})
-	if err != nil {
-		d.Logger.Warn("cannot estimate a centroid that an erasure has removed from a checkpoint", "error", err)
-	}
-	return eraser.GetState()
-}
-
-// fetchSignatures returns the latest stored signature of each sampled client but excludedClients, by its live group.
-func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State, excludedClients []grouping.ClientKey) map[uint64][][]float32 {
+// fetchSignatures returns the latest stored signature of each sampled client, by its live group.
+func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State) map[uint64][][]float32 {
 	latestRecords := map[string]*samplepb.Record{}
 	for _, node := range d.listReachableVoters() {
 		records, err := d.fetchStoredSamples(ctx, node)
@@ -74,9 +51,6 @@ func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State, excl
 				latestRecords[string(record.Client)] = record
 			}
 		}
-	}
-	for _, client := range excludedClients {
-		delete(latestRecords, string(client[:]))
 	}
 	signatures := map[uint64][][]float32{}
 	for _, record := range latestRecords {

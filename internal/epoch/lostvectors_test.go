@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -26,13 +27,15 @@ func newDiscardStepper(t *testing.T, reachableVoters []uint64, confirmationError
 func TestLostModelsAreKeptUntilEveryVoterIsReachable(t *testing.T) {
 	s := newDiscardStepper(t, []uint64{1, 2}, nil)
 	group := s.state.Groups[1]
-	auxiliaryNames := []string{"coverage", "frozen", "moments", "retained_coverage_2", "velocity"}
-	keptNames := []string{"buffer", "candidate", "closed_window", "open_window", "pending_2", "pinned_2", "retained_3", "served", "squares", "working"}
+	auxiliaryNames := []string{"frozen", "moments", "velocity"}
+	keptNames := []string{"buffer", "candidate", "closed_window", "open_window", "squares", "working"}
 	for _, name := range slices.Concat(auxiliaryNames, keptNames) {
 		group.Vectors[name] = missingVector{}
 	}
-	group.Checkpoints = []*engine.Checkpoint{{ServedModel: missingVector{}, Fold: &engine.Fold{ServedModel: missingVector{}, Seed: engine.SavedSeed{Centroid: missingVector{}}}}}
-	keptNames = append(keptNames, "checkpoint_model_0", "checkpoint_folded_model_0", "checkpoint_folded_centroid_0")
+	lostEntry := &registry.Entry{Model: missingVector{}}
+	group.Head, group.FormerEntries = lostEntry, []*registry.Entry{lostEntry}
+	group.Checkpoints = []*engine.Checkpoint{{Entry: lostEntry, Fold: &engine.Fold{Entry: lostEntry, Seed: engine.SavedSeed{Centroid: missingVector{}}}}}
+	keptNames = append(keptNames, "served", "former_model_0", "checkpoint_model_0", "checkpoint_folded_model_0", "checkpoint_folded_centroid_0")
 	slices.Sort(keptNames)
 
 	loss, isMarked := s.findLoss(t.Context(), 1)
@@ -48,7 +51,7 @@ func TestLostModelsAreKeptUntilEveryVoterIsReachable(t *testing.T) {
 func TestVectorIsNotLostWithoutConfirmation(t *testing.T) {
 	for _, wasMarked := range []bool{false, true} {
 		s := newDiscardStepper(t, []uint64{1, 2, 3}, errors.New("node 3 may hold the blob"))
-		s.state.Groups[1].Vectors[engine.ServedModel] = missingVector{}
+		s.state.Groups[1].Head = &registry.Entry{Model: missingVector{}}
 		s.state.Pool.GetSeed(1).GetState().Aggregator.Buffer.IsLost = wasMarked
 		loss, isMarked := s.findLoss(t.Context(), 1)
 		require.True(t, loss == nil && isMarked == wasMarked, "the loss is %v and isMarked is %t, expected nil and %t", loss, isMarked, wasMarked)

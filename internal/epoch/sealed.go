@@ -118,12 +118,12 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 func decodeReports(view *ledger.View) []check.Report {
 	reports := make([]check.Report, len(view.SealedReports))
 	for index, record := range view.SealedReports {
-		route := check.Route{
-			Deployed: check.Source(record.DeployedSource), Substitute: record.Substitute, Similarity: record.Similarity, Position: check.Position(record.Position), IsForeign: record.Foreign,
-		}
 		reports[index] = check.Report{
-			Request: check.Request{Group: record.Group, Trial: record.Trial, Comparison: record.Comparison, Neighbor: record.Neighbor, TaskTime: record.TaskTime, Route: route},
-			Client:  grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
+			Request: check.Request{
+				Group: record.Group, Trial: record.Trial, RunnerUp: record.RunnerUp, IncludesHead: record.IncludesHead,
+				IsForeign: record.Foreign, TaskTime: record.TaskTime,
+			},
+			Client: grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
 		}
 	}
 	return reports

@@ -6,14 +6,12 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
-	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-func TestDecodedReportKeepsItsRoute(t *testing.T) {
-	var client grouping.ClientKey
-	record := &ledgerpb.Report{Client: client[:], DeployedSource: uint32(check.SubstituteSource), Substitute: 7, Similarity: 0.25, Position: uint32(check.Remote), Foreign: true}
-	expected := check.Route{Deployed: check.SubstituteSource, Substitute: 7, Similarity: 0.25, Position: check.Remote, IsForeign: true}
-	if actual := decodeReports(&ledger.View{SealedReports: []*ledgerpb.Report{record}})[0].Route; actual != expected {
-		t.Errorf("the route is %+v, expected %+v", actual, expected)
+func TestReportKeepsItsRequestInTheLedger(t *testing.T) {
+	record := &ledgerpb.Report{Client: make([]byte, 16), Group: 1, Trial: 2, RunnerUp: 3, IncludesHead: true, Foreign: true, TaskTime: 4}
+	expected := check.Request{Group: 1, Trial: 2, RunnerUp: 3, IncludesHead: true, IsForeign: true, TaskTime: 4}
+	if actual := decodeReports(&ledger.View{SealedReports: []*ledgerpb.Report{record}})[0].Request; actual != expected {
+		t.Errorf("the request is %+v, expected %+v", actual, expected)
 	}
 }

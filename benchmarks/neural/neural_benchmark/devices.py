@@ -1,6 +1,7 @@
 """The devices of one worker process, which reach the cluster through the public client."""
 
 import functools
+from collections.abc import Callable
 
 import acfl
 from neural_benchmark.experiment import Experiment
@@ -10,7 +11,7 @@ _Update = tuple[acfl.Assignment, acfl.Parameters, int]
 
 
 class Devices:
-    """A client must always use the same process, which has its signature and delayed uploads.
+    """A client must always use the same process, which has its signature, uploads and incumbent.
 
     A round is acfl.run_round without its local model, which would double the cost and has no
     effect on the cluster's models.
@@ -29,39 +30,39 @@ class Devices:
         self._reports_losses = experiment.reports_losses
         self._reference = cluster.get_reference()
         self._learners = experiment.create_learners()
-        self._test_losses: dict[tuple[int, str, bool], float] = {}
+        self._clients: dict[int, acfl.Client] = {}
         # Unlike a real device, a busy client of a trace can have several rounds in progress.
-        self._busy_clients: dict[int, tuple[acfl.Client, dict[Round, _Update]]] = {}
+        self._updates: dict[Round, _Update] = {}
 
     def run_rounds(self, fetches: list[Round], uploads: list[Round]) -> None:
         """Check in and train for each of fetches, then send the update of each of uploads."""
         for item in fetches:
-            if item.client not in self._busy_clients:
-                self._busy_clients[item.client] = (self._create_client(str(item.client)), {})
-            client, updates = self._busy_clients[item.client]
             learner = self._learners[item.client]
             evaluate = functools.partial(learner.evaluate, config={})
-            signature = learner.compute_signature(self._reference, {})
-            assignment = client.check_in(signature, evaluate if self._reports_losses else None)
-            updates[item] = (assignment, *learner.train(assignment.training_parameters, {}))
+            assignment, _ = self._check_in(item.client, evaluate if self._reports_losses else None)
+            self._updates[item] = (assignment, *learner.train(assignment.training_parameters, {}))
         for item in uploads:
-            client, updates = self._busy_clients[item.client]
-            client.upload(*updates.pop(item))
-            if not updates:
-                self._busy_clients.pop(item.client)[0].close()
+            self._clients[item.client].upload(*self._updates.pop(item))
 
     def evaluate_clients(
         self, indexes: list[int], should_fine_tune: bool
     ) -> dict[int, tuple[int, float]]:
-        """Check in without an upload. Return each client's group and test loss."""
+        """Check in without an upload. Return each client's group and deployed test loss."""
         results = {}
         for index in indexes:
-            learner = self._learners[index]
-            with self._create_client(str(index)) as client:
-                model = client.check_in(learner.compute_signature(self._reference, {}))
-            if (key := (index, model.etag, should_fine_tune)) not in self._test_losses:
-                self._test_losses[key] = learner.compute_test_loss(
-                    model.parameters, should_fine_tune
-                )
-            results[index] = (model.group, self._test_losses[key])
+            assignment, deployed = self._check_in(index, None)
+            loss = self._learners[index].compute_test_loss(deployed, should_fine_tune)
+            results[index] = (assignment.group, loss)
         return results
+
+    def _check_in(
+        self, index: int, evaluate: Callable[[acfl.Parameters], float | None] | None
+    ) -> tuple[acfl.Assignment, acfl.Parameters]:
+        """Return the client's assignment, and the model that the device rule then deploys."""
+        if index not in self._clients:
+            self._clients[index] = self._create_client(str(index))
+        client, learner = self._clients[index], self._learners[index]
+        signature = learner.compute_signature(self._reference, {})
+        assignment = client.check_in(signature, evaluate, is_deciding=True)
+        evaluate_all_data = functools.partial(learner.evaluate_all_data, config={})
+        return assignment, acfl.select_model(client, assignment, evaluate_all_data).parameters

@@ -28,26 +28,31 @@ const (
 )
 
 // Request is what a check-in asks of one client. It travels in a signed ticket.
-// With neither a trial nor a comparison, the report shows only that the client can evaluate.
+// Without any model, the report shows only that the client can evaluate.
 type Request struct {
 	Group uint64
 	// Trial is the version of the trial whose points the client evaluates, or 0.
 	Trial uint64
-	// Comparison is the version of the comparison whose alternatives it evaluates after those, or 0. Neighbor is that comparison's.
-	Comparison, Neighbor uint64
+	// RunnerUp is the group whose head it evaluates after those, or 0.
+	RunnerUp uint64
+	// IncludesHead is set if it evaluates the head of Group last, because it was offered another model.
+	IncludesHead bool
+	// IsForeign is set if the client is nearer to the origin than to the centroid of Group.
+	IsForeign bool
 	// TaskTime is that of the check-in.
 	TaskTime float64
-	Route    Route
 }
 
-// CountModels returns the number of models that the client evaluates, apart from the one that its check-in returned.
-func (r Request) CountModels() int {
-	count := len(r.Route.ListSources())
+// CountModels returns the number of models that the client evaluates, apart from its offer.
+func (r Request) CountModels() (count int) {
 	if r.Trial != 0 {
 		count += len(Fractions)
 	}
-	if r.Comparison != 0 {
-		count += countAlternatives(r.Neighbor)
+	if r.RunnerUp != 0 {
+		count++
+	}
+	if r.IncludesHead {
+		count++
 	}
 	return count
 }
@@ -56,34 +61,36 @@ func (r Request) CountModels() int {
 type Report struct {
 	Request
 	Client uint64
-	// ServedLoss is that of the model that the check-in returned.
+	// ServedLoss is that of the offer.
 	ServedLoss float32
-	// Losses has Request.CountModels elements: those of the trial, of the comparison and of the route.
+	// Losses has Request.CountModels elements.
 	Losses []float32
 }
 
-// AddReport records the report's gains, and counts it, at task time now, in the trial and the comparison that it belongs to.
-// Those ignore a second report of one client, and a report that arrives after their end. releasedMass is the group's.
-func (s *State) AddReport(report Report, releasedMass, now float64) {
+// AddReport counts the report, at task time now, in the trial and the measurement that it belongs to.
+// Those ignore a second report of one client, and a report that arrives after their end.
+func (s *State) AddReport(report Report, now float64) {
 	open := s.BuildRequest(report.Group, report.Client, now)
-	if (open.Trial == 0 || report.Trial != open.Trial) && (open.Comparison == 0 || report.Comparison != open.Comparison) && s.isResent(report, now) {
+	isTrialVote := open.Trial != 0 && report.Trial == open.Trial
+	if !isTrialVote && s.isResent(report, now) {
 		return
 	}
 	if s.recordReporter(report, now); len(report.Losses) != report.CountModels() {
 		return
 	}
-	s.recordMember(report.Client, report.Route.IsForeign, now)
-	report = s.recordGains(report, releasedMass)
-	if open.Trial != 0 && report.Trial == open.Trial {
-		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, report.Losses[:len(Fractions)])), 0
-	} else if hasVote(s.Trial.GetVotes(), report.Client) {
+	headLoss, losses := report.ServedLoss, report.Losses
+	if report.IncludesHead {
+		headLoss, losses = losses[len(losses)-1], losses[:len(losses)-1]
+	}
+	if isTrialVote {
+		s.Trial.Votes, s.Trial.RepeatCount = append(s.Trial.Votes, newVote(report, headLoss, losses[:len(Fractions)])), 0
+	} else if markRepeat(s.Trial.GetVotes(), report.Client) {
 		s.Trial.RepeatCount++
 	}
-	if open.Comparison != 0 && report.Comparison == open.Comparison && report.Neighbor == open.Neighbor {
-		s.Comparison.Votes = append(s.Comparison.Votes, newVote(report, report.Losses[len(report.Losses)-countAlternatives(open.Neighbor):]))
-		s.Comparison.RepeatCount = 0
-	} else if hasVote(s.Comparison.GetVotes(), report.Client) {
-		s.Comparison.RepeatCount++
+	if open.RunnerUp != 0 && report.RunnerUp == open.RunnerUp && report.TaskTime >= s.Gain.OpenedAt {
+		s.Gain.Votes, s.Gain.RepeatCount = append(s.Gain.Votes, newVote(report, headLoss, losses[len(losses)-1:])), 0
+	} else if markRepeat(s.Gain.GetVotes(), report.Client) {
+		s.Gain.RepeatCount++
 	}
 }
 
@@ -93,18 +100,28 @@ func (s *State) BuildRequest(group, client uint64, now float64) Request {
 	if !hasVote(s.Trial.GetVotes(), client) {
 		request.Trial = s.Trial.GetVersion()
 	}
-	if !s.Comparison.GetFinished() && !hasVote(s.Comparison.GetVotes(), client) {
-		request.Comparison, request.Neighbor = s.Comparison.GetVersion(), s.Comparison.GetNeighbor()
+	if !hasVote(s.Gain.GetVotes(), client) {
+		request.RunnerUp = s.Gain.GetRunnerUp()
 	}
 	return request
+}
+
+// markRepeat records a further report of client, and reports whether it has one of votes.
+func markRepeat(votes []*Vote, client uint64) bool {
+	index := slices.IndexFunc(votes, func(vote *Vote) bool { return vote.Client == client })
+	if index >= 0 {
+		votes[index].Repeated = true
+	}
+	return index >= 0
 }
 
 func hasVote(votes []*Vote, client uint64) bool {
 	return slices.ContainsFunc(votes, func(vote *Vote) bool { return vote.Client == client })
 }
 
-func newVote(report Report, losses []float32) *Vote {
-	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(report.ServedLoss), RequestedAt: report.TaskTime, Uncovered: report.Route.Position == Uncovered, Foreign: report.Route.IsForeign}
+func newVote(report Report, headLoss float32, losses []float32) *Vote {
+	vote := &Vote{Client: report.Client, ServedLoss: clampLoss(headLoss), RequestedAt: report.TaskTime, Foreign: report.IsForeign}
+	vote.OfferDifference = clampLoss(report.ServedLoss) - vote.ServedLoss
 	for _, loss := range losses {
 		vote.Differences = append(vote.Differences, clampLoss(loss)-vote.ServedLoss)
 	}
@@ -121,18 +138,13 @@ func clampLoss(loss float32) float32 {
 // EraseClient removes the reports of client.
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
-	s.removeMember(client)
 	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(tracked *TrackedClient) bool { return tracked.Client == client })
-	s.InitialGains, s.SubstituteGains = removeGain(s.InitialGains, client), removeGain(s.SubstituteGains, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
-	for _, pin := range s.Pins {
-		pin.Votes = slices.DeleteFunc(pin.Votes, isErased)
-	}
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
 	}
-	if s.Comparison != nil {
-		s.Comparison.Votes = slices.DeleteFunc(s.Comparison.Votes, isErased)
+	if s.Gain != nil {
+		s.Gain.Votes = slices.DeleteFunc(s.Gain.Votes, isErased)
 	}
 }
 
@@ -161,13 +173,12 @@ func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
 // NewChild returns the check of a group that is split off with the same models. The reports so far describe other clients.
 func (s *State) NewChild() *State {
 	child := s.Restart(s.CandidateVersion)
-	child.Lag, child.LaggingSnapshots, child.RepresentedAt = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots), nil
-	child.Reporters, child.ReportersSince, child.Members, child.DriftedAt = nil, 0, nil, nil
+	child.Lag, child.LaggingSnapshots = proto.CloneOf(s.Lag), slices.Clone(s.LaggingSnapshots)
+	child.Reporters, child.ReportersSince = nil, 0
 	if child.limitEvaluatorMemory(); child.Lag != nil {
 		// The parent still holds those updates, and counts them.
 		child.Lag.UnservedUpdateCount, child.Lag.PassedUpdateCount = 0, 0
 	}
-	child.SquaredCentroidNorm, child.Unproven, child.InitialGains = s.SquaredCentroidNorm, s.Unproven, proto.CloneOf(s).InitialGains
 	return child
 }
 
@@ -176,7 +187,7 @@ func (s *State) Restart(version uint64) *State {
 	return proto.CloneOf(&State{
 		CandidateVersion: version, Paused: s.Paused, UpdatesPerSecond: s.UpdatesPerSecond, PeakTaskUpdatesPerSecond: s.PeakTaskUpdatesPerSecond,
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
-		UnreportedSince: s.UnreportedSince, RepresentedAt: s.RepresentedAt, Reporters: s.Reporters, ReportersSince: s.ReportersSince, Members: s.Members, DriftedAt: s.DriftedAt,
+		UnreportedSince: s.UnreportedSince, Reporters: s.Reporters, ReportersSince: s.ReportersSince,
 		ConfirmedShare: s.ConfirmedShare, ConfirmedWeight: s.ConfirmedWeight, UnansweredCount: s.UnansweredCount,
 	})
 }

@@ -26,7 +26,7 @@ func newReport(client int, differences ...float64) Report {
 func runTrial(state *State, getReport func(client int) Report) *Result {
 	state.Trial = newTrialState().Trial
 	for client := 0; ; client++ {
-		state.AddReport(getReport(client), 0, 0)
+		state.AddReport(getReport(client), 0)
 		if result := state.DecideTrial(Population{}, 8, 0); result != nil {
 			return result
 		}
@@ -82,42 +82,62 @@ func TestFalseReportsPassNoneOfManyBadCandidates(t *testing.T) {
 	}
 }
 
-func TestFalseReportsDoNotReturnAGroupToTheInitialModel(t *testing.T) {
-	for _, trueDifference := range []float64{1, -1} {
-		const comparisonCount = 5000
-		random, adoptedCount := rand.New(rand.NewPCG(1, 2)), 0
-		for range comparisonCount {
-			state, result := &State{Comparison: &Comparison{Version: 3}}, (*ComparisonResult)(nil)
-			for client := 0; result == nil; client++ {
-				report := newReport(client, trueDifference)
-				if random.IntN(5) == 0 {
-					report = newReport(client, -trueDifference)
-				}
-				report.Request = Request{Comparison: 3}
-				state.AddReport(report, 0, 0)
-				result = state.DecideComparison(Population{}, 0)
-			}
-			if result.Winner != nil {
-				adoptedCount++
-			}
+func TestPointMustBeatTheOffersOfItsVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		offerDifferences []float32
+		expectedFraction float64
+	}{
+		"the offers are worse than a point": {[]float32{-0.25}, 1},
+		"the offers are better than all":    {[]float32{-0.5}, 0},
+		"a fifth claims a perfect offer":    {[]float32{0, 0, 0, 0, -1e9}, 1},
+	} {
+		result := runTrial(&State{}, func(client int) Report {
+			report := newReport(client, -0.1, -0.2, -0.3, 0)
+			report.IncludesHead, report.ServedLoss = true, testServedLoss+test.offerDifferences[client%len(test.offerDifferences)]
+			return report
+		})
+		require.True(t, result.Fraction == test.expectedFraction, "%s: the result is %v, expected the fraction %v", name, result, test.expectedFraction)
+	}
+}
+
+func TestTrialDoesNotWaitForDepartedReporters(t *testing.T) {
+	const activeCount = 12
+	for _, departedCount := range []int{0, 4, 18} {
+		state := &State{}
+		for client := range activeCount + departedCount {
+			state.AddReport(Report{Client: uint64(client)}, 0)
 		}
-		if trueDifference > 0 && adoptedCount > 0 || trueDifference < 0 && adoptedCount < comparisonCount/2 {
-			t.Errorf("an initial model with the loss difference %v won %d of %d comparisons", trueDifference, adoptedCount, comparisonCount)
+		state.Trial = newTrialState().Trial
+		for round := range 2 {
+			for client := range activeCount {
+				state.AddReport(newReport(client, 0, 0, float64(client%2)-0.5), 0)
+			}
+			result := state.DecideTrial(Population{}, 8, 0)
+			require.True(t, (result != nil) == (round == 1), "with %d departed reporters, round %d has the result %v", departedCount, round, result)
 		}
 	}
 }
 
-func TestAlternativeThatTiesWithANewReleaseDoesNotReplaceIt(t *testing.T) {
-	state, result := &State{Comparison: &Comparison{Version: 3, ServedChange: -1 + 1e-15}}, (*ComparisonResult)(nil)
-	for client := 0; result == nil; client++ {
-		report := newReport(client, -1)
-		report.Request = Request{Comparison: 3}
-		state.AddReport(report, 0, 0)
-		result = state.DecideComparison(Population{}, 0)
+func TestMeasurementCountsOnlyReportsOnItsRunnerUpAndRevision(t *testing.T) {
+	state := &State{}
+	addReports := func(firstClient, count int, runnerUp uint64, taskTime, gain float64) {
+		for client := firstClient; client < firstClient+count; client++ {
+			report := newReport(client, gain)
+			report.Request = Request{RunnerUp: runnerUp, TaskTime: taskTime}
+			state.AddReport(report, taskTime)
+		}
 	}
-	if result.Winner != nil {
-		t.Errorf("an alternative with the loss difference %v won against a served change of %v", result.Estimates[0].Mean, result.ServedChange)
-	}
+	state.MeasureAgainst(2, 0, 0)
+	addReports(0, gainClientCount-1, 2, 0, 9)
+	state.MeasureAgainst(2, 1, 10)
+	addReports(100, gainClientCount, 2, 9, 9)
+	addReports(200, gainClientCount, 3, 10, 9)
+	addReports(300, gainClientCount-1, 2, 10, 0.5)
+	require.True(t, state.TakeMeasurement(Population{}, 10) == nil, "%d reports gave a measurement", gainClientCount-1)
+	addReports(400, 1, 2, 10, 0.5)
+	actual := state.TakeMeasurement(Population{}, 10)
+	require.True(t, actual != nil && actual.RunnerUp == 2 && math.Abs(actual.Mean-0.5) < 1e-6, "the measurement is %+v, expected 0.5 over group 2", actual)
+	require.True(t, state.TakeMeasurement(Population{}, 10) == nil, "the same reports gave a second measurement")
 }
 
 func TestLargeMinorityVetoesAPointThatHelpsTheMean(t *testing.T) {
@@ -157,7 +177,7 @@ func TestLateAndRepeatedReportsAreIgnored(t *testing.T) {
 	state, late := newTrialState(), newReport(2, -1, -1, -1)
 	late.Trial--
 	for _, report := range []Report{newReport(1, 1, 1, 1), newReport(1, -1, -1, -1), late, newReport(3, -1)} {
-		state.AddReport(report, 0, 0)
+		state.AddReport(report, 0)
 	}
 	if votes := state.Trial.Votes; len(votes) != 1 || votes[0].Differences[0] != 1 {
 		t.Errorf("the votes are %v, expected only the first", votes)
@@ -183,7 +203,7 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 		state := newTrialState()
 		for range test.roundCount {
 			for client := range 3 {
-				state.AddReport(newReport(client, 0, 0, -1), 0, 0)
+				state.AddReport(newReport(client, 0, 0, -1), 0)
 			}
 		}
 		if result := state.DecideTrial(test.population, 8, test.now); (result != nil) != test.isDecided {
@@ -192,7 +212,7 @@ func TestSmallGroupEndsItsTrials(t *testing.T) {
 	}
 	state := newTrialState()
 	for client, difference := range []float64{-1, -1, -1, -1, 1e9} {
-		state.AddReport(newReport(client, 0, 0, difference), 0, 0)
+		state.AddReport(newReport(client, 0, 0, difference), 0)
 	}
 	if result := state.DecideTrial(Population{EstimatedCount: 5, RecentClients: []uint64{0, 1, 2, 3, 4}}, 8, 0); result.GetFraction() != 1 {
 		t.Errorf("one false report of a group's five gave %v, expected the fraction 1", result)
@@ -206,7 +226,7 @@ func TestRepeatedReportsOfOneClientEndNoTrial(t *testing.T) {
 	const clientCount = 20
 	state := &State{HeldCount: 3}
 	for client := range clientCount {
-		state.AddReport(Report{Client: uint64(client)}, 0, 0)
+		state.AddReport(Report{Client: uint64(client)}, 0)
 	}
 	result := runTrial(state, func(index int) Report {
 		if index%30 != 0 {
@@ -236,10 +256,10 @@ func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 	const latencySeconds = 60
 	state := newTrialState()
 	for index := range 200 {
-		state.AddReport(Report{Client: uint64(100 + index)}, 0, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
+		state.AddReport(Report{Client: uint64(100 + index)}, []float64{0, latencySeconds, latencySeconds, latencySeconds, 6 * 3600}[index%5])
 	}
 	for client := range 5 {
-		state.AddReport(newReport(client, -1, -1, -2), 0, latencySeconds)
+		state.AddReport(newReport(client, -1, -1, -2), latencySeconds)
 	}
 	if result := state.DecideTrial(Population{}, 8, 1.5*latencySeconds); result != nil {
 		t.Errorf("the trial ended before twice the median latency: %v", result)
@@ -251,18 +271,18 @@ func TestInstantReportsWaitForTypicalClients(t *testing.T) {
 
 func TestEraseClientRemovesItsVotes(t *testing.T) {
 	state := newTrialState()
-	state.Comparison = &Comparison{Version: 3}
+	state.MeasureAgainst(3, 0, 0)
 	for client := range 2 {
 		report := newReport(client, 1, 1, 1, 1)
-		report.Comparison = 3
-		state.AddReport(report, 0, 0)
+		report.RunnerUp = 3
+		state.AddReport(report, 0)
 	}
 	state.EraseClient(0)
 	state = require.Value(UnmarshalState(MarshalState(state), 0))
 	if len(state.Reporters) != 1 || state.Reporters[0].Client != 1 {
 		t.Errorf("the reporters are %v, expected only client 1", state.Reporters)
 	}
-	for _, votes := range [][]*Vote{state.Trial.Votes, state.Comparison.Votes} {
+	for _, votes := range [][]*Vote{state.Trial.Votes, state.Gain.Votes} {
 		if len(votes) != 1 || votes[0].Client != 1 {
 			t.Errorf("the votes are %v, expected only that of client 1", votes)
 		}

@@ -26,11 +26,11 @@ type Estimate struct {
 	ClientCount, BetterCount, WorseCount int
 }
 
-// estimateDifference summarizes the differences at index of at least one vote.
-func estimateDifference(votes []*Vote, index int) Estimate {
+// estimateDifference summarizes one difference of at least one vote.
+func estimateDifference(votes []*Vote, getDifference func(*Vote) float32) Estimate {
 	estimate, differences := Estimate{ClientCount: len(votes)}, make([]float64, len(votes))
 	for position, vote := range votes {
-		if differences[position] = float64(vote.Differences[index]); differences[position] < 0 {
+		if differences[position] = float64(getDifference(vote)); differences[position] < 0 {
 			estimate.BetterCount++
 		} else if differences[position] > 0 {
 			estimate.WorseCount++

@@ -30,7 +30,7 @@ type Population struct {
 	IsTruncated   bool
 }
 
-// poll holds the votes of a trial or a comparison that count so far, and their estimate for each model.
+// poll holds the votes of a trial or a measurement that count so far, and their estimate for each model.
 type poll struct {
 	votes     []*Vote
 	estimates []Estimate
@@ -38,7 +38,9 @@ type poll struct {
 	untiedCount int
 	// isExhausted is set if no further vote is expected, and isComplete if the voters are also known to represent the group.
 	isExhausted, isComplete bool
-	probabilityLimit        float64
+	// isFinal is set if an undecided poll ends: it is exhausted, or lacks only reporters that have departed.
+	isFinal          bool
+	probabilityLimit float64
 }
 
 // newPoll returns nil if too few of votes count for any decision. repeatCount is the number of reports since the last vote.
@@ -54,6 +56,7 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 		votes: votes, untiedCount: untiedCount, isExhausted: hasAllClients || isExhausted,
 		isComplete: hasAllClients || isExhausted && now-s.ReportersSince > reporterMemorySeconds,
 	}
+	p.isFinal = p.isExhausted || s.lacksOnlyDepartedReporters(votes, int(repeatCount))
 	voteCount := len(votes)
 	if p.excludesTies() {
 		voteCount = untiedCount
@@ -62,14 +65,14 @@ func (s *State) newPoll(votes []*Vote, repeatCount uint32, population Population
 	p.probabilityLimit = maxFalseProbability / math.Pow(float64(1+s.HeldCount), 2) / math.Pow(float64(max(voteCount, minClientCount))/minClientCount, 3)
 	// The estimated count includes departed clients.
 	requiredCount := minClientCount
-	if !p.isExhausted {
+	if !p.isFinal {
 		requiredCount = min(max(int(population.EstimatedCount/clientsPerReport), minClientCount), maxClientCount)
 	}
 	if len(votes) < requiredCount && !p.isComplete {
 		return nil
 	}
 	for index := range votes[0].Differences {
-		p.estimates = append(p.estimates, estimateDifference(votes, index))
+		p.estimates = append(p.estimates, estimateDifference(votes, func(vote *Vote) float32 { return vote.Differences[index] }))
 	}
 	return p
 }
@@ -91,7 +94,7 @@ func (v *Vote) isTied() bool {
 
 // expectsMoreVotes reports whether an undecided trial stays open.
 func (p *poll) expectsMoreVotes() bool {
-	return p.untiedCount < maxClientCount && len(p.votes) < maxVoteCount && !p.isExhausted
+	return p.untiedCount < maxClientCount && len(p.votes) < maxVoteCount && !p.isFinal
 }
 
 // hasQuorum reports whether count agreeing votes of estimate are too many to be false.
@@ -109,15 +112,20 @@ func (p *poll) excludesTies() bool {
 }
 
 // findWinner returns the index of the best model that is significantly better than the served one and is not vetoed, or -1.
+// On average it must also beat the models that the voters were offered.
 func (p *poll) findWinner() int {
 	winner := -1
 	for index, estimate := range p.estimates {
 		isBetter := estimate.Mean+marginErrors*estimate.StandardError < 0 && p.hasQuorum(estimate.BetterCount, estimate) && !p.isVetoed(index)
-		if isBetter && (winner < 0 || estimate.Mean < p.estimates[winner].Mean) {
+		if isBetter && p.beatsOffers(index) && (winner < 0 || estimate.Mean < p.estimates[winner].Mean) {
 			winner = index
 		}
 	}
 	return winner
+}
+
+func (p *poll) beatsOffers(index int) bool {
+	return estimateDifference(p.votes, func(vote *Vote) float32 { return vote.Differences[index] - vote.OfferDifference }).Mean < 0
 }
 
 // isVetoed reports whether the model at index has diverged for more than vetoShare of the clients.

@@ -16,11 +16,11 @@ func TestMajorityOfSomeClientsIsNoQuorum(t *testing.T) {
 	}{"the group has 30 clients": {30, 0, false}, "5 other clients report": {15, 5, false}, "all clients have voted": {15, 0, true}} {
 		state, population := newTrialState(), Population{EstimatedCount: test.estimatedCount, IsTruncated: true}
 		for client := range test.otherReporterCount {
-			state.AddReport(Report{Client: uint64(100 + client)}, 0, 0)
+			state.AddReport(Report{Client: uint64(100 + client)}, 0)
 		}
 		for client := range 15 {
 			population.RecentClients = append(population.RecentClients, uint64(client))
-			state.AddReport(newReport(client, 0, 0, []float64{-0.1, 0.01}[client%2]), 0, 0)
+			state.AddReport(newReport(client, 0, 0, []float64{-0.1, 0.01}[client%2]), 0)
 		}
 		result := state.DecideTrial(population, 8, 0)
 		require.True(t, (result.GetVerdict() == Result_VERDICT_PASSED) == test.isPassed, "%s: 8 favorable votes of 15 gave %v; a pass is expected: %t", name, result, test.isPassed)
@@ -29,21 +29,21 @@ func TestMajorityOfSomeClientsIsNoQuorum(t *testing.T) {
 
 func TestResentReportChangesNothing(t *testing.T) {
 	state, report := newTrialState(), newReport(1, 1, 1, 1)
-	state.AddReport(report, 0, 10)
+	state.AddReport(report, 10)
 	expected := proto.CloneOf(state)
-	state.AddReport(report, 0, 3600)
+	state.AddReport(report, 3600)
 	require.True(t, proto.Equal(state, expected), "the state is %v, expected %v", state, expected)
 }
 
 func TestLateReportsOfOneClientDelayNoTrial(t *testing.T) {
 	state := newTrialState()
 	for index := range 100 {
-		state.AddReport(Report{Request: Request{TaskTime: float64(index)}, Client: 100}, 0, 3600)
+		state.AddReport(Report{Request: Request{TaskTime: float64(index)}, Client: 100}, 3600)
 	}
 	for client := range 5 {
 		report := newReport(client, -1, -1, -2)
 		report.TaskTime = 3600
-		state.AddReport(report, 0, 3601)
+		state.AddReport(report, 3601)
 	}
 	require.True(t, state.DecideTrial(Population{}, 8, 3602) != nil, "the trial is open; the median latency is %v, expected 1", state.MedianLatency)
 }
@@ -64,7 +64,7 @@ func TestRestartKeepsOffersOfReportersConfirmed(t *testing.T) {
 	const clientCount = 20
 	state := &State{}
 	for client := range uint64(clientCount) {
-		state.AddReport(Report{Client: client}, 0, 0)
+		state.AddReport(Report{Client: client}, 0)
 		state.RecordUpdate(true, 1)
 	}
 	state = state.Restart(1)
@@ -80,7 +80,7 @@ func TestOccasionalTiesCountAgainstTheQuorum(t *testing.T) {
 	for pattern, isPassed := range map[string]bool{"+++++": true, "=+++++++": true, "===+++++": false, "==========+++++": false, "========--++++++++++++++": false, "========++++++++++++++++": true} {
 		state := newTrialState()
 		for client, symbol := range pattern {
-			state.AddReport(newReport(client, 0, 0, map[rune]float64{'+': -0.1, '-': 0.01}[symbol]), 0, 0)
+			state.AddReport(newReport(client, 0, 0, map[rune]float64{'+': -0.1, '-': 0.01}[symbol]), 0)
 		}
 		result := state.DecideTrial(Population{}, 8, 0)
 		require.True(t, (result.GetVerdict() == Result_VERDICT_PASSED) == isPassed, "the reports %s gave %v; a pass is expected: %t", pattern, result, isPassed)

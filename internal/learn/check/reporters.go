@@ -52,8 +52,19 @@ func (s *State) isReporter(client uint64) bool {
 // isExhausted reports whether a small group can expect no vote beyond votes: all its reporters but the share
 // that may be false have voted, and the last repeatCount reports came from voters again.
 func (s *State) isExhausted(votes []*Vote, repeatCount int) bool {
-	return len(s.Reporters) <= maxSmallReporterCount && float64(s.countMissingReporters(votes)) <= falseReportShare*float64(len(s.Reporters)) &&
-		repeatCount >= max(min(2*len(votes), maxClientCount-len(votes)), 1)
+	return s.hasOnlyRepeats(votes, repeatCount) && float64(s.countMissingReporters(votes)) <= falseReportShare*float64(len(s.Reporters))
+}
+
+// lacksOnlyDepartedReporters reports whether the reporters of a small group that have not voted count as departed: most
+// voters have reported again since their vote, and those are too many to be false. That ends a poll, but lowers no quorum.
+func (s *State) lacksOnlyDepartedReporters(votes []*Vote, repeatCount int) bool {
+	repeaterCount := len(votes) - len(slices.DeleteFunc(slices.Clone(votes), (*Vote).GetRepeated))
+	return s.hasOnlyRepeats(votes, repeatCount) && 2*repeaterCount > len(votes) &&
+		float64(repeaterCount) > falseReportShare*float64(len(s.Reporters))
+}
+
+func (s *State) hasOnlyRepeats(votes []*Vote, repeatCount int) bool {
+	return len(s.Reporters) <= maxSmallReporterCount && repeatCount >= max(min(2*len(votes), maxClientCount-len(votes)), 1)
 }
 
 func (s *State) countMissingReporters(votes []*Vote) (count int) {

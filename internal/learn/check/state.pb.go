@@ -68,7 +68,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -116,27 +116,8 @@ type State struct {
 	// The latest clients that have reported within a day, oldest first, and the time at which that list was last empty.
 	Reporters      []*Reporter `protobuf:"bytes,21,rep,name=reporters,proto3" json:"reporters,omitempty"`
 	ReportersSince float64     `protobuf:"fixed64,22,opt,name=reporters_since,json=reportersSince,proto3" json:"reporters_since,omitempty"`
-	// The open comparison, or else the last one.
-	Comparison *Comparison `protobuf:"bytes,12,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	// The latest reports on the served model against the initial model, and against other groups' models. Oldest first.
-	InitialGains    []*Gain `protobuf:"bytes,30,rep,name=initial_gains,json=initialGains,proto3" json:"initial_gains,omitempty"`
-	SubstituteGains []*Gain `protobuf:"bytes,31,rep,name=substitute_gains,json=substituteGains,proto3" json:"substitute_gains,omitempty"`
-	// The squared norm, without its estimation noise, of the centroid for which the served model passed.
-	SquaredCentroidNorm float64 `protobuf:"fixed64,32,opt,name=squared_centroid_norm,json=squaredCentroidNorm,proto3" json:"squared_centroid_norm,omitempty"`
-	// Set while the served model has not shown a gain over the initial model for the clients around that centroid.
-	Unproven       bool             `protobuf:"varint,33,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	RetainedModels []*RetainedModel `protobuf:"bytes,34,rep,name=retained_models,json=retainedModels,proto3" json:"retained_models,omitempty"`
-	// Set while the served model has not shown a gain over those of larger groups that cover the same clients.
-	Trailing bool `protobuf:"varint,35,opt,name=trailing,proto3" json:"trailing,omitempty"`
-	// The last time at which at most half of a trial's voters were foreign.
-	RepresentedAt *float64 `protobuf:"fixed64,36,opt,name=represented_at,json=representedAt,proto3,oneof" json:"represented_at,omitempty"`
-	// The latest clients that were not foreign, oldest first, and the last time at which most of them had drifted.
-	Members   []*Member `protobuf:"bytes,42,rep,name=members,proto3" json:"members,omitempty"`
-	DriftedAt *float64  `protobuf:"fixed64,44,opt,name=drifted_at,json=driftedAt,proto3,oneof" json:"drifted_at,omitempty"`
-	// At most one has support.
-	Pins []*Pin `protobuf:"bytes,47,rep,name=pins,proto3" json:"pins,omitempty"`
-	// Before the group's first release: its updates that were trained from another model than its own, less the others.
-	RoutedUpdateExcess int64 `protobuf:"zigzag64,46,opt,name=routed_update_excess,json=routedUpdateExcess,proto3" json:"routed_update_excess,omitempty"`
+	// Absent unless the group has trials and a neighbor.
+	Gain *Gain `protobuf:"bytes,49,opt,name=gain,proto3" json:"gain,omitempty"`
 	// A sample of the group's clients. Without trials, only it shows whether the group can overfit.
 	TrackedClients []*TrackedClient `protobuf:"bytes,48,rep,name=tracked_clients,json=trackedClients,proto3" json:"tracked_clients,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -341,88 +322,11 @@ func (x *State) GetReportersSince() float64 {
 	return 0
 }
 
-func (x *State) GetComparison() *Comparison {
+func (x *State) GetGain() *Gain {
 	if x != nil {
-		return x.Comparison
+		return x.Gain
 	}
 	return nil
-}
-
-func (x *State) GetInitialGains() []*Gain {
-	if x != nil {
-		return x.InitialGains
-	}
-	return nil
-}
-
-func (x *State) GetSubstituteGains() []*Gain {
-	if x != nil {
-		return x.SubstituteGains
-	}
-	return nil
-}
-
-func (x *State) GetSquaredCentroidNorm() float64 {
-	if x != nil {
-		return x.SquaredCentroidNorm
-	}
-	return 0
-}
-
-func (x *State) GetUnproven() bool {
-	if x != nil {
-		return x.Unproven
-	}
-	return false
-}
-
-func (x *State) GetRetainedModels() []*RetainedModel {
-	if x != nil {
-		return x.RetainedModels
-	}
-	return nil
-}
-
-func (x *State) GetTrailing() bool {
-	if x != nil {
-		return x.Trailing
-	}
-	return false
-}
-
-func (x *State) GetRepresentedAt() float64 {
-	if x != nil && x.RepresentedAt != nil {
-		return *x.RepresentedAt
-	}
-	return 0
-}
-
-func (x *State) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *State) GetDriftedAt() float64 {
-	if x != nil && x.DriftedAt != nil {
-		return *x.DriftedAt
-	}
-	return 0
-}
-
-func (x *State) GetPins() []*Pin {
-	if x != nil {
-		return x.Pins
-	}
-	return nil
-}
-
-func (x *State) GetRoutedUpdateExcess() int64 {
-	if x != nil {
-		return x.RoutedUpdateExcess
-	}
-	return 0
 }
 
 func (x *State) GetTrackedClients() []*TrackedClient {
@@ -511,353 +415,11 @@ func (x *TrackedClient) GetHasChanged() bool {
 	return false
 }
 
-// Pin describes the version of a substitute that the group's clients get, until they have accepted a later one.
-type Pin struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// A version at which that group served the pinned model.
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The same for the model that the clients evaluate against it, or 0, and the time since when they do.
-	PendingVersion uint64  `protobuf:"varint,3,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
-	PendingSince   float64 `protobuf:"fixed64,4,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
-	// Each has one difference: the loss under the pending model, minus that under the pinned one.
-	Votes []*Vote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
-	// The recent reporters that got this substitute, less those that got another model. It is 0 for the substitute of a minority.
-	Support uint32 `protobuf:"varint,6,opt,name=support,proto3" json:"support,omitempty"`
-	// The time for which the group has had updates since the last of the former reported.
-	UnreportedSeconds float64 `protobuf:"fixed64,8,opt,name=unreported_seconds,json=unreportedSeconds,proto3" json:"unreported_seconds,omitempty"`
-	// That group's released mass at version and at pending_version.
-	Mass        float64 `protobuf:"fixed64,9,opt,name=mass,proto3" json:"mass,omitempty"`
-	PendingMass float64 `protobuf:"fixed64,10,opt,name=pending_mass,json=pendingMass,proto3" json:"pending_mass,omitempty"`
-	// Set if the last evaluation with votes found the pending model worse.
-	PendingRejected bool `protobuf:"varint,11,opt,name=pending_rejected,json=pendingRejected,proto3" json:"pending_rejected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Pin) Reset() {
-	*x = Pin{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pin) ProtoMessage() {}
-
-func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
-func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Pin) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Pin) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Pin) GetPendingVersion() uint64 {
-	if x != nil {
-		return x.PendingVersion
-	}
-	return 0
-}
-
-func (x *Pin) GetPendingSince() float64 {
-	if x != nil {
-		return x.PendingSince
-	}
-	return 0
-}
-
-func (x *Pin) GetVotes() []*Vote {
-	if x != nil {
-		return x.Votes
-	}
-	return nil
-}
-
-func (x *Pin) GetSupport() uint32 {
-	if x != nil {
-		return x.Support
-	}
-	return 0
-}
-
-func (x *Pin) GetUnreportedSeconds() float64 {
-	if x != nil {
-		return x.UnreportedSeconds
-	}
-	return 0
-}
-
-func (x *Pin) GetMass() float64 {
-	if x != nil {
-		return x.Mass
-	}
-	return 0
-}
-
-func (x *Pin) GetPendingMass() float64 {
-	if x != nil {
-		return x.PendingMass
-	}
-	return 0
-}
-
-func (x *Pin) GetPendingRejected() bool {
-	if x != nil {
-		return x.PendingRejected
-	}
-	return false
-}
-
-type Member struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	// Set if the client has since returned as a foreign one.
-	Drifted       bool `protobuf:"varint,2,opt,name=drifted,proto3" json:"drifted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Member) Reset() {
-	*x = Member{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Member) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Member) ProtoMessage() {}
-
-func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Member.ProtoReflect.Descriptor instead.
-func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Member) GetClient() uint64 {
-	if x != nil {
-		return x.Client
-	}
-	return 0
-}
-
-func (x *Member) GetDrifted() bool {
-	if x != nil {
-		return x.Drifted
-	}
-	return false
-}
-
-// Gain is one client's loss under another model, minus its loss under the served model.
-type Gain struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	Value  float32                `protobuf:"fixed32,2,opt,name=value,proto3" json:"value,omitempty"`
-	// Against the initial model: the client's similarity, and the group's released mass at the report.
-	Similarity float32 `protobuf:"fixed32,3,opt,name=similarity,proto3" json:"similarity,omitempty"`
-	Mass       float32 `protobuf:"fixed32,4,opt,name=mass,proto3" json:"mass,omitempty"`
-	// Against a substitute: the group whose model that was, and the time of the check-in.
-	Substitute  uint64  `protobuf:"varint,5,opt,name=substitute,proto3" json:"substitute,omitempty"`
-	RequestedAt float32 `protobuf:"fixed32,6,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
-	// Set for a client far from the centroid. If the served model does not cover it, the initial model takes its place in value.
-	Outlier       bool `protobuf:"varint,7,opt,name=outlier,proto3" json:"outlier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gain) Reset() {
-	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gain) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gain) ProtoMessage() {}
-
-func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gain.ProtoReflect.Descriptor instead.
-func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Gain) GetClient() uint64 {
-	if x != nil {
-		return x.Client
-	}
-	return 0
-}
-
-func (x *Gain) GetValue() float32 {
-	if x != nil {
-		return x.Value
-	}
-	return 0
-}
-
-func (x *Gain) GetSimilarity() float32 {
-	if x != nil {
-		return x.Similarity
-	}
-	return 0
-}
-
-func (x *Gain) GetMass() float32 {
-	if x != nil {
-		return x.Mass
-	}
-	return 0
-}
-
-func (x *Gain) GetSubstitute() uint64 {
-	if x != nil {
-		return x.Substitute
-	}
-	return 0
-}
-
-func (x *Gain) GetRequestedAt() float32 {
-	if x != nil {
-		return x.RequestedAt
-	}
-	return 0
-}
-
-func (x *Gain) GetOutlier() bool {
-	if x != nil {
-		return x.Outlier
-	}
-	return false
-}
-
-// RetainedModel describes the last served model of a group that was folded into this one.
-type RetainedModel struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Group               uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	SquaredCentroidNorm float64                `protobuf:"fixed64,2,opt,name=squared_centroid_norm,json=squaredCentroidNorm,proto3" json:"squared_centroid_norm,omitempty"`
-	Support             float64                `protobuf:"fixed64,3,opt,name=support,proto3" json:"support,omitempty"`
-	FoldedAt            float64                `protobuf:"fixed64,4,opt,name=folded_at,json=foldedAt,proto3" json:"folded_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *RetainedModel) Reset() {
-	*x = RetainedModel{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RetainedModel) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RetainedModel) ProtoMessage() {}
-
-func (x *RetainedModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RetainedModel.ProtoReflect.Descriptor instead.
-func (*RetainedModel) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RetainedModel) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *RetainedModel) GetSquaredCentroidNorm() float64 {
-	if x != nil {
-		return x.SquaredCentroidNorm
-	}
-	return 0
-}
-
-func (x *RetainedModel) GetSupport() float64 {
-	if x != nil {
-		return x.Support
-	}
-	return 0
-}
-
-func (x *RetainedModel) GetFoldedAt() float64 {
-	if x != nil {
-		return x.FoldedAt
-	}
-	return 0
-}
-
 type Reporter struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Client     uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
 	ReportedAt float64                `protobuf:"fixed64,2,opt,name=reported_at,json=reportedAt,proto3" json:"reported_at,omitempty"`
-	// The time of the check-in of that report. Release 0.3.0 did not store it.
+	// The time of the check-in of that report.
 	RequestedAt   *float64 `protobuf:"fixed64,3,opt,name=requested_at,json=requestedAt,proto3,oneof" json:"requested_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -865,7 +427,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +439,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +452,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -934,7 +496,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +508,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +521,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -1023,7 +585,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +597,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +610,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -1093,40 +655,35 @@ func (x *Trial) GetUpdateCount() uint64 {
 	return 0
 }
 
-// Comparison collects the reports on the initial model, and on the frozen served model of neighbor unless that is 0.
-type Comparison struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Neighbor  uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
-	StartedAt float64                `protobuf:"fixed64,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	Votes     []*Vote                `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
-	// The version at which the comparison began. It identifies the comparison in tickets.
-	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	// The group's revision at that version.
-	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	Finished bool   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
-	// The sum of the loss changes of the trials that have passed since the comparison began.
-	ServedChange float64 `protobuf:"fixed64,8,opt,name=served_change,json=servedChange,proto3" json:"served_change,omitempty"`
+// Gain collects the reports on the head of the group runner_up. Each vote has one difference.
+type Gain struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RunnerUp uint64                 `protobuf:"varint,1,opt,name=runner_up,json=runnerUp,proto3" json:"runner_up,omitempty"`
+	// The group's revision. Earlier check-ins than opened_at can be those of other clients, and do not count.
+	Revision uint64  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	OpenedAt float64 `protobuf:"fixed64,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	Votes    []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// As in Trial.
-	RepeatCount   uint32 `protobuf:"varint,7,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	RepeatCount   uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Comparison) Reset() {
-	*x = Comparison{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+func (x *Gain) Reset() {
+	*x = Gain{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Comparison) String() string {
+func (x *Gain) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Comparison) ProtoMessage() {}
+func (*Gain) ProtoMessage() {}
 
-func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+func (x *Gain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,61 +694,40 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
-func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use Gain.ProtoReflect.Descriptor instead.
+func (*Gain) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Comparison) GetNeighbor() uint64 {
+func (x *Gain) GetRunnerUp() uint64 {
 	if x != nil {
-		return x.Neighbor
+		return x.RunnerUp
 	}
 	return 0
 }
 
-func (x *Comparison) GetStartedAt() float64 {
-	if x != nil {
-		return x.StartedAt
-	}
-	return 0
-}
-
-func (x *Comparison) GetVotes() []*Vote {
-	if x != nil {
-		return x.Votes
-	}
-	return nil
-}
-
-func (x *Comparison) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Comparison) GetRevision() uint64 {
+func (x *Gain) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *Comparison) GetFinished() bool {
+func (x *Gain) GetOpenedAt() float64 {
 	if x != nil {
-		return x.Finished
-	}
-	return false
-}
-
-func (x *Comparison) GetServedChange() float64 {
-	if x != nil {
-		return x.ServedChange
+		return x.OpenedAt
 	}
 	return 0
 }
 
-func (x *Comparison) GetRepeatCount() uint32 {
+func (x *Gain) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *Gain) GetRepeatCount() uint32 {
 	if x != nil {
 		return x.RepeatCount
 	}
@@ -1206,17 +742,19 @@ type Vote struct {
 	Differences []float32              `protobuf:"fixed32,3,rep,packed,name=differences,proto3" json:"differences,omitempty"`
 	// The time of the client's check-in.
 	RequestedAt float64 `protobuf:"fixed64,4,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
-	// Set if the served model did not cover the client.
-	Uncovered bool `protobuf:"varint,5,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
-	// Route.IsForeign.
-	Foreign       bool `protobuf:"varint,6,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	// Request.IsForeign.
+	Foreign bool `protobuf:"varint,6,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	// The same difference for the model that the client was offered.
+	OfferDifference float32 `protobuf:"fixed32,7,opt,name=offer_difference,json=offerDifference,proto3" json:"offer_difference,omitempty"`
+	// Set once the client has reported again.
+	Repeated      bool `protobuf:"varint,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +766,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +779,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1272,16 +810,23 @@ func (x *Vote) GetRequestedAt() float64 {
 	return 0
 }
 
-func (x *Vote) GetUncovered() bool {
+func (x *Vote) GetForeign() bool {
 	if x != nil {
-		return x.Uncovered
+		return x.Foreign
 	}
 	return false
 }
 
-func (x *Vote) GetForeign() bool {
+func (x *Vote) GetOfferDifference() float32 {
 	if x != nil {
-		return x.Foreign
+		return x.OfferDifference
+	}
+	return 0
+}
+
+func (x *Vote) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -1303,14 +848,16 @@ type Result struct {
 	// The fraction with the lowest loss on a parabola through the points. It is infinite if the loss falls at an undiminished rate.
 	BestFraction float64 `protobuf:"fixed64,8,opt,name=best_fraction,json=bestFraction,proto3" json:"best_fraction,omitempty"`
 	// The version at which the trial began.
-	TrialVersion  uint64 `protobuf:"varint,9,opt,name=trial_version,json=trialVersion,proto3" json:"trial_version,omitempty"`
+	TrialVersion uint64 `protobuf:"varint,9,opt,name=trial_version,json=trialVersion,proto3" json:"trial_version,omitempty"`
+	// Set if most voters were foreign, so that the group's centroid does not locate the clients that the result holds for.
+	Foreign       bool `protobuf:"varint,10,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[11]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +869,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[11]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +882,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1401,12 +948,19 @@ func (x *Result) GetTrialVersion() uint64 {
 	return 0
 }
 
+func (x *Result) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
+}
+
 var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xe2\r\n" +
+	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xc7\t\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1436,27 +990,11 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0emedian_latency\x18\r \x01(\x01R\rmedianLatency\x12.\n" +
 	"\x10unreported_since\x18\x14 \x01(\x01H\x01R\x0funreportedSince\x88\x01\x01\x122\n" +
 	"\treporters\x18\x15 \x03(\v2\x14.acfl.check.ReporterR\treporters\x12'\n" +
-	"\x0freporters_since\x18\x16 \x01(\x01R\x0ereportersSince\x126\n" +
-	"\n" +
-	"comparison\x18\f \x01(\v2\x16.acfl.check.ComparisonR\n" +
-	"comparison\x125\n" +
-	"\rinitial_gains\x18\x1e \x03(\v2\x10.acfl.check.GainR\finitialGains\x12;\n" +
-	"\x10substitute_gains\x18\x1f \x03(\v2\x10.acfl.check.GainR\x0fsubstituteGains\x122\n" +
-	"\x15squared_centroid_norm\x18  \x01(\x01R\x13squaredCentroidNorm\x12\x1a\n" +
-	"\bunproven\x18! \x01(\bR\bunproven\x12B\n" +
-	"\x0fretained_models\x18\" \x03(\v2\x19.acfl.check.RetainedModelR\x0eretainedModels\x12\x1a\n" +
-	"\btrailing\x18# \x01(\bR\btrailing\x12*\n" +
-	"\x0erepresented_at\x18$ \x01(\x01H\x02R\rrepresentedAt\x88\x01\x01\x12,\n" +
-	"\amembers\x18* \x03(\v2\x12.acfl.check.MemberR\amembers\x12\"\n" +
-	"\n" +
-	"drifted_at\x18, \x01(\x01H\x03R\tdriftedAt\x88\x01\x01\x12#\n" +
-	"\x04pins\x18/ \x03(\v2\x0f.acfl.check.PinR\x04pins\x120\n" +
-	"\x14routed_update_excess\x18. \x01(\x12R\x12routedUpdateExcess\x12B\n" +
+	"\x0freporters_since\x18\x16 \x01(\x01R\x0ereportersSince\x12$\n" +
+	"\x04gain\x181 \x01(\v2\x10.acfl.check.GainR\x04gain\x12B\n" +
 	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClientsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceB\x11\n" +
-	"\x0f_represented_atB\r\n" +
-	"\v_drifted_atJ\x04\b-\x10.\"\xb7\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
 	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +
@@ -1464,39 +1002,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	"updated_at\x18\x04 \x01(\x01R\tupdatedAt\x12\x1f\n" +
 	"\vhas_changed\x18\x05 \x01(\bR\n" +
-	"hasChanged\"\xdc\x02\n" +
-	"\x03Pin\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fpending_version\x18\x03 \x01(\x04R\x0ependingVersion\x12#\n" +
-	"\rpending_since\x18\x04 \x01(\x01R\fpendingSince\x12&\n" +
-	"\x05votes\x18\x05 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
-	"\asupport\x18\x06 \x01(\rR\asupport\x12-\n" +
-	"\x12unreported_seconds\x18\b \x01(\x01R\x11unreportedSeconds\x12\x12\n" +
-	"\x04mass\x18\t \x01(\x01R\x04mass\x12!\n" +
-	"\fpending_mass\x18\n" +
-	" \x01(\x01R\vpendingMass\x12)\n" +
-	"\x10pending_rejected\x18\v \x01(\bR\x0fpendingRejectedJ\x04\b\a\x10\b\":\n" +
-	"\x06Member\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x18\n" +
-	"\adrifted\x18\x02 \x01(\bR\adrifted\"\xc5\x01\n" +
-	"\x04Gain\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value\x12\x1e\n" +
-	"\n" +
-	"similarity\x18\x03 \x01(\x02R\n" +
-	"similarity\x12\x12\n" +
-	"\x04mass\x18\x04 \x01(\x02R\x04mass\x12\x1e\n" +
-	"\n" +
-	"substitute\x18\x05 \x01(\x04R\n" +
-	"substitute\x12!\n" +
-	"\frequested_at\x18\x06 \x01(\x02R\vrequestedAt\x12\x18\n" +
-	"\aoutlier\x18\a \x01(\bR\aoutlier\"\x90\x01\n" +
-	"\rRetainedModel\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x122\n" +
-	"\x15squared_centroid_norm\x18\x02 \x01(\x01R\x13squaredCentroidNorm\x12\x18\n" +
-	"\asupport\x18\x03 \x01(\x01R\asupport\x12\x1b\n" +
-	"\tfolded_at\x18\x04 \x01(\x01R\bfoldedAt\"|\n" +
+	"hasChanged\"|\n" +
 	"\bReporter\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vreported_at\x18\x02 \x01(\x01R\n" +
@@ -1519,26 +1025,22 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
 	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\x12!\n" +
-	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"\x89\x02\n" +
-	"\n" +
-	"Comparison\x12\x1a\n" +
-	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x1d\n" +
-	"\n" +
-	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12&\n" +
-	"\x05votes\x18\x03 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\bR\bfinished\x12#\n" +
-	"\rserved_change\x18\b \x01(\x01R\fservedChange\x12!\n" +
-	"\frepeat_count\x18\a \x01(\rR\vrepeatCount\"\xbc\x01\n" +
+	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"\xa7\x01\n" +
+	"\x04Gain\x12\x1b\n" +
+	"\trunner_up\x18\x01 \x01(\x04R\brunnerUp\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
+	"\topened_at\x18\x03 \x01(\x01R\bopenedAt\x12&\n" +
+	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xeb\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +
 	"servedLoss\x12 \n" +
 	"\vdifferences\x18\x03 \x03(\x02R\vdifferences\x12!\n" +
-	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\x12\x1c\n" +
-	"\tuncovered\x18\x05 \x01(\bR\tuncovered\x12\x18\n" +
-	"\aforeign\x18\x06 \x01(\bR\aforeign\"\x91\x03\n" +
+	"\frequested_at\x18\x04 \x01(\x01R\vrequestedAt\x12\x18\n" +
+	"\aforeign\x18\x06 \x01(\bR\aforeign\x12)\n" +
+	"\x10offer_difference\x18\a \x01(\x02R\x0fofferDifference\x12\x1a\n" +
+	"\brepeated\x18\b \x01(\bR\brepeatedJ\x04\b\x05\x10\x06\"\xab\x03\n" +
 	"\x06Result\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.acfl.check.Result.VerdictR\averdict\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1a\n" +
@@ -1549,7 +1051,9 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0estandard_error\x18\x06 \x01(\x01R\rstandardError\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12#\n" +
 	"\rbest_fraction\x18\b \x01(\x01R\fbestFraction\x12#\n" +
-	"\rtrial_version\x18\t \x01(\x04R\ftrialVersion\"J\n" +
+	"\rtrial_version\x18\t \x01(\x04R\ftrialVersion\x12\x18\n" +
+	"\aforeign\x18\n" +
+	" \x01(\bR\aforeign\"J\n" +
 	"\aVerdict\x12\x18\n" +
 	"\x14VERDICT_INCONCLUSIVE\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_PASSED\x10\x01\x12\x11\n" +
@@ -1568,45 +1072,35 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
 	(*TrackedClient)(nil),      // 2: acfl.check.TrackedClient
-	(*Pin)(nil),                // 3: acfl.check.Pin
-	(*Member)(nil),             // 4: acfl.check.Member
-	(*Gain)(nil),               // 5: acfl.check.Gain
-	(*RetainedModel)(nil),      // 6: acfl.check.RetainedModel
-	(*Reporter)(nil),           // 7: acfl.check.Reporter
-	(*Lag)(nil),                // 8: acfl.check.Lag
-	(*Trial)(nil),              // 9: acfl.check.Trial
-	(*Comparison)(nil),         // 10: acfl.check.Comparison
-	(*Vote)(nil),               // 11: acfl.check.Vote
-	(*Result)(nil),             // 12: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 13: acfl.optimizer.Snapshot
+	(*Reporter)(nil),           // 3: acfl.check.Reporter
+	(*Lag)(nil),                // 4: acfl.check.Lag
+	(*Trial)(nil),              // 5: acfl.check.Trial
+	(*Gain)(nil),               // 6: acfl.check.Gain
+	(*Vote)(nil),               // 7: acfl.check.Vote
+	(*Result)(nil),             // 8: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 9: acfl.optimizer.Snapshot
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	8,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	13, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	9,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	12, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	7,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	10, // 5: acfl.check.State.comparison:type_name -> acfl.check.Comparison
-	5,  // 6: acfl.check.State.initial_gains:type_name -> acfl.check.Gain
-	5,  // 7: acfl.check.State.substitute_gains:type_name -> acfl.check.Gain
-	6,  // 8: acfl.check.State.retained_models:type_name -> acfl.check.RetainedModel
-	4,  // 9: acfl.check.State.members:type_name -> acfl.check.Member
-	3,  // 10: acfl.check.State.pins:type_name -> acfl.check.Pin
-	2,  // 11: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	11, // 12: acfl.check.Pin.votes:type_name -> acfl.check.Vote
-	11, // 13: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	11, // 14: acfl.check.Comparison.votes:type_name -> acfl.check.Vote
-	0,  // 15: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	9,  // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	5,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	8,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	3,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	6,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
+	2,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
+	7,  // 7: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	7,  // 8: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	0,  // 9: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1615,14 +1109,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,12 +31,6 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	if poll == nil {
 		return nil
 	}
-	if !s.checkVoters(poll.votes, now) {
-		if len(poll.votes) >= comparisonClientCount {
-			s.Trial.Votes = nil
-		}
-		return nil
-	}
 	result := poll.judgePoints()
 	if result.Verdict == Result_VERDICT_INCONCLUSIVE && poll.expectsMoreVotes() {
 		return nil
@@ -45,10 +39,6 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 	switch {
 	case result.Verdict == Result_VERDICT_PASSED:
 		s.HeldCount, s.ResetCount = 0, 0
-		s.advanceGains(poll.votes, slices.Index(Fractions[:], result.Fraction))
-		if s.Comparison != nil {
-			s.Comparison.ServedChange += result.LossChange
-		}
 	case result.Diverged:
 		s.HeldCount++
 		s.ResetCount++
@@ -62,6 +52,7 @@ func (s *State) DecideTrial(population Population, version uint64, now float64) 
 func (p *poll) judgePoints() *Result {
 	candidate := p.estimates[len(Fractions)-1]
 	result := &Result{ClientCount: uint32(len(p.votes)), LossChange: candidate.Mean, StandardError: candidate.StandardError, BestFraction: p.estimateBestFraction()}
+	result.Foreign = 2*len(slices.DeleteFunc(slices.Clone(p.votes), (*Vote).GetForeign)) < len(p.votes)
 	if index := p.findWinner(); index >= 0 {
 		result.Verdict, result.Fraction = Result_VERDICT_PASSED, Fractions[index]
 		result.LossChange, result.StandardError = p.estimates[index].Mean, p.estimates[index].StandardError

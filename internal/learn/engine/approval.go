@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,10 +10,10 @@ import (
 )
 
 // controlReleases pauses, resumes or approves the releases of a live group, or of all groups if operation.Group is 0.
-func (e *Editor) controlReleases(operation api.Operation) ([]Event, error) {
+func (e *Editor) controlReleases(ctx context.Context, operation api.Operation) ([]Event, error) {
 	ids := []uint64{operation.Group}
 	if operation.Group == 0 {
-		ids = slices.Collect(maps.Keys(e.state.Groups))
+		ids = slices.Sorted(maps.Keys(e.state.Groups))
 	}
 	groupCount := 0
 	for _, id := range ids {
@@ -22,7 +23,9 @@ func (e *Editor) controlReleases(operation api.Operation) ([]Event, error) {
 			if group.Check.Paused = operation.Type == api.EventPause; !group.Check.Paused {
 				delete(group.Vectors, passedModel)
 			}
-		} else if !group.approveModel(operation.IsForced || !e.state.isChecked(group), e.state.Version, e.state.TaskTime) {
+		} else if isApproved, err := e.approveModel(ctx, id, group, operation.IsForced || !e.state.isChecked(group)); err != nil {
+			return nil, err
+		} else if !isApproved {
 			continue
 		}
 		e.state.Groups[id] = group
@@ -39,24 +42,27 @@ func (e *Editor) controlReleases(operation api.Operation) ([]Event, error) {
 }
 
 // approveModel serves the last model that passed while the group was paused, or the candidate if isForced. It reports whether there was one.
-func (g *Group) approveModel(isForced bool, version uint64, taskTime float64) bool {
-	model := g.Vectors[passedModel]
-	if isForced && g.Check.Lag != nil {
-		model = g.Vectors[CandidateModel]
-		defer func() { g.Check.Lag, g.Check.HeldCount, g.Check.ResetCount = nil, 0, 0 }()
+func (e *Editor) approveModel(ctx context.Context, id uint64, group *Group, isForced bool) (bool, error) {
+	model, state := group.Vectors[passedModel], group.Check
+	if isForced = isForced && state.Lag != nil; isForced {
+		model = group.Vectors[CandidateModel]
 	}
-	if model != nil {
-		// The reports so far refer to the former served model.
-		g.closeTrial()
-		g.closeComparison()
-		if g.ReleasedVersion < version {
-			g.addPeriodicCheckpoint(g.Vectors[ServedModel], version-1, taskTime).setServedMass(g.Check.Lag)
-		}
-		if g.serveModel(model, version, taskTime); g.Check.Lag != nil {
-			g.Check.Lag.ServedMass = max(g.Check.Lag.ServedMass, g.Check.Lag.PassedMass)
-			g.Check.Lag.UnservedUpdateCount -= min(g.Check.Lag.PassedUpdateCount, g.Check.Lag.UnservedUpdateCount)
-			g.Check.Lag.PassedUpdateCount = 0
-		}
+	if model == nil {
+		return false, nil
 	}
-	return model != nil
+	// The reports so far refer to the former head.
+	if group.closeTrial(); group.ReleasedVersion < e.state.Version {
+		group.addPeriodicCheckpoint(group.newCheckpoint(e.state.Version-1, e.state.TaskTime, nil))
+	}
+	if err := e.newPublisher(id).publishModel(ctx, group, model); err != nil {
+		return false, err
+	}
+	if lag := state.Lag; isForced {
+		state.Lag, state.HeldCount, state.ResetCount = nil, 0, 0
+	} else if lag != nil {
+		lag.ServedMass = max(lag.ServedMass, lag.PassedMass)
+		lag.UnservedUpdateCount -= min(lag.PassedUpdateCount, lag.UnservedUpdateCount)
+		lag.PassedUpdateCount = 0
+	}
+	return true, nil
 }

@@ -5,12 +5,12 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// Assignment is what a check-in gives a client that offers to evaluate, apart from the served model.
+// Assignment is what a check-in gives a client, apart from the offer.
 type Assignment struct {
 	Base Base
-	// TrainingModel is nil if the client trains from the served model.
+	// TrainingModel is nil if the client trains from the offer.
 	TrainingModel Vector
-	// Request is nil unless the client is asked to report its loss under the served model and under each of Models.
+	// Request is nil unless the client is asked to report its loss under the offer and under each of Models.
 	Request *check.Request
 	Models  []Vector
 }
@@ -22,8 +22,8 @@ type Assignment struct {
 func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applicant) Assignment {
 	s, id := r.state, deployment.Group
 	group, assignment := s.Groups[id], Assignment{Base: s.GetBase(id)}
-	if deployment.route.Deployed != check.OwnSource {
-		assignment.TrainingModel = group.Vectors[ServedModel]
+	if !deployment.OffersHead() {
+		assignment.TrainingModel = group.Head.Model
 	}
 	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
 		return assignment
@@ -32,16 +32,18 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 		assignment.TrainingModel, assignment.Base.IsLagging = group.Vectors[CandidateModel], false
 		assignment.Base.Mass = s.getCandidateMass(id)
 	}
-	assignment.Request = new(group.Check.BuildRequest(id, applicant.Client, s.TaskTime))
-	if assignment.Request.Trial != 0 {
+	request := group.Check.BuildRequest(id, applicant.Client, s.TaskTime)
+	request.IsForeign = deployment.isForeign
+	if assignment.Request = &request; request.Trial != 0 {
 		assignment.Models = group.listTrialPoints()
 	}
-	if assignment.Request.Comparison != 0 {
-		assignment.Models = append(assignment.Models, s.listAlternatives(group)...)
+	if runnerUp := s.Groups[request.RunnerUp]; runnerUp != nil {
+		assignment.Models = append(assignment.Models, runnerUp.Head.Model)
+	} else {
+		request.RunnerUp = 0 // An edit can have ended that group since the step.
 	}
-	assignment.Request.Route = deployment.route
-	for _, source := range deployment.route.ListSources() {
-		assignment.Models = append(assignment.Models, deployment.models[source])
+	if request.IncludesHead = !deployment.OffersHead(); request.IncludesHead {
+		assignment.Models = append(assignment.Models, group.Head.Model)
 	}
 	return assignment
 }
@@ -59,8 +61,11 @@ func (s *State) ListDownloadableModels() []Vector {
 	models := []Vector{s.InitialModel}
 	for id, group := range s.Groups {
 		models = append(models, group.listTrialPoints()...)
+		for _, entry := range group.ListEntries() {
+			models = append(models, entry.Model)
+		}
 		for name, vector := range group.Vectors {
-			if IsDownloadable(name) && !isCoverage(name) {
+			if IsDownloadable(name) {
 				models = append(models, vector)
 			}
 		}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 // A group keeps the first checkpoint of each of its last few hours and days, and those of its last few folds.
@@ -15,23 +15,21 @@ const (
 	secondsPerDay      = 24 * secondsPerHour
 )
 
-// Checkpoint is an immutable target of a rollback. It holds only served models, so a rollback reveals nothing that was not released.
+// Checkpoint is an immutable target of a rollback. It holds only entries, so a rollback reveals nothing that was not released.
 type Checkpoint struct {
-	Version     uint64
-	TaskTime    float64
-	ServedModel Vector
-	// ServedMass is the released mass that ServedModel holds. It is nil if that was also the candidate, or if release 0.3.0 stored the checkpoint.
+	Version  uint64
+	TaskTime float64
+	Entry    *registry.Entry
+	// ServedMass is the released mass that Entry holds. It is nil if that was also the candidate, or is unknown.
 	ServedMass *float64
-	Coverage   SavedCoverage
 	// Fold is nil in a periodic checkpoint.
 	Fold *Fold
 }
 
 // Fold records the group that was merged or retired into a checkpoint's group, just after the checkpoint.
 type Fold struct {
-	Seed        SavedSeed
-	ServedModel Vector
-	Coverage    SavedCoverage
+	Seed  SavedSeed
+	Entry *registry.Entry
 	// Successor is the seed of the checkpoint's group before the fold. It is nil if release 0.1.x stored the checkpoint.
 	Successor *SavedSeed
 }
@@ -69,32 +67,45 @@ func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {
 	return grouping.UnmarshalSeed(s.ID, s.State, centroid)
 }
 
-// addPeriodicCheckpoint saves model, which the group served at version, unless the hour of taskTime has a checkpoint.
+// addPeriodicCheckpoint adds added, unless its hour has a checkpoint.
 // If the checkpoint of a fold has that version or a later one, it waits for the next release, since a rollback selects by version and undoes the folds that follow.
-// It returns the new checkpoint, or nil.
-func (g *Group) addPeriodicCheckpoint(model Vector, version uint64, taskTime float64) *Checkpoint {
+func (g *Group) addPeriodicCheckpoint(added *Checkpoint) {
 	hasCheckpoint := slices.ContainsFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool {
 		if checkpoint.Fold != nil {
-			return checkpoint.Version >= version
+			return checkpoint.Version >= added.Version
 		}
-		return int(checkpoint.TaskTime/secondsPerHour) == int(taskTime/secondsPerHour)
+		return int(checkpoint.TaskTime/secondsPerHour) == int(added.TaskTime/secondsPerHour)
 	})
-	if hasCheckpoint {
-		return nil
-	}
-	return g.addCheckpoint(model, version, taskTime, nil)
-}
-
-// setServedMass completes a new checkpoint with the lag of its model. Both may be nil.
-func (c *Checkpoint) setServedMass(lag *check.Lag) {
-	if c != nil && lag != nil {
-		c.ServedMass = new(lag.ServedMass)
+	if !hasCheckpoint {
+		g.addCheckpoint(added)
 	}
 }
 
-// addCheckpoint saves a served model with the group's coverage, and drops the checkpoints that are no longer kept. It returns the new one.
-func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fold *Fold) *Checkpoint {
-	g.Checkpoints = append(g.Checkpoints, &Checkpoint{Version: version, TaskTime: taskTime, ServedModel: model, Coverage: g.saveCoverage(), Fold: fold})
+// newCheckpoint returns a checkpoint of the group's head. fold may be nil.
+func (g *Group) newCheckpoint(version uint64, taskTime float64, fold *Fold) *Checkpoint {
+	checkpoint := &Checkpoint{Version: version, TaskTime: taskTime, Entry: g.Head, Fold: fold}
+	if lag := g.Check.Lag; lag != nil {
+		checkpoint.ServedMass = new(lag.ServedMass)
+	}
+	return checkpoint
+}
+
+// replaceEntries returns a copy that has replacement instead of each entry for which isReplaced is true.
+func (c *Checkpoint) replaceEntries(isReplaced func(*registry.Entry) bool, replacement *registry.Entry) *Checkpoint {
+	next := *c
+	if isReplaced(c.Entry) {
+		next.Entry = replacement
+	}
+	if c.Fold != nil && isReplaced(c.Fold.Entry) {
+		next.Fold = new(*c.Fold)
+		next.Fold.Entry = replacement
+	}
+	return &next
+}
+
+// addCheckpoint also drops the checkpoints that are no longer kept.
+func (g *Group) addCheckpoint(added *Checkpoint) {
+	g.Checkpoints = append(g.Checkpoints, added)
 	var folds, hourly, daily []*Checkpoint
 	for _, checkpoint := range g.Checkpoints {
 		if checkpoint.Fold != nil {
@@ -111,5 +122,4 @@ func (g *Group) addCheckpoint(model Vector, version uint64, taskTime float64, fo
 		kept = append(kept, kind[max(0, len(kind)-checkpointsPerKind):]...)
 	}
 	g.Checkpoints = slices.DeleteFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool { return !slices.Contains(kept, checkpoint) })
-	return g.Checkpoints[len(g.Checkpoints)-1]
 }

@@ -9,9 +9,9 @@ func TestCheckpointsKeepRecentHoursDaysAndMerges(t *testing.T) {
 	group := &Group{}
 	// One release every half hour for five days; the version counts half hours.
 	for version := range uint64(240) {
-		group.addPeriodicCheckpoint(nil, version, float64(version)*secondsPerHour/2)
+		group.addPeriodicCheckpoint(&Checkpoint{Version: version, TaskTime: float64(version) * secondsPerHour / 2})
 		if version < 10 && version%2 == 1 {
-			group.addCheckpoint(nil, version, 0, &Fold{})
+			group.addCheckpoint(&Checkpoint{Version: version, Fold: &Fold{}})
 		}
 	}
 	var versions []uint64
@@ -26,10 +26,10 @@ func TestCheckpointsKeepRecentHoursDaysAndMerges(t *testing.T) {
 // A rollback selects a checkpoint by its version.
 func TestPeriodicCheckpointNeverSharesTheVersionOfAMerge(t *testing.T) {
 	group := &Group{}
-	group.addCheckpoint(nil, 5, 0, &Fold{})
+	group.addCheckpoint(&Checkpoint{Version: 5, Fold: &Fold{}})
 	// The releases of epochs 6 and 7 each see the previous epoch's state.
-	group.addPeriodicCheckpoint(nil, 5, 0)
-	group.addPeriodicCheckpoint(nil, 6, 0)
+	group.addPeriodicCheckpoint(&Checkpoint{Version: 5, TaskTime: 0})
+	group.addPeriodicCheckpoint(&Checkpoint{Version: 6, TaskTime: 0})
 	if len(group.Checkpoints) != 2 || group.Checkpoints[1].Version != 6 {
 		t.Errorf("checkpoints are %v, expected the merge at version 5 and a periodic one at version 6", group.Checkpoints)
 	}

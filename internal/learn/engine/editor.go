@@ -64,12 +64,7 @@ type SplitFinder func(pool *grouping.Pool, group uint64) (grouping.Intent, error
 // ApplyOperation carries out an operator's request on a group. It returns at least one event, unless it fails or is a rename.
 func (e *Editor) ApplyOperation(ctx context.Context, operation api.Operation, findSplit SplitFinder) ([]Event, error) {
 	if operation.Type.IsReleaseControl() && (operation.Group == 0 || e.state.Groups[operation.Group] != nil) {
-		formerGroups := maps.Clone(e.state.Groups)
-		events, err := e.controlReleases(operation)
-		if err != nil {
-			return nil, err
-		}
-		return events, e.addCoverages(ctx, formerGroups)
+		return e.controlReleases(ctx, operation)
 	}
 	if e.state.Groups[operation.Group] == nil {
 		return nil, newRejection("group %d is not a live group", operation.Group)
@@ -100,7 +95,7 @@ func (e *Editor) ApplyIntents(ctx context.Context, reviewed *grouping.Pool, inte
 	current := e.state.Pool
 	for _, intent := range intents {
 		endsAnchoring := intent.Type == grouping.IntentRefit && current.IsAnchored(current.GetSeed(intent.Group))
-		if e.isPinned(intent.Group) && !endsAnchoring || e.isPinned(intent.Successor) || isOutdated(intent, reviewed, current) || endsAnchoring && e.state.mustStayAnchored(intent) {
+		if e.isPinned(intent.Group) && !endsAnchoring || isOutdated(intent, reviewed, current) || endsAnchoring && e.state.mustStayAnchored(intent) {
 			continue
 		}
 		added, err := e.applyIntent(ctx, intent)
@@ -149,23 +144,12 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 	case change.Type == "":
 		return nil, nil
 	case change.Child != 0:
-		e.state.Lineage = e.state.Lineage.AddSplit(change.Child, grouping.Split{Parent: change.Group, Version: e.state.Version})
-		// The split has just created the child's seed, so nothing else refers to its state.
-		pool.GetSeed(change.Child).GetState().Optimizer.InheritedMass = e.state.getTrainedMass(change.Group)
-		parent := e.state.Groups[change.Group]
-		vectors, err := inheritVectors(ctx, parent)
-		if err != nil {
+		if err := e.addChild(ctx, change); err != nil {
 			return nil, fmt.Errorf("split group %d: %w", change.Group, err)
 		}
-		e.state.Groups[change.Child] = &Group{Vectors: vectors, CreatedVersion: e.state.Version, ReleasedVersion: parent.ReleasedVersion, Check: parent.Check.NewChild()}
 	case change.Successor != 0:
-		folded := e.state.Groups[change.Group]
 		if err := e.foldGroup(ctx, previous, change, intent.ByOperator); err != nil {
 			return nil, fmt.Errorf("%s group %d: %w", change.Type, change.Group, err)
-		}
-		// An operator's retirement withdraws the model.
-		if !intent.ByOperator || change.Type == api.EventMerge {
-			e.state.Groups[change.Successor].retainModels(previous.GetSeed(change.Group), folded, e.state.TaskTime)
 		}
 	}
 	event := Event{
@@ -180,7 +164,7 @@ func (e *Editor) applyIntent(ctx context.Context, intent grouping.Intent) ([]Eve
 
 // CheckFold returns a RejectionError if the release controls forbid the reviewer a merge or a retirement of the live group into the live successor.
 func (s *State) CheckFold(group, successor uint64) error {
-	// A model without a coverage is not retained, and a paused successor does not serve the mixed candidate.
+	// A client that does not decide gets no unchecked entry but its head, and a paused successor does not serve the mixed candidate.
 	if s.losesTrainedModel(group, successor) {
 		return newRejection("the clients of group %d would get a less trained model from the paused group %d", group, successor)
 	}
@@ -200,6 +184,10 @@ func (e *Editor) replacePool(pool *grouping.Pool) {
 	e.state.Pool, e.state.NextSeedID = pool, max(e.state.NextSeedID, seeds[len(seeds)-1].ID+1)
 }
 
+func (e *Editor) editSeed(id uint64, edit func(*grouping.SeedState)) {
+	e.state.Pool = e.state.Pool.EditSeed(id, edit)
+}
+
 // foldGroup carries out a merge or a retirement. previous is the pool before it.
 // The mix of the two candidates becomes the candidate. It keeps the buffered updates of both for an ordinary release.
 func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change grouping.Change, byOperator bool) error {
@@ -212,15 +200,14 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 	state := previous.GetSeed(change.Group).GetState()
 	isUsed := change.Type == api.EventMerge || state.Support+state.Optimizer.ReleasedMass > 0
 	if isUsed {
-		// The checkpoint holds the served model, and so none of the unreleased updates.
-		successor.addCheckpoint(successor.Vectors[ServedModel], e.state.Version, e.state.TaskTime, &Fold{
-			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), ServedModel: folded.Vectors[ServedModel], Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
-		}).setServedMass(successor.Check.Lag)
-		successor.saveFoldedCoverage(change.Group, folded)
-		formerState := e.state
-		formerState.Pool = previous
-		formerState.foldPins(successor, change)
+		// The checkpoint holds the heads, and so none of the unreleased updates.
+		successor.addCheckpoint(successor.newCheckpoint(e.state.Version, e.state.TaskTime, &Fold{
+			Seed: saveFoldedSeed(previous.GetSeed(change.Group)), Entry: folded.Head,
+			Successor: new(saveFoldedSeed(previous.GetSeed(change.Successor))),
+		}))
 	}
+	successor.addFormerEntries(folded.ListEntries()...)
+	successor.addWithdrawals(folded.Withdrawals...)
 	if successor.Vectors, err = foldVectors(ctx, successor, folded, weight); err != nil {
 		return err
 	}
@@ -232,12 +219,14 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		if err != nil {
 			return err
 		}
-		// The fold has just cloned the successor's seed, so nothing else refers to its state.
-		seed := e.state.Pool.GetSeed(change.Successor)
-		successor.replaceCandidate(seed.GetState().Optimizer, model, e.state.Version, e.state.TaskTime)
-		seed.GetState().Optimizer.Displaced = true
-		successor.beginLag(e.state.Version, seed.GetReleasedMass())
-		successor.submitCandidate(e.state.isChecked(successor), seed.GetReleasedMass(), e.state.Version, e.state.TaskTime)
+		e.editSeed(change.Successor, func(state *grouping.SeedState) {
+			successor.replaceCandidate(state.Optimizer, model, e.state.Version, e.state.TaskTime)
+			state.Optimizer.Displaced = true
+			successor.beginLag(e.state.Version, state.Optimizer.ReleasedMass)
+		})
+		if err := e.newPublisher(change.Successor).submitCandidate(ctx, successor); err != nil {
+			return err
+		}
 		delete(successor.Vectors, statisticsSum)
 	}
 	e.state.Groups[change.Successor] = successor

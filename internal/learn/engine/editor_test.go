@@ -41,7 +41,7 @@ func TestEditsFollowThePolicyOfEachVector(t *testing.T) {
 func TestFoldMixesTheModelsAndKeepsBufferedUpdatesUnreleased(t *testing.T) {
 	for eventType, candidateWeight := range map[api.EventType]float32{api.EventMerge: 0.5, api.EventRetire: maxRetirementWeight} {
 		c := newTestTask(t, Values{2, 0}, []float32{0}, []float32{9})
-		c.Groups[2].Vectors = newVectors(Values{8, 0})
+		c.Groups[2].setModel(Values{8, 0})
 		c.StartAudit()
 		c.runEpoch(c.newUpdates(1, 1, c.GetBase(1), Values{0, 1}))
 		c.runEpoch(c.newUpdates(1, 2, c.GetBase(2), Values{0, 3}))

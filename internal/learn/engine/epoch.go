@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 // Epoch is the plan that leads from one State to the next. It is immutable, so any of its steps may be repeated.
@@ -29,7 +30,7 @@ type Epoch struct {
 	getHierarchy    func() *grouping.Hierarchy
 	getTaskStepSize func() float64
 	trunk           atomic.Pointer[[]float32]
-	router          atomic.Pointer[Router]
+	registry        atomic.Pointer[registry.Registry]
 }
 
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
@@ -64,9 +65,6 @@ const centroidSum = "centroid"
 
 // Delta is a client's trained model minus its base model.
 type Delta = aggregator.Delta
-
-// VisitValues makes Values a Delta.
-func (v Values) VisitValues(visit func(offset int, values []float32)) { visit(0, v) }
 
 // AddSignature adds the signature of the update at updateIndex to the sums of the seeds that it moves.
 func (e *Epoch) AddSignature(getSums func(seed uint64) Sums, updateIndex int, signature []float32) {

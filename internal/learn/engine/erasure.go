@@ -2,7 +2,6 @@ package engine
 
 import (
 	"github.com/acfl/acfl/internal/learn/aggregator"
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
@@ -13,10 +12,6 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 	}
 	previous := e.state.Pool
 	e.replacePool(previous.EraseClient(clients...))
-	minReleaseClients := previous.GetConfig().MinReleaseClients
-	if e.state.HasChangedMinReleaseClients {
-		minReleaseClients = 1
-	}
 	for id, group := range e.state.Groups {
 		group = group.clone()
 		e.state.Groups[id] = group
@@ -26,36 +21,25 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 				delete(group.Vectors, aggregator.SlotSketches)
 			}
 		}
-		// Release 0.3.0 also copied the centroid of one client into a coverage.
-		if e.state.Pool.GetSeed(id).GetState().CentroidMass == 0 {
-			delete(group.Vectors, servedCoverage)
-			group.Check.SquaredCentroidNorm = 0
-			for index, checkpoint := range group.Checkpoints {
-				group.Checkpoints[index] = new(*checkpoint)
-				group.Checkpoints[index].Coverage = SavedCoverage{}
-			}
-		}
-		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize, minReleaseClients)
+		group.eraseFromCheckpoints(clients, e.state.Layout.SignatureSize)
 	}
 	for _, client := range clients {
 		e.eraseStatistics(client)
 	}
 }
 
-func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize, minReleaseClients int) {
-	eraseFromSeed := func(saved SavedSeed, savedCoverage *SavedCoverage) SavedSeed {
+func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize int) {
+	eraseFromSeed := func(saved SavedSeed) SavedSeed {
 		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
 		if err != nil {
 			return saved // A rollback reports the error.
 		}
-		seed.InferCheckpointClient(minReleaseClients)
 		isChanged, isCentroidErased := seed.EraseMainClients(clients)
 		if isChanged {
 			saved.State = seed.MarshalState()
 		}
 		if isCentroidErased {
-			saved.Centroid, *savedCoverage = Values(grouping.NewRandomCentroid(saved.ID, signatureSize)), SavedCoverage{}
-			g.dropRetainedModels(func(retained *check.RetainedModel) bool { return retained.Group == saved.ID })
+			saved.Centroid = Values(grouping.NewRandomCentroid(saved.ID, signatureSize))
 		}
 		return saved
 	}
@@ -64,8 +48,8 @@ func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize
 			continue
 		}
 		next, fold := *checkpoint, *checkpoint.Fold
-		if fold.Seed = eraseFromSeed(fold.Seed, &fold.Coverage); fold.Successor != nil {
-			fold.Successor = new(eraseFromSeed(*fold.Successor, &next.Coverage))
+		if fold.Seed = eraseFromSeed(fold.Seed); fold.Successor != nil {
+			fold.Successor = new(eraseFromSeed(*fold.Successor))
 		}
 		next.Fold, g.Checkpoints[index] = &fold, &next
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -11,45 +10,13 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func TestErasureRemovesTheCoverageOfAGroupWithOneClient(t *testing.T) {
-	c := newRoutedTraining(t, []float32{10, 0}, []float32{10, 1})
-	c.Pool.GetSeed(2).GetState().Support = 1
-	large := c.addCommunity(1, 12, nil, 10, 0)
-	single, client := &community{group: 2, signature: []float32{10, 1}, optimum: large.optimum}, grouping.ClientKey{0xff}
-	for range 20 {
-		c.runRoutedEpochs(1)
-		update, report := c.runRound(single, client)
-		c.runEpoch([]testUpdate{update}, report)
-	}
-	// The candidate has followed the prediction, although no update is released.
-	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 2, IsForced: true})
-	centroid := c.Pool.GetSeed(2).GetCentroid()
-	if stored := coverage(c.readVector(2, servedCoverage)).getCentroid(); !slices.Equal(stored, centroid) {
-		t.Fatalf("the coverage has the centroid %v before the erasure, expected %v", stored, centroid)
-	}
-
-	editor := NewEditor(c.State)
-	editor.EraseClient(client)
-	c.State = editor.GetState()
-	for range 2 {
-		if stored := c.readVector(2, servedCoverage); stored != nil {
-			t.Fatalf("group 2 has the coverage %v and the centroid %v after the erasure, expected no coverage", stored, c.Pool.GetSeed(2).GetCentroid())
-		}
-		if c.readVector(1, servedCoverage) == nil {
-			t.Fatal("the erasure removed the coverage of group 1, which has other clients")
-		}
-		c.runEpoch(nil)
-	}
-}
-
-func TestCoverageDoesNotCopyTheSignatureOfOneClient(t *testing.T) {
+func TestEntryDoesNotCopyTheSignatureOfOneClient(t *testing.T) {
 	for share, isExpected := range map[float64]bool{0.5: true, 1: false} {
 		c := newTestTask(t, Values{0}, []float32{10, 0})
-		seed, group := c.Pool.GetSeed(1), c.Groups[1]
-		seed.GetState().CentroidClient, group.ReleasedVersion = &grouping.MainClient{Client: 1, Share: share}, 1
-		require.NoError(t, group.addCoverage(t.Context(), c.Layout, seed, nil))
-		if actual := group.Vectors[servedCoverage]; (actual != nil) != isExpected {
-			t.Errorf("a centroid in which one client has the share %v has the coverage %v", share, actual)
+		c.Pool.GetSeed(1).GetState().CentroidClient = &grouping.MainClient{Client: 1, Share: share}
+		c.runEpoch(c.newUpdates(20, 1, c.GetBase(1), Values{1}))
+		if head := c.Groups[1].Head; head.ID.IsInitial() || (head.Coverage.Region != nil) != isExpected {
+			t.Errorf("a centroid in which one client has the share %v has the entry %+v", share, head)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 // Each client overshoots so far that even a quarter of a candidate's first step raises the loss.
@@ -50,7 +51,7 @@ func TestUpdatesFromAnotherGroupsInitialModelKeepTheirBase(t *testing.T) {
 }
 
 func TestLaggingUpdatesPullTheCandidateBackOnlyIfNoOthersCorrectIt(t *testing.T) {
-	group := &Group{Vectors: map[string]Vector{ServedModel: Values{1}, CandidateModel: Values{9}}}
+	group := &Group{Head: &registry.Entry{Model: Values{1}}, Vectors: map[string]Vector{CandidateModel: Values{9}}}
 	for laggingShare, expected := range map[float64]float32{0.5: 3, 1: 0} {
 		aggregate := &aggregator.Aggregate{CoefficientSum: 1, Bases: []*aggregator.Base{{Weight: laggingShare, Lagging: true}, {Weight: 1 - laggingShare}}}
 		if lead := group.computeLead(&vectorReader{ctx: t.Context()}, aggregate); lead[0] != expected {

@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -33,6 +34,12 @@ func newTestTask(t *testing.T, initialModel Values, centroids ...[]float32) *tes
 	}
 	state.Pool = grouping.NewPool(config, state.Pool.ListSeeds())
 	return &testTask{state, t}
+}
+
+// setModel replaces the head's model and the candidate, and restarts any working model from it.
+func (g *Group) setModel(model Vector) {
+	g.Head = &registry.Entry{ID: g.Head.ID, Model: model}
+	g.Vectors = map[string]Vector{CandidateModel: model, ReleasedSum: model}
 }
 
 type testUpdate struct {
@@ -113,7 +120,7 @@ func newSplitIntent(parent *grouping.Seed, parentCentroid, childCentroid []float
 
 // readVector returns nil for an absent vector.
 func (c *testTask) readVector(group uint64, name string) []float32 {
-	if vector := c.Groups[group].Vectors[name]; vector != nil {
+	if vector := c.Groups[group].ListStoredVectors()[name]; vector != nil {
 		return require.Value(vector.ReadValues(c.t.Context()))
 	}
 	return nil

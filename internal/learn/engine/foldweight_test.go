@@ -29,7 +29,8 @@ func TestFoldKeepsTheSuccessorsModel(t *testing.T) {
 		"merge of a faulty group":          {api.EventMerge, Values{0, 1e6}},
 	} {
 		c := newTestTask(t, Values{0, 0}, []float32{0}, []float32{9})
-		c.Groups[1].Vectors, c.Groups[2].Vectors = newVectors(Values{1, 0}), newVectors(test.foldedModel)
+		c.Groups[1].setModel(Values{1, 0})
+		c.Groups[2].setModel(test.foldedModel)
 		c.StartAudit()
 		c.foldSecondGroup(test.eventType)
 		if served := c.readVector(1, ServedModel); tensor.SquaredDistance(served, Values{1, 0}) > 1e-6 || !(served[1] > 0) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -23,12 +24,13 @@ func TestRollbackKeepsTheModelOfAnUnrelatedGroup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestTask(t, Values{0}, []float32{0, 0}, []float32{10, 0}, []float32{-50, 0})
-			c.Groups[2].Vectors = newVectors(Values{2})
+			c.Groups[2].setModel(Values{2})
 			c.Pool.GetSeed(2).GetState().SquaredRadius = &grouping.RunningMedian{Value: test.squaredRadius, Count: 100}
 			c.applyOperation(api.Operation{Type: api.EventRetire, Group: 2, Successor: 1})
 			version := c.Version
 			split := c.applyOperation(api.Operation{Type: api.EventSplit, Group: test.parent}, c.Pool.GetSeed(test.parent).GetCentroid(), test.child)[0]
-			c.Groups[split.Child].Vectors = newVectors(Values{4})
+			c.Groups[split.Child].setModel(Values{4})
+			c.Groups[split.Child].Head.ID = registry.ID{Group: split.Child, Version: c.Version}
 			c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: version})
 			c.expectVector(split.Child, ServedModel, 4)
 			c.expectVector(c.Pool.Compete([]float32{10, 0}).Group, ServedModel, 2)
@@ -47,10 +49,10 @@ func TestStepwiseRollbackRestoresEachMergedGroup(t *testing.T) {
 		if isSplit {
 			c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, testCentroids[0], testCentroids[2])
 		}
-		c.applyOperation(undoSecondMerge)
-		c.applyOperation(undoFirstMerge)
-		for index, centroid := range testCentroids {
-			c.expectVector(c.Pool.Compete(centroid).Group, ServedModel, float32(index+1))
+		third := c.applyOperation(undoSecondMerge)[1].Child
+		second := c.applyOperation(undoFirstMerge)[1].Child
+		for index, group := range []uint64{1, second, third} {
+			c.expectVector(group, ServedModel, float32(index+1))
 		}
 	}
 }
@@ -99,41 +101,6 @@ func TestRollbackOfMergeRestoresTheTransition(t *testing.T) {
 	}
 }
 
-func TestRollbackKeepsTheRetainedModelsOfOtherMerges(t *testing.T) {
-	c := newTestTask(t, Values{0}, testCentroids...)
-	for id, group := range c.Groups {
-		group.Vectors, group.ReleasedVersion = newVectors(Values{float32(id)}), 1
-		group.Vectors[servedCoverage] = Values(newCoverage(c.Pool.GetSeed(id), 100, nil))
-	}
-	editor := NewEditor(c.State)
-	for _, operation := range []api.Operation{
-		{Type: api.EventMerge, Group: 2, Successor: 1}, {Type: api.EventMerge, Group: 3, Successor: 1}, {Type: api.EventRollback, Group: 1, Version: 2},
-	} {
-		editor.state.Version++
-		require.Value(editor.ApplyOperation(t.Context(), operation, nil))
-	}
-	c.State = editor.GetState()
-	if retained := c.Groups[1].Check.RetainedModels; len(retained) != 1 || retained[0].Group != 2 {
-		t.Errorf("group 1 retains %v, expected only the model of group 2", retained)
-	}
-	c.expectVector(1, retainedModelPrefix+"2", 2)
-	c.expectVector(1, retainedCoveragePrefix+"2", 10, 0, 0.1, 0)
-	c.expectVector(1, retainedModelPrefix+"3")
-}
-
-func TestRollbackAddsNoGroupForClientsThatAThirdGroupHasSplitOff(t *testing.T) {
-	c, undoMerge := newMergedTask(t)
-	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 3}, testCentroids[2], testCentroids[1])[0].Child
-	if c.applyOperation(undoMerge); len(c.Groups) != 3 {
-		t.Errorf("there are %d groups, expected 3", len(c.Groups))
-	}
-	for index, id := range []uint64{1, child, 3} {
-		if c.expectVector(id, ServedModel, float32(index+1)); c.Pool.Compete(testCentroids[index]).SquaredDistance > 1 {
-			t.Errorf("group %d has the centroid %v, expected %v", id, c.Pool.GetSeed(id).GetCentroid(), testCentroids[index])
-		}
-	}
-}
-
 func TestRollbackDoesNotTakeAThirdGroupsChildForAGroupOfOneClient(t *testing.T) {
 	c := newTestTask(t, Values{0}, []float32{-30, 0}, []float32{10, 0}, []float32{0, -30})
 	stray := c.Pool.GetSeed(2).GetState()
@@ -141,7 +108,7 @@ func TestRollbackDoesNotTakeAThirdGroupsChildForAGroupOfOneClient(t *testing.T) 
 	c.applyOperation(api.Operation{Type: api.EventRetire, Group: 2, Successor: 1})
 	version := c.Version
 	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 3}, []float32{0, -30}, []float32{0, 4})[0].Child
-	c.Groups[child].Vectors = newVectors(Values{4})
+	c.Groups[child].setModel(Values{4})
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: version})
 	c.expectVector(child, ServedModel, 4)
 }

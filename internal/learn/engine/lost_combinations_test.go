@@ -10,7 +10,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -33,20 +32,17 @@ func TestCheckedGroupRecoversFromLossOfVectorCombinations(t *testing.T) {
 		}
 		return nil
 	})
-	for _, kind := range []string{BufferedSum, frozenModel, retainedModelPrefix, laggingSnapshotPrefix, foldedModelPrefix, foldedCoveragePrefix} {
+	for _, kind := range []string{BufferedSum, frozenModel, formerModelPrefix, laggingSnapshotPrefix, foldedModelPrefix} {
 		require.True(t, testedKinds[kind], "no tested group had a vector of the kind %q", kind)
 	}
 }
 
-func TestGroupWithStatisticsAndPinRecoversFromLossOfVectorCombinations(t *testing.T) {
+func TestGroupWithStatisticsRecoversFromLossOfVectorCombinations(t *testing.T) {
 	c := newVarianceTask(t, 1)
 	updates := c.newVarianceUpdates(2, 1, 9)
 	c.runEpoch(append(updates, updates[0]))
 	group := c.Groups[1]
 	require.True(t, group.Vectors[statisticsSum] != nil, "group 1 lacks the vector %q", statisticsSum)
-	pinnedName, pendingName := formatPinNames(2)
-	group.Check.Pins = []*check.Pin{{Group: 2, Version: 1, PendingVersion: 2}}
-	group.Vectors[pinnedName], group.Vectors[pendingName] = c.InitialModel, c.InitialModel
 	c.checkLossCombinations(1, updates[0].delta)
 }
 
@@ -111,11 +107,11 @@ func (c *testTask) checkLossRecovery(id uint64, lostNames []string, updateCount 
 // selectExpectedServedModel returns the latest intact model that the group id has served.
 func (c *testTask) selectExpectedServedModel(id uint64, lostNames []string) Vector {
 	if !slices.Contains(lostNames, ServedModel) {
-		return c.Groups[id].Vectors[ServedModel]
+		return c.Groups[id].Head.Model
 	}
 	for index, checkpoint := range slices.Backward(c.Groups[id].Checkpoints) {
 		if !slices.Contains(lostNames, fmt.Sprint(checkpointModelPrefix, index)) && !slices.Contains(lostNames, fmt.Sprint(foldedModelPrefix, index)) {
-			return checkpoint.ServedModel
+			return checkpoint.Entry.Model
 		}
 	}
 	return c.InitialModel

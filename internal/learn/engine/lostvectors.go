@@ -8,28 +8,37 @@ import (
 	"strings"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/optimizer"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
-// These start the names that ListStoredVectors gives the vectors of a checkpoint. Its index follows.
+// These start the names that ListStoredVectors gives the vectors of a checkpoint or a former entry. Its index follows.
 const (
-	checkpointPrefix                               = "checkpoint_"
-	checkpointModelPrefix, foldedModelPrefix       = checkpointPrefix + "model_", checkpointPrefix + "folded_model_"
-	foldedCentroidPrefix, successorCentroidPrefix  = checkpointPrefix + "folded_centroid_", checkpointPrefix + "centroid_"
-	checkpointCoveragePrefix, foldedCoveragePrefix = checkpointPrefix + "coverage_", checkpointPrefix + "folded_coverage_"
+	checkpointPrefix                              = "checkpoint_"
+	checkpointModelPrefix, foldedModelPrefix      = checkpointPrefix + "model_", checkpointPrefix + "folded_model_"
+	foldedCentroidPrefix, successorCentroidPrefix = checkpointPrefix + "folded_centroid_", checkpointPrefix + "centroid_"
+	formerModelPrefix                             = "former_model_"
 )
+
+// ServedModel is the name that ListStoredVectors gives the model of the head. regionSuffix follows the name of a model in that of its region.
+const ServedModel, regionSuffix = "served", "_region"
 
 // ListStoredVectors returns every vector that the group or one of its checkpoints refers to, by name.
 func (g *Group) ListStoredVectors() map[string]Vector {
 	vectors := maps.Clone(g.Vectors)
+	addEntry := func(name string, entry *registry.Entry) {
+		vectors[name], vectors[name+regionSuffix] = entry.Model, entry.Coverage.Region
+	}
+	addEntry(ServedModel, g.Head)
+	for index, entry := range g.FormerEntries {
+		addEntry(fmt.Sprint(formerModelPrefix, index), entry)
+	}
 	for index, checkpoint := range g.Checkpoints {
-		vectors[fmt.Sprint(checkpointModelPrefix, index)] = checkpoint.ServedModel
-		vectors[fmt.Sprint(checkpointCoveragePrefix, index)] = checkpoint.Coverage.Vector
+		addEntry(fmt.Sprint(checkpointModelPrefix, index), checkpoint.Entry)
 		if fold := checkpoint.Fold; fold != nil {
-			vectors[fmt.Sprint(foldedCoveragePrefix, index)] = fold.Coverage.Vector
-			vectors[fmt.Sprint(foldedModelPrefix, index)], vectors[fmt.Sprint(foldedCentroidPrefix, index)] = fold.ServedModel, fold.Seed.Centroid
+			addEntry(fmt.Sprint(foldedModelPrefix, index), fold.Entry)
+			vectors[fmt.Sprint(foldedCentroidPrefix, index)] = fold.Seed.Centroid
 			if fold.Successor != nil {
 				vectors[fmt.Sprint(successorCentroidPrefix, index)] = fold.Successor.Centroid
 			}
@@ -44,9 +53,9 @@ func SelectAuxiliaryNames(lostNames []string) []string {
 	return slices.DeleteFunc(slices.Clone(lostNames), func(name string) bool {
 		// The estimates of the row sums need BufferedSum.
 		isPartOfLostBuffer := slices.Contains(lostNames, BufferedSum) && slices.Contains(aggregator.Robust{}.ListVectorNames(), name)
-		isRetainedModel := strings.HasPrefix(name, retainedModelPrefix) && !isCoverage(name)
+		isOffered := name == ServedModel || strings.HasPrefix(name, formerModelPrefix) && !strings.HasSuffix(name, regionSuffix)
 		return aggregator.IsUpdateSum(name) || isPartOfLostBuffer || getPolicy(name).startsAsModel || name == ReleasedSum ||
-			isPinVector(name) || isRetainedModel || strings.HasPrefix(name, checkpointPrefix)
+			isOffered || strings.HasPrefix(name, checkpointPrefix)
 	})
 }
 
@@ -55,11 +64,28 @@ func (s *State) RemoveLostCoverages(isLost func(Vector) bool) *State {
 	next := NewEditor(s).GetState()
 	for id, former := range s.Groups {
 		group := former.clone()
-		maps.DeleteFunc(group.Vectors, func(name string, vector Vector) bool { return isCoverage(name) && isLost(vector) })
-		group.dropIncompleteRetainedModels()
+		lacksRegion := func(entry *registry.Entry) bool { return entry.Coverage.Region != nil && isLost(entry.Coverage.Region) }
+		if group.FormerEntries = slices.DeleteFunc(group.FormerEntries, lacksRegion); lacksRegion(group.Head) {
+			group.Head = removeCoverage(group.Head)
+		}
 		next.Groups[id] = group
 	}
 	return next
+}
+
+func removeCoverage(entry *registry.Entry) *registry.Entry {
+	return &registry.Entry{ID: entry.ID, Model: entry.Model, Mass: entry.Mass, IsChecked: entry.IsChecked}
+}
+
+// replaceLostEntry returns nil if the model with that name is lost, and else entry without a lost region.
+func replaceLostEntry(entry *registry.Entry, name string, lostNames []string) *registry.Entry {
+	switch {
+	case slices.Contains(lostNames, name):
+		return nil
+	case slices.Contains(lostNames, name+regionSuffix):
+		return removeCoverage(entry)
+	}
+	return entry
 }
 
 // replaceLostVectors makes the mutable seed and group independent of the vectors lostNames, which ListStoredVectors names.
@@ -70,20 +96,24 @@ func (e *Epoch) replaceLostVectors(ctx context.Context, seed *grouping.Seed, gro
 	if err := group.replaceLostCheckpoints(lostNames, e.previous.Layout.SignatureSize); err != nil {
 		return nil, err
 	}
-	e.replaceLostModels(seed, group)
-	// A snapshot or a checkpoint can be stored rounded or in fragments, whereas every node stores these two whole.
-	for _, name := range []string{ServedModel, CandidateModel} {
-		if slices.Contains(lostNames, name) {
-			values, err := group.Vectors[name].ReadValues(ctx)
-			if err != nil {
-				return nil, err
-			}
-			group.Vectors[name] = Values(values)
+	var formerEntries []*registry.Entry
+	for index, entry := range group.FormerEntries {
+		if replaceLostEntry(entry, fmt.Sprint(formerModelPrefix, index), lostNames) == entry {
+			formerEntries = append(formerEntries, entry)
 		}
 	}
-	if slices.Contains(lostNames, servedCoverage) {
-		// If the served model is unreadable, a later stepCoverage adds the coverage.
-		_ = group.addCoverage(ctx, e.previous.Layout, seed, nil)
+	group.FormerEntries = formerEntries
+	e.replaceLostModels(seed, group, lostNames)
+	// A snapshot or a checkpoint can be stored rounded or in fragments, whereas every node stores these two whole.
+	reader := &vectorReader{ctx: ctx}
+	if slices.Contains(lostNames, ServedModel) {
+		group.Head = group.Head.ReplaceStorage(Values(reader.readVector(group.Head.Model)))
+	}
+	if slices.Contains(lostNames, CandidateModel) {
+		group.Vectors[CandidateModel] = Values(reader.readVector(group.Vectors[CandidateModel]))
+	}
+	if reader.err != nil {
+		return nil, reader.err
 	}
 	return e.replaceLostSums(ctx, seed, group, lostNames)
 }
@@ -96,20 +126,8 @@ func (g *Group) dropDanglingReferences(state *grouping.SeedState) {
 		})
 	}
 	state.Optimizer.Snapshots, g.Check.LaggingSnapshots = listPresentSnapshots(g.getCandidateHistory(state.Optimizer)), listPresentSnapshots(g.getLaggingHistory())
-	g.dropIncompleteRetainedModels()
-	g.Check.Pins = slices.DeleteFunc(g.Check.Pins, func(pin *check.Pin) bool {
-		pinnedName, pendingName := formatPinNames(pin.Group)
-		if g.Vectors[pinnedName] == nil || g.Vectors[pendingName] == nil {
-			pin.PendingVersion, pin.Votes = 0, nil
-			delete(g.Vectors, pendingName)
-		}
-		return g.Vectors[pinnedName] == nil
-	})
 	if g.Vectors[frozenModel] == nil {
 		g.closeTrial()
-	}
-	if comparison := g.Check.Comparison; comparison.GetNeighbor() != 0 && !comparison.Finished && g.Vectors[neighborModel] == nil {
-		g.closeComparison()
 	}
 	if g.Vectors[secondMoments] == nil {
 		state.Optimizer.MomentMass = 0
@@ -126,13 +144,6 @@ func recordLoss(state *aggregator.State, group *Group, lostNames []string) {
 	}
 }
 
-func (g *Group) dropIncompleteRetainedModels() {
-	g.dropRetainedModels(func(retained *check.RetainedModel) bool {
-		modelName, coverageName := formatRetainedNames(retained.Group)
-		return g.Vectors[modelName] == nil || g.Vectors[coverageName] == nil
-	})
-}
-
 // replaceLostCheckpoints drops each checkpoint that has a lost model, and resets the lost centroids and coverages of the others.
 func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) error {
 	var kept []*Checkpoint
@@ -142,18 +153,14 @@ func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) er
 			continue
 		}
 		next := *checkpoint
-		if isLost(checkpointCoveragePrefix) {
-			next.Coverage = SavedCoverage{}
-		}
+		next.Entry = replaceLostEntry(next.Entry, fmt.Sprint(checkpointModelPrefix, index), lostNames)
 		if kept = append(kept, &next); next.Fold == nil {
 			continue
 		}
 		if next.Fold = new(*next.Fold); next.Fold.Successor != nil {
 			next.Fold.Successor = new(*next.Fold.Successor)
 		}
-		if isLost(foldedCoveragePrefix) {
-			next.Fold.Coverage = SavedCoverage{}
-		}
+		next.Fold.Entry = replaceLostEntry(next.Fold.Entry, fmt.Sprint(foldedModelPrefix, index), lostNames)
 		for prefix, saved := range map[string]*SavedSeed{foldedCentroidPrefix: &next.Fold.Seed, successorCentroidPrefix: next.Fold.Successor} {
 			if isLost(prefix) {
 				seed, err := grouping.UnmarshalSeedWithoutCentroid(saved.ID, saved.State, signatureSize)
@@ -170,23 +177,19 @@ func (g *Group) replaceLostCheckpoints(lostNames []string, signatureSize int) er
 
 // replaceLostModels restores the three vectors that every group has. It serves only a model that was served before,
 // so the candidate still has to pass the release check.
-func (e *Epoch) replaceLostModels(seed *grouping.Seed, group *Group) {
-	if group.Vectors[ServedModel] == nil {
-		if group.Vectors[ServedModel] = e.previous.InitialModel; group.ReleasedVersion > 0 {
-			var saved SavedCoverage
-			if count := len(group.Checkpoints); count > 0 {
-				group.Vectors[ServedModel], saved = group.Checkpoints[count-1].ServedModel, group.Checkpoints[count-1].Coverage
-			}
-			group.closeTrial()
-			group.closeComparison()
-			group.Check.ClearGains()
-			group.beginLag(e.version, seed.GetReleasedMass())
-			group.serveModel(group.Vectors[ServedModel], e.version, e.taskTime)
-			group.restoreCoverage(saved)
+func (e *Epoch) replaceLostModels(seed *grouping.Seed, group *Group, lostNames []string) {
+	if head := replaceLostEntry(group.Head, ServedModel, lostNames); head != nil {
+		group.Head = head
+	} else if group.Head = (&registry.Entry{Model: e.previous.InitialModel}); group.ReleasedVersion > 0 {
+		if count := len(group.Checkpoints); count > 0 {
+			group.Head = group.Checkpoints[count-1].Entry
 		}
+		group.closeTrial()
+		group.beginLag(e.version, seed.GetReleasedMass())
+		group.setHead(group.Head, e.version, e.taskTime)
 	}
 	if group.Vectors[CandidateModel] == nil {
-		if group.Vectors[CandidateModel] = group.Vectors[ServedModel]; group.Check.Lag != nil {
+		if group.Vectors[CandidateModel] = group.Head.Model; group.Check.Lag != nil {
 			if history := group.getCandidateHistory(seed.GetState().Optimizer); len(history.snapshots) > 0 {
 				group.Vectors[CandidateModel] = group.Vectors[history.formatSnapshotName(history.snapshots[len(history.snapshots)-1].FirstVersion)]
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -36,20 +35,6 @@ func TestLossOfSlotSumsIsRecordedAcrossMerge(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventMerge, Group: 1, Successor: 2})
 		buffer := c.Pool.GetSeed(2).GetState().Aggregator.Buffer
 		require.True(t, buffer.HasEstimatedSlots && buffer.UpdateCount == 3, "the buffer is %v after the loss of %q, expected estimated slots and 3 updates", buffer, name)
-	}
-}
-
-func TestPinOutlastsOnlyLossOfPendingModel(t *testing.T) {
-	pinnedName, pendingName := formatPinNames(2)
-	for lostName, isPinExpected := range map[string]bool{pinnedName: false, pendingName: true} {
-		c := newTestTask(t, Values{0, 0}, testCentroids...)
-		group := c.Groups[1]
-		group.Check.Pins = []*check.Pin{{Group: 2, Version: 1, PendingVersion: 2}}
-		group.Vectors[pinnedName], group.Vectors[pendingName] = Values{1, 0}, Values{2, 0}
-		c.runEpochWithLoss(nil, map[uint64][]string{1: {lostName}})
-		pin, vectors := c.Groups[1].Check.FindPin(2), c.Groups[1].Vectors
-		require.True(t, (pin != nil) == isPinExpected && (vectors[pinnedName] != nil) == isPinExpected && pin.GetPendingVersion() == 0 && vectors[pendingName] == nil,
-			"after the loss of %q the pin is %v, and the vectors are %v", lostName, pin, vectors)
 	}
 }
 

@@ -23,8 +23,8 @@ func newTaskWithLostParentModel(t *testing.T) (c *testTask, lostModel Vector) {
 	require.True(t, c.CountUnreleasedSums() == 0, "%d windows are unreleased, expected 0", c.CountUnreleasedSums())
 
 	// The pointer identifies the model, as a digest does in the catalog.
-	lostModel = &struct{ Vector }{c.Groups[1].Vectors[ServedModel]}
-	c.Groups[1].Vectors[ServedModel] = lostModel
+	lostModel = &struct{ Vector }{c.Groups[1].Head.Model}
+	c.Groups[1].Head.Model = lostModel
 	return c, lostModel
 }
 
@@ -58,18 +58,6 @@ func TestPrivateChildCopiesNoLostModelInEpochOfDiscard(t *testing.T) {
 	childSeed, child, err := epoch.StepSeed(t.Context(), 2, Sums{})
 	require.NoError(t, err)
 	c.State = epoch.BuildState([]*grouping.Seed{parentSeed, childSeed}, map[uint64]*Group{1: parent, 2: child})
-	require.True(t, c.getClosedWindow(2) != nil && c.Groups[1].Vectors[ServedModel] != lostModel, "the epoch has closed no window, or has not replaced the lost model")
+	require.True(t, c.getClosedWindow(2) != nil && c.Groups[1].Head.Model != lostModel, "the epoch has closed no window, or has not replaced the lost model")
 	c.requireMarkedCopy(xfail.Mark(t), lostModel)
-}
-
-func TestComparisonCopiesModelOfMarkedNeighborOnlyWithMark(t *testing.T) {
-	c := newRoutedTraining(t, []float32{10, 0})
-	c.addCommunity(1, 6, nil, 10, 0)
-	c.runRoutedEpochs(20)
-	child := c.applyIntent(newSplitIntent(c.Pool.GetSeed(1), []float32{10, 0}, []float32{10, 1})).Child
-	var lostModel Vector = &struct{ Vector }{c.Groups[1].Vectors[ServedModel]}
-	c.Groups[1].Vectors[ServedModel], c.Pool.GetSeed(1).GetState().Aggregator.Buffer.IsLost = lostModel, true
-	c.runEpoch(nil)
-	require.True(xfail.Mark(t), c.Groups[child].Vectors[neighborModel] != lostModel || c.Pool.GetSeed(child).HasLostVectors(),
-		"vector %q of group %d is the lost model of group 1, but its HasLostVectors is false", neighborModel, child)
 }

@@ -2,11 +2,11 @@ package engine
 
 import "github.com/acfl/acfl/internal/learn/grouping"
 
-// losesTrainedModel reports whether a client that moves between two live groups exchanges an unchecked model, which
-// is no substitute, for one that holds less training and that a pause keeps from improving.
+// losesTrainedModel reports whether a client that moves between two live groups exchanges an unchecked head, which it is
+// not offered unless it decides, for one that holds less training and that a pause keeps from improving.
 func (s *State) losesTrainedModel(sourceID, targetID uint64) bool {
 	source, target := s.Groups[sourceID], s.Groups[targetID]
-	hasUncheckedModel := source.ReleasedVersion > 0 && source.Vectors[servedCoverage] == nil
+	hasUncheckedModel := source.ReleasedVersion > 0 && !source.Head.IsChecked
 	// Inherited training can be that of another community, so it does not make up for a lack of the target's own.
 	isLessTrained := s.GetBase(targetID).Mass < s.GetBase(sourceID).Mass || s.getTrainedMass(targetID) < s.getTrainedMass(sourceID)
 	return hasUncheckedModel && target.Check.Paused && (target.ReleasedVersion == 0 || isLessTrained)

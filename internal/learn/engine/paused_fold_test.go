@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -36,7 +37,7 @@ func TestReviewerFoldsNoUncheckedModelIntoPausedEarlyRelease(t *testing.T) {
 	c := newUnequalTraining(t)
 	c.applyOperation(api.Operation{Type: api.EventPause})
 	state := c.applyReviewerFold(api.EventMerge)
-	isModelKept := state.Groups[2] != nil || slices.Equal(state.Groups[1].Vectors[ServedModel].(Values), c.Groups[2].Vectors[ServedModel].(Values))
+	isModelKept := state.Groups[2] != nil || slices.Equal(state.Groups[1].Head.Model.(Values), c.Groups[2].Head.Model.(Values))
 	require.True(t, isModelKept, "the clients of the paused group 2 get another model without an approval")
 	for range 10 {
 		c.runEpoch(c.trainClients(8, 1))
@@ -52,8 +53,8 @@ func TestEndOfAnchoringDuringPauseKeepsTheModelOfNewClients(t *testing.T) {
 	c.runEpoch(c.trainClients(8, 2))
 	c.applyOperation(api.Operation{Type: api.EventPause})
 	getsTrainedModel := func() bool {
-		deployment := require.Value(c.NewRouter(t.Context())).SelectModel(c.Pool.AssignClient(signature, 0).Group, signature)
-		return !slices.Equal(deployment.GetModel().(Values), c.InitialModel.(Values))
+		deployment := c.selectModel(c.Pool.AssignClient(signature, 0).Group, registry.Client{Signature: signature})
+		return !slices.Equal(deployment.Offer.Model.(Values), c.InitialModel.(Values))
 	}
 	require.True(t, getsTrainedModel(), "a new client gets the initial model while group 1 is anchored")
 	applyRefit := func() {
@@ -91,7 +92,7 @@ func TestCompetitionDuringPauseKeepsTrainedModel(t *testing.T) {
 	c, signature := newUnequalTraining(t), []float32{0.4, 0.6}
 	c.applyOperation(api.Operation{Type: api.EventPause})
 	measureServedError := func() float64 {
-		return c.measureError(require.Value(c.NewRouter(t.Context())).SelectModel(c.Pool.AssignClient(signature, 0).Group, signature).Base.Group)
+		return c.measureError(c.selectModel(c.Pool.AssignClient(signature, 0).Group, registry.Client{Signature: signature}).Base.Group)
 	}
 	formerError, editor := measureServedError(), NewEditor(c.State)
 	refit := grouping.Intent{Type: grouping.IntentRefit, Group: 1, Estimate: &grouping.Estimate{Centroid: []float32{0.7, 0.3}, Mass: 100}}

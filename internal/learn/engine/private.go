@@ -96,7 +96,7 @@ func (e *Epoch) stepPrivateModel(ctx context.Context, seed *grouping.Seed, group
 func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
 	parent := e.previous.findRelative(seed.ID, privacy.CanBeParent)
 	if seed.GetState().Aggregator.CloseWindow(parent); parent != 0 {
-		group.Vectors[formerParentModel] = e.previous.Groups[parent].Vectors[ServedModel]
+		group.Vectors[formerParentModel] = e.previous.Groups[parent].Head.Model
 	}
 	if sum := group.Vectors[aggregator.OpenSum]; sum != nil {
 		group.Vectors[aggregator.ClosedSum] = sum
@@ -127,14 +127,14 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 		velocity = group.Vectors[servedVelocity]
 	}
 	step := privacy.Step{
-		Model:    reader.readVector(group.Vectors[ServedModel]),
+		Model:    reader.readVector(group.Head.Model),
 		Velocity: reader.readVector(velocity, make(Values, e.previous.Layout.ParameterCount)),
 		Backoff:  state.Backoff, NoiseEnergy: state.NoiseEnergy,
 	}
 	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
-		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Vectors[ServedModel]), reader.readVector(group.Vectors[formerParentModel])
+		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Head.Model), reader.readVector(group.Vectors[formerParentModel])
 	} else if peer := e.previous.Groups[e.previous.findRelative(seed.ID, privacy.CanBePeer)]; peer != nil {
-		step.PeerModel = reader.readVector(peer.Vectors[ServedModel])
+		step.PeerModel = reader.readVector(peer.Head.Model)
 	}
 	closedSum := reader.readVector(group.Vectors[aggregator.ClosedSum])
 	energies := reader.readVector(group.Vectors[rowEnergies], make(Values, e.previous.Layout.Geometry.CountRows()))

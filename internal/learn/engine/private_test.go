@@ -161,7 +161,7 @@ func TestPrivateGroupApproachesOnlyARelatedPeer(t *testing.T) {
 		var changes []float32
 		for _, peerValue := range []float32{0, 1, 1e6} {
 			c := newPrivateTask(t, 3.3, 256, []float32{1, 0}, map[bool][]float32{true: {1, 0.2}, false: {0, 1}}[isRelated])
-			c.Groups[2].Vectors[ServedModel], c.Pool.GetSeed(2).GetState().Aggregator.MeanMass = slices.Repeat(Values{peerValue}, 256), 64
+			c.Groups[2].Head.Model, c.Pool.GetSeed(2).GetState().Aggregator.MeanMass = slices.Repeat(Values{peerValue}, 256), 64
 			c.Pool.GetSeed(1).GetState().Aggregator.MeanMass = 64
 			c.addProtectedUpdates(700, 1, make(Values, 256))
 			c.closeWindow()

@@ -236,7 +236,6 @@ func (h *history) applyRandomOperation() {
 		operation.Version = drawChoice(h.random, checkpoints...).Version
 	}
 	before, centroid := h.Pool, h.Pool.GetSeed(group).GetCentroid()
-	isRolledBack := map[uint64]bool{}
 	for _, event := range h.applyOperation(operation, centroid, []float32{centroid[0], centroid[1] + 100*float32(h.NextSeedID)}) {
 		switch members := h.members[event.Group]; {
 		case event.Child != 0:
@@ -246,8 +245,8 @@ func (h *history) applyRandomOperation() {
 			successor.clients, successor.lowestLoss = append(successor.clients, members.clients...), math.Inf(1)
 			successor.startCount = h.Pool.GetSeed(event.Successor).GetState().Aggregator.CountUpdates().Buffered
 			h.successors[event.Group] = event.Successor
-		case event.Type == api.EventRollback && !isRolledBack[event.Group]:
-			members.lowestLoss, isRolledBack[event.Group] = math.Inf(1), true
+		case event.Type == api.EventRollback:
+			members.lowestLoss = math.Inf(1)
 			h.removedCount += before.GetSeed(event.Group).GetState().Aggregator.CountUpdates().Buffered
 		}
 	}

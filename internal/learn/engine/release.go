@@ -49,7 +49,7 @@ func (g *Group) computeLead(reader *vectorReader, aggregate *aggregator.Aggregat
 		return nil
 	}
 	lead := reader.readVector(g.Vectors[CandidateModel])
-	reader.addVector(-1, g.Vectors[ServedModel], lead)
+	reader.addVector(-1, g.Head.Model, lead)
 	tensor.Scale(float32(laggingShare*(1-laggingShare*laggingShare)), lead)
 	return lead
 }

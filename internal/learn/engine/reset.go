@@ -19,7 +19,7 @@ func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
 	g.Check.CandidateVersion, g.Check.ResetVersion = version, version
 	g.countDroppedUpdates()
 	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
-		g.Vectors[CandidateModel], g.Check.Lag = g.Vectors[ServedModel], nil
+		g.Vectors[CandidateModel], g.Check.Lag = g.Head.Model, nil
 	}
 }
 

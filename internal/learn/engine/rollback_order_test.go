@@ -35,10 +35,3 @@ func TestApprovalAddsNoCheckpointBeforeMergeOfItsEpoch(t *testing.T) {
 	require.True(t, len(checkpoints) == 1 && checkpoints[0].Fold != nil, "group 1 has %d checkpoints, expected only that of the merge", len(checkpoints))
 	c.requireRollbackRestoresMergedGroup(c.Version)
 }
-
-// Release 0.3.0 stored the checkpoint of the approval after that of the merge.
-func TestRollbackUndoesMergeThatIsStoredBeforeItsTarget(t *testing.T) {
-	c := newApprovedMergeTask(t)
-	c.Groups[1].Checkpoints = []*Checkpoint{c.Groups[1].Checkpoints[0], {Version: c.Version - 1, ServedModel: Values{0}}}
-	c.requireRollbackRestoresMergedGroup(c.Version - 1)
-}

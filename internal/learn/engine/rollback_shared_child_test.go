@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRollbackRestoresBothMergedGroupsThatOneSplitSeparated(t *testing.T) {
@@ -20,5 +19,5 @@ func TestRollbackRestoresBothMergedGroupsThatOneSplitSeparated(t *testing.T) {
 		isRestored[event.RestoredGroup] = true
 	}
 	require.True(t, isRestored[2], "no group received the model of group 2")
-	require.True(xfail.Mark(t), isRestored[3], "no group received the model of group 3")
+	require.True(t, isRestored[3], "no group received the model of group 3")
 }

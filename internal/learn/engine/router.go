@@ -2,206 +2,115 @@ package engine
 
 import (
 	"context"
+	"slices"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-const (
-	// Similarities are noisy if the squared norm of a centroid is below maxNoisyNormShare of its clients' squared distance from it.
-	maxNoisyNormShare = 0.03
-	// trailingScoreShare multiplies the score of a trailing model.
-	trailingScoreShare = 0.25
-	// A substitute is the default from defaultScoreMultiple times the score of the group's own model.
-	// Below that, the boundaries between the groups are more precise than the distances.
-	defaultScoreMultiple = 2
-	// A centroid near the origin wins the atypical clients of every community. So for a group's clients, a model with
-	// distantNormMultiple times its squared norm covers down to its measured threshold, though not below minSubstituteThreshold.
-	distantNormMultiple, minSubstituteThreshold = 4, 0.3
-)
-
-// Router selects the model that a check-in returns. It is immutable.
+// Router answers the check-ins of one version. It is immutable.
 //
-// The competition assigns every client to some group, and changes its choice whenever a centroid moves. A trial is evidence only
-// for clients like its voters. So the group decides where an update goes, while the model to deploy is the first of these:
-//
-//  1. The group's served model, if it covers the client, and the reports do not prefer the substitute.
-//  2. The substitute, which is the nearest other model that covers the client, unless the reports reject it. A folded group's model still counts.
-//  3. The initial model.
-//
-// A model that was released without a check has no coverage, and all clients of its group get it.
+// The competition assigns every client to some group, which decides where its update goes. The registry decides which model it is offered.
 type Router struct {
-	state   *State
-	traffic check.Traffic
-	models  []*routedModel
-	// servedModels has the elements of models that live groups serve.
-	servedModels map[uint64]*routedModel
-	// isPinValid has the result of State.isPinValid for the pins of all groups.
-	isPinValid map[*check.Pin]bool
-	// centroids has a row for each of models. It excludes most of them as substitutes at a quarter of the cost of their scores.
-	centroids *tensor.QuantizedMatrix
+	state    *State
+	traffic  check.Traffic
+	registry registry.Registry
 }
 
-// routedModel is a served or a retained model.
-type routedModel struct {
-	coverage
-	// group released the model, and holder stores it. They differ for a retained model.
-	group, holder                   uint64
-	vector                          Vector
-	squaredNorm, threshold, support float64
-	isTrailing                      bool
-}
-
-// NewRouter reads the coverage of the served and the retained models.
+// NewRouter reads the regions of the registry.
 func (s *State) NewRouter(ctx context.Context) (*Router, error) {
-	router := &Router{state: s, traffic: s.measureTraffic(), servedModels: map[uint64]*routedModel{}, isPinValid: map[*check.Pin]bool{}}
-	reader := &vectorReader{ctx: ctx}
-	for _, seed := range s.Pool.ListGroups() {
-		group := s.Groups[seed.ID]
-		for _, pin := range group.Check.Pins {
-			router.isPinValid[pin] = s.isPinValid(seed.ID, pin)
-		}
-		if values := reader.readVector(group.Vectors[servedCoverage]); values != nil {
-			isNoisy := group.Check.SquaredCentroidNorm < maxNoisyNormShare*seed.GetState().SquaredRadius.GetValue()
-			model := &routedModel{
-				coverage: values, group: seed.ID, holder: seed.ID, vector: group.Vectors[ServedModel], squaredNorm: group.Check.SquaredCentroidNorm,
-				threshold: group.Check.ComputeThreshold(isNoisy), support: seed.GetState().Support, isTrailing: group.Check.Trailing,
-			}
-			router.models, router.servedModels[seed.ID] = append(router.models, model), model
-		}
-		for _, retained := range group.Check.RetainedModels {
-			modelName, coverageName := formatRetainedNames(retained.Group)
-			router.models = append(router.models, &routedModel{
-				coverage: reader.readVector(group.Vectors[coverageName]), group: retained.Group, holder: seed.ID, vector: group.Vectors[modelName],
-				squaredNorm: retained.SquaredCentroidNorm, threshold: check.DefaultThreshold, support: retained.Support,
-			})
-		}
+	loaded, err := s.loadRegistry(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if reader.err != nil {
-		return nil, reader.err
-	}
-	centroids := make([][]float32, len(router.models))
-	for index, model := range router.models {
-		centroids[index] = model.getCentroid()
-	}
-	router.centroids = tensor.NewQuantizedMatrix(centroids)
-	return router, nil
+	return &Router{state: s, traffic: s.measureTraffic(), registry: loaded}, nil
 }
 
-// Deployment is the model that a check-in returns to a client of Group.
+// Deployment is the answer to the check-in of a client of Group.
 type Deployment struct {
 	Group uint64
-	// Base describes that model. Its Group is 0 for the initial model, and is not live for a retained one.
-	Base Base
-	// PinnedVersion is a version at which Base.Group served the model, if it has since released another, and otherwise 0.
-	PinnedVersion uint64
-	route         check.Route
-	models        [check.SourceCount]Vector
+	// Offer is the model of the reply. It can be Head.
+	Offer, Head *registry.Entry
+	// Assignment is that of a client that does not offer to evaluate.
+	Assignment
+	// Decides is that of the registry.Client. Received, unless empty, replaces the token that it stores.
+	Decides  bool
+	Received string
+	// IsIncumbentWithdrawn is set if a rollback has withdrawn the client's deployed model.
+	IsIncumbentWithdrawn bool
+	// isForeign is that of check.Request.
+	isForeign bool
 }
 
-// GetModel returns the model to deploy.
-func (d Deployment) GetModel() Vector { return d.models[d.route.Deployed] }
+// OffersHead reports whether the offer is the head of the client's group.
+func (d Deployment) OffersHead() bool { return d.Offer.ID == d.Head.ID }
 
-// SelectModel returns the deployment of a client of the live group id. signature is nil if the client sent none.
-func (r *Router) SelectModel(id uint64, signature []float32) Deployment {
-	group, own := r.state.Groups[id], r.servedModels[id]
-	deployment := Deployment{Group: id, Base: r.state.GetBase(id)}
-	deployment.models[check.OwnSource], deployment.models[check.InitialSource] = group.Vectors[ServedModel], r.state.InitialModel
-	if signature == nil || own == nil && group.ReleasedVersion > 0 {
-		return deployment
+// GetModelGroup returns the client's group if the offer is its head, and otherwise the group that published the offer, or 0.
+func (d Deployment) GetModelGroup() uint64 {
+	if d.OffersHead() {
+		return d.Group
 	}
-	// ownScore stays 0 for a client that the group's model does not cover.
-	route, ownScore := &deployment.route, 0.0
-	if own != nil {
-		similarity := own.measureSimilarity(signature)
-		route.Similarity, ownScore = float32(similarity), own.computeScore(signature, check.DefaultThreshold)
-		if seed := r.state.Pool.GetSeed(id); !seed.GetState().Composite {
-			route.IsForeign = 2*tensor.Dot(signature, seed.GetCentroid()) < tensor.Dot(seed.GetCentroid(), seed.GetCentroid())-float32(seed.GetState().CentroidNoise)
-		}
-		switch {
-		case similarity < own.threshold:
-			route.Position, route.Deployed, ownScore = check.Uncovered, check.InitialSource, 0
-		case ownScore <= 0:
-			route.Position = check.Remote
-		case similarity < check.TypicalSimilarity:
-			route.Position = check.Atypical
-		}
+	return d.Offer.ID.Group
+}
+
+// DescribeOffer returns the deployment as the client sees it.
+func (d Deployment) DescribeOffer(formatURL func(model Vector) string) api.Offer {
+	offer := api.Offer{Entry: d.Offer.ID.String(), Received: d.Received, IsIncumbentWithdrawn: d.IsIncumbentWithdrawn}
+	if d.Decides && !d.OffersHead() {
+		offer.HeadURL, offer.HeadEntry = formatURL(d.Head.Model), d.Head.ID.String()
 	}
-	if substitute, score := r.findSubstitute(id, signature, ownScore); substitute != nil {
-		route.Substitute, deployment.models[check.SubstituteSource] = substitute.group, substitute.vector
-		isDefault := own == nil || route.Position == check.Uncovered || substitute.isDefaultOver(own, score, ownScore)
-		if group.Check.PrefersSubstitute(*route, isDefault, len(r.state.Pool.GetSeed(id).GetState().Aggregator.RecentUpdates)) {
-			route.Deployed = check.SubstituteSource
+	return offer
+}
+
+// SelectModel returns the deployment of a client of the live group id.
+func (r *Router) SelectModel(id uint64, client registry.Client) Deployment {
+	s := r.state
+	deployment := Deployment{Group: id, Head: s.Groups[id].Head, Assignment: Assignment{Base: s.GetBase(id)}, Decides: client.Decides}
+	deployment.isForeign = client.Signature != nil && isForeign(client.Signature, s.Pool.GetSeed(id))
+	sent := client.Received
+	client.Received = r.registry.AddReceived(sent, client.Incumbent)
+	if deployment.Offer = s.selectOffer(r.registry, deployment.Head, client); client.Decides {
+		deployment.IsIncumbentWithdrawn = s.isWithdrawn(client.Incumbent)
+		if received := r.registry.AddReceived(client.Received, deployment.Offer.ID); !slices.Equal(received, sent) {
+			deployment.Received = received.String()
 		}
 	}
-	switch route.Deployed {
-	case check.SubstituteSource:
-		// The update can still be assigned to the substitute's group, whose running statistics count only deltas from its candidate.
-		source := r.state.Groups[route.Substitute]
-		deployment.Base = Base{Group: route.Substitute, Version: r.state.Version, Mass: substituteMass, IsLagging: source != nil && source.Check.Lag != nil}
-		if pin := group.Check.FindPin(route.Substitute); r.isPinValid[pin] && !route.IsForeign {
-			r.applyPin(group, pin, &deployment)
-		}
-	case check.InitialSource:
-		deployment.Base = Base{Version: r.state.Version, Mass: initialModelMass}
+	switch publisher := deployment.Offer.ID.Group; {
+	case deployment.OffersHead():
+	case client.Decides:
+		deployment.TrainingModel = deployment.Head.Model
+	case deployment.Offer.ID.IsInitial():
+		deployment.Base = Base{Version: s.Version, Mass: initialModelMass}
+	default:
+		// The update can still be assigned to the publisher, whose running statistics count only deltas from its candidate.
+		isLagging := s.Groups[publisher] != nil && s.Groups[publisher].Check.Lag != nil
+		deployment.Base = Base{Group: publisher, Version: s.Version, Mass: substituteMass, IsLagging: isLagging}
 	}
 	return deployment
 }
 
-// applyPin replaces the deployed substitute with the version that the group's clients have accepted.
-func (r *Router) applyPin(group *Group, pin *check.Pin, deployment *Deployment) {
-	// The model that a folded group has left can be a release that was never accepted.
-	if r.state.Groups[pin.Group] != nil && !r.state.hasReleasedSince(pin.Group, pin.Version) {
-		return
-	}
-	pinnedName, pendingName := formatPinNames(pin.Group)
-	deployment.PinnedVersion, deployment.models[check.SubstituteSource] = pin.Version, group.Vectors[pinnedName]
-	deployment.Base.IsLagging = true
-	if pin.PendingVersion != 0 {
-		deployment.route.Deployed = check.PinnedSource
-		deployment.models[check.PinnedSource], deployment.models[check.SubstituteSource] = group.Vectors[pinnedName], group.Vectors[pendingName]
-	}
+// isForeign reports whether signature is nearer to the origin than to the centroid of seed.
+func isForeign(signature []float32, seed *grouping.Seed) bool {
+	centroid := seed.GetCentroid()
+	return 2*tensor.Dot(signature, centroid) < tensor.Dot(centroid, centroid)-float32(seed.GetState().CentroidNoise)
 }
 
-// computeScore is positive if the projection of signature on the centroid exceeds threshold. At check.DefaultThreshold,
-// it is how much nearer signature is to the centroid than to the origin, in squared distance.
-func (m *routedModel) computeScore(signature []float32, threshold float64) float64 {
-	score := 2 * (float64(tensor.Dot(signature, m.getCentroid())) - threshold*m.squaredNorm)
-	if m.isTrailing {
-		score *= trailingScoreShare
+func (s *State) selectOffer(loaded registry.Registry, head *registry.Entry, client registry.Client) *registry.Entry {
+	if offer := loaded.SelectOffer(head.ID, client); offer != nil {
+		return offer
 	}
-	return score
+	return &registry.Entry{Model: s.InitialModel}
 }
 
-// isDefaultOver reports whether the substitute m replaces own, which also covers the client, until reports favor own.
-func (m *routedModel) isDefaultOver(own *routedModel, score, ownScore float64) bool {
-	isFarNearer := score > defaultScoreMultiple*ownScore && m.squaredNorm > own.squaredNorm
-	return m.holder == own.group || isFarNearer || score > ownScore && own.isTrailing && (m.group != m.holder || m.support > own.support)
-}
-
-// findSubstitute returns the covering model with the highest positive score, apart from the served model of group id.
-// A retained model must also exceed ownScore, so that the clients of its successor do not judge it.
-func (r *Router) findSubstitute(id uint64, signature []float32, ownScore float64) (best *routedModel, bestScore float64) {
-	if len(r.models) == 0 {
-		return nil, 0
-	}
-	own := r.servedModels[id]
-	productBounds := r.centroids.AppendUpperBounds(nil, signature)
-	for index, model := range r.models {
-		if model.group == id {
-			continue
-		}
-		threshold := check.DefaultThreshold
-		if own != nil && !model.isTrailing && model.squaredNorm > distantNormMultiple*own.squaredNorm {
-			threshold = min(max(model.threshold, minSubstituteThreshold), threshold)
-		}
-		if productBounds[index] <= threshold*model.squaredNorm {
-			continue
-		}
-		score := model.computeScore(signature, threshold)
-		if score > bestScore && (model.group == model.holder || score > ownScore) && model.measureSimilarity(signature) >= max(model.threshold, threshold) {
-			best, bestScore = model, score
+// isWithdrawn reports whether a rollback has withdrawn the entry id.
+func (s *State) isWithdrawn(id registry.ID) bool {
+	for _, group := range s.Groups {
+		if slices.ContainsFunc(group.Withdrawals, func(withdrawal registry.Withdrawal) bool { return withdrawal.Contains(id) }) {
+			return true
 		}
 	}
-	return best, bestScore
+	return false
 }

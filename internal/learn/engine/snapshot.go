@@ -21,17 +21,18 @@ func IsSnapshot(name string) bool {
 
 // modelHistory holds the kept versions of a model that clients train from. A stale update's base is interpolated from them.
 type modelHistory struct {
-	currentName, snapshotPrefix string
-	currentVersion              uint64
-	snapshots                   optimizer.Snapshots
+	current        Vector
+	snapshotPrefix string
+	currentVersion uint64
+	snapshots      optimizer.Snapshots
 }
 
 func (g *Group) getCandidateHistory(state *optimizer.State) modelHistory {
-	return modelHistory{CandidateModel, snapshotPrefix, g.Check.CandidateVersion, state.Snapshots}
+	return modelHistory{g.Vectors[CandidateModel], snapshotPrefix, g.Check.CandidateVersion, state.Snapshots}
 }
 
 func (g *Group) getLaggingHistory() modelHistory {
-	return modelHistory{ServedModel, laggingSnapshotPrefix, g.ReleasedVersion, g.Check.LaggingSnapshots}
+	return modelHistory{g.Head.Model, laggingSnapshotPrefix, g.ReleasedVersion, g.Check.LaggingSnapshots}
 }
 
 func (g *Group) getHistory(state *optimizer.State, isLagging bool) modelHistory {
@@ -50,7 +51,7 @@ func (g *Group) addSnapshot(history modelHistory, version uint64, taskTime float
 	if history.currentVersion == version {
 		return history.snapshots
 	}
-	g.Vectors[history.formatSnapshotName(history.currentVersion)] = g.Vectors[history.currentName]
+	g.Vectors[history.formatSnapshotName(history.currentVersion)] = history.current
 	history.snapshots = history.snapshots.AddSnapshot(&optimizer.Snapshot{FirstVersion: history.currentVersion, LastVersion: version - 1, ReplacedAt: taskTime})
 	g.dropUnlistedSnapshots(history)
 	return history.snapshots
@@ -125,7 +126,7 @@ func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, ag
 		if base.Initial {
 			model = initialModel
 		} else if base.Version == history.currentVersion {
-			model = g.Vectors[history.currentName]
+			model = history.current
 		}
 		reader.addVector(base.Weight/aggregate.CoefficientSum, model, mean)
 	}

@@ -19,6 +19,6 @@ func (s *State) BoundEpochBytes(durationSeconds float64) int {
 	releaseCount := min(len(s.Groups), s.CountMaxReleases(durationSeconds))
 	vectorCount := releasedVectorCount*releaseCount + bufferedVectorCount*(len(s.Groups)-releaseCount) + 2*(len(s.Groups)/EpochsPerArchivedCheckpoint+1)
 	rowSumBytes := 4 * (s.newAggregator().CountSumValues() - layout.Geometry.Length)
-	// Each seed has a centroid, and each group can get a coverage of twice that length.
+	// Each seed has a centroid, and each group can get a region of twice that length.
 	return vectorCount*vectorBytes + len(s.Groups)*rowSumBytes + (len(s.Pool.ListSeeds())+2*len(s.Groups))*4*layout.SignatureSize
 }

@@ -10,7 +10,7 @@ import (
 func (c *testTask) listStoredVectors() map[*float32]int {
 	sizes := map[*float32]int{}
 	for _, group := range c.Groups {
-		for _, vector := range group.Vectors {
+		for _, vector := range group.ListStoredVectors() {
 			if values, isStored := vector.(Values); isStored && len(values) > 0 {
 				sizes[&values[0]] = 4 * len(values)
 			}
@@ -47,7 +47,7 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 
 func TestBoundCountsTheCoverageOfALargeSignature(t *testing.T) {
 	c := newTrainedGroups(t, append([]float32{10}, make([]float32, 16*trainingParameterCount)...))
-	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, servedCoverage))); byteCount > c.BoundEpochBytes(0) {
+	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, ServedModel+regionSuffix))); byteCount > c.BoundEpochBytes(0) {
 		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, c.BoundEpochBytes(0))
 	}
 }

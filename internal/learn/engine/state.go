@@ -20,6 +20,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/privacy"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -56,19 +57,23 @@ type State struct {
 	// ClientCount is the number of clients with an accepted update. Nodes may differ in it, so only StepSeed reads it.
 	ClientCount uint64
 	Pool        *grouping.Pool
-	// Lineage is not stored. A driver derives it from the events.
-	Lineage grouping.Lineage
-	// HasChangedMinReleaseClients is also derived from the events. They do not record the setting's first value.
-	HasChangedMinReleaseClients bool
 	// Groups has an entry for each seed of Pool that is not a spare.
 	Groups map[uint64]*Group
+	// lastEntryIndex is the last registry.ID.Index that an edit of this version has used.
+	lastEntryIndex uint32
 }
 
 // Group holds the models of a seed that serves clients. It is immutable once it is in a State.
 type Group struct {
-	// Vectors always has ServedModel and CandidateModel. A driver stores every entry, whatever its name and length.
+	// Head is the served model. It is never nil. The child of a split can share it with another group.
+	Head *registry.Entry
+	// FormerEntries were heads of this group, or of one that was folded into it.
+	FormerEntries []*registry.Entry
+	// Withdrawals are those of the latest rollbacks of the same groups. No group or checkpoint has an entry that one of them contains.
+	Withdrawals []registry.Withdrawal
+	// Vectors always has CandidateModel. A driver stores every element, whatever its name and length.
 	Vectors map[string]Vector
-	// ReleasedVersion is the version at which ServedModel last changed.
+	// ReleasedVersion is the version at which Head last changed. It is 0 only for the initial model.
 	CreatedVersion, ReleasedVersion uint64
 	// Checkpoints are in order of version.
 	Checkpoints []*Checkpoint
@@ -80,16 +85,20 @@ func NewState(config grouping.Config, layout Layout, initialModel Vector, random
 	seeds := grouping.NewInitialSeeds(config, layout.SignatureSize, randomSeed)
 	state := &State{Layout: layout, InitialModel: initialModel, NextSeedID: uint64(len(seeds) + 1), Pool: grouping.NewPool(config, seeds), Groups: map[uint64]*Group{}}
 	for _, seed := range state.Pool.ListGroups() {
-		state.Groups[seed.ID] = &Group{Vectors: newVectors(initialModel), Check: &check.State{}}
+		state.Groups[seed.ID] = newInitialGroup(initialModel)
 	}
 	return state
+}
+
+func newInitialGroup(initialModel Vector) *Group {
+	return &Group{Head: &registry.Entry{Model: initialModel}, Vectors: newVectors(initialModel), Check: &check.State{}}
 }
 
 // clone returns a mutable copy that shares the values of the vectors.
 func (g *Group) clone() *Group {
 	next := *g
 	next.Vectors, next.Checkpoints = maps.Clone(g.Vectors), slices.Clone(g.Checkpoints)
-	next.Check = proto.CloneOf(g.Check)
+	next.FormerEntries, next.Check = slices.Clone(g.FormerEntries), proto.CloneOf(g.Check)
 	return &next
 }
 

@@ -95,7 +95,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	if err != nil {
 		return err
 	}
-	isRoundOver := layout.resetNegativeVariances(model)
+	isRoundOver := layout.ResetNegativeVariances(model)
 	if !isRoundOver && isReleased && hasEnoughClients {
 		slots, err := group.Vectors[statisticsSum].ReadValues(ctx)
 		if err != nil {
@@ -146,8 +146,8 @@ func (e *Editor) eraseStatistics(client grouping.ClientKey) {
 	}
 }
 
-// resetNegativeVariances sets each negative variance of model to 1, and reports whether there was one. Release 0.1.x stored such models.
-func (l Layout) resetNegativeVariances(model []float32) (isChanged bool) {
+// ResetNegativeVariances sets each negative variance of model to 1, and reports whether there was one. Release 0.1.x stored such models.
+func (l Layout) ResetNegativeVariances(model []float32) (isChanged bool) {
 	for _, statistic := range l.Statistics {
 		for index := statistic.Begin; statistic.IsVariance && index < statistic.End; index++ {
 			if model[index] < 0 {
@@ -169,13 +169,4 @@ func (g *Group) serveStatistics(ctx context.Context, layout Layout, model []floa
 	}
 	g.Vectors[CandidateModel], g.Check.CandidateVersion = Values(served), version
 	return nil
-}
-
-// repairVariances applies resetNegativeVariances to the served model of a group that a rollback has just written.
-func (e *Editor) repairVariances(ctx context.Context, group *Group) error {
-	model, err := group.Vectors[ServedModel].ReadValues(ctx)
-	if err == nil && e.state.Layout.resetNegativeVariances(model) {
-		group.Vectors[ServedModel], group.Vectors[CandidateModel] = Values(model), Values(model)
-	}
-	return err
 }

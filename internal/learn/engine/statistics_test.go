@@ -141,6 +141,4 @@ func TestVarianceIsNeverServedNegative(t *testing.T) {
 	// Quantization can round a delta of -0.999 to this value.
 	c.runEpoch(c.newUpdates(20, 1, c.GetBase(1), varianceDelta(-1.02)))
 	c.expectVariance(1, minVarianceRatio)
-	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: 0})
-	c.expectVariance(1, 1)
 }

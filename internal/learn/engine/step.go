@@ -15,7 +15,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	}
 	group := e.beginStep(id)
 	e.recordSignatureNorms(id, group, sums)
-	isAdopted, err := e.adoptSubstitute(ctx, seed, group)
+	isAdopted, err := e.adoptOffer(ctx, seed, group)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -35,7 +35,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 // BuildState returns the state after the epoch, from the results of StepSeed for every seed.
 func (e *Epoch) BuildState(seeds []*grouping.Seed, groups map[uint64]*Group) *State {
 	next := *e.previous
-	next.Version, next.TaskTime = e.version, e.taskTime
+	next.Version, next.TaskTime, next.lastEntryIndex = e.version, e.taskTime, 0
 	next.Pool, next.Groups = grouping.NewPool(e.previous.Pool.GetConfig(), seeds), groups
 	return &next
 }

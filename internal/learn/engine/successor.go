@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
@@ -24,7 +23,8 @@ func (s *State) NewSuccessor(layout Layout, initialModel Vector, clientCounts ma
 			continue
 		}
 		seeds = append(seeds, grouping.NewInheritedSeed(seed, clientCounts[seed.ID], config, layout.SignatureSize, s.TaskTime))
-		next.Groups[seed.ID] = &Group{Vectors: newVectors(initialModel), Check: &check.State{Paused: s.Groups[seed.ID].Check.Paused}}
+		next.Groups[seed.ID] = newInitialGroup(initialModel)
+		next.Groups[seed.ID].Check.Paused = s.Groups[seed.ID].Check.Paused
 	}
 	pool, _, err := grouping.NewPool(config, seeds).ApplyIntent(grouping.Intent{Type: grouping.IntentRenewSpares}, s.NextSeedID, s.TaskTime)
 	next.Pool, next.NextSeedID = pool, s.NextSeedID+uint64(config.SpareSeeds)

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
@@ -41,7 +40,7 @@ func (g *Group) getTrialPoint(fraction float64) Vector {
 	if fraction == 1 {
 		return g.Vectors[frozenModel]
 	}
-	return Point{From: g.Vectors[ServedModel], To: g.Vectors[frozenModel], Fraction: float32(fraction)}
+	return Point{From: g.Head.Model, To: g.Vectors[frozenModel], Fraction: float32(fraction)}
 }
 
 // hasReports reports whether a client of any group has recently reported losses.
@@ -68,22 +67,16 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
-	// The router has served later releases instead of an invalid pin, so no report may make that pin valid again.
-	state.Pins = slices.DeleteFunc(state.Pins, func(pin *check.Pin) bool { return !e.previous.isPinValid(seed.ID, pin) })
-	for _, pin := range state.Pins {
-		pin.UnreportedSeconds += e.measureActiveSeconds(seed.ID)
-	}
 	for _, report := range e.reports[seed.ID] {
-		state.AddReport(report, seed.GetReleasedMass(), e.previous.TaskTime)
+		state.AddReport(report, e.previous.TaskTime)
 	}
 	e.confirmOffers(seed.ID, state)
-	e.stepPins(seed.ID, group)
 	if state.CandidateVersion == e.version {
 		group.beginLag(e.version, e.previous.Pool.GetSeed(seed.ID).GetReleasedMass())
 		state.Lag.UnservedUpdateCount += seed.GetState().Aggregator.ReleasedUpdateCount - e.previous.Pool.GetSeed(seed.ID).GetState().Aggregator.ReleasedUpdateCount
 	}
 	population := e.describePopulation(seed)
-	e.finishComparison(seed, group, population)
+	e.stepGain(seed, group, population)
 	if trial := state.Trial; trial != nil {
 		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
@@ -91,21 +84,14 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 			}
 		}
 	}
-	isChecked := e.previous.isChecked(group)
-	if isChecked {
-		e.openComparison(seed, group)
-	} else {
-		group.closeComparison()
+	if err := e.newPublisher(seed).submitCandidate(ctx, group); err != nil {
+		return err
 	}
-	group.submitCandidate(isChecked, seed.GetReleasedMass(), e.version, e.taskTime)
 	if group.ReleasedVersion == e.version {
-		former := e.previous.Groups[seed.ID]
-		if checkpoint := group.addPeriodicCheckpoint(former.Vectors[ServedModel], e.previous.Version, e.previous.TaskTime); checkpoint != nil {
-			checkpoint.setServedMass(former.Check.Lag)
-			checkpoint.Coverage = former.saveCoverage()
-		}
+		group.addPeriodicCheckpoint(e.previous.Groups[seed.ID].newCheckpoint(e.previous.Version, e.previous.TaskTime, nil))
 	}
-	return e.stepCoverage(ctx, seed, group, population, isChecked)
+	e.dropObsoleteEntries(ctx, group)
+	return nil
 }
 
 // confirmOffers skips the updates whose reports went to another group, or were dropped by a rollback.
@@ -140,14 +126,18 @@ func (g *Group) beginLag(version uint64, servedMass float64) {
 }
 
 // submitCandidate opens a trial of a candidate that is not served, unless a current one is open. It passes an unchecked candidate at once.
-func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version uint64, taskTime float64) {
+func (p publisher) submitCandidate(ctx context.Context, g *Group) error {
+	isChecked, candidateMass, version, taskTime := p.state.isChecked(g), p.seed.GetReleasedMass(), p.id.Version, p.taskTime
 	switch {
 	case g.Check.Lag == nil, g.Check.IsRejected(g.ReleasedVersion):
 	// Reports also cease when the whole fleet is idle, which must not release a candidate that is in a trial.
 	case !isChecked && (g.Check.Trial == nil || g.Check.CandidateVersion == version):
 		g.closeTrial()
 		g.Check.HeldCount, g.Check.ResetCount = 0, 0
-		if g.passModel(g.Vectors[CandidateModel], version, taskTime); !g.Check.Paused {
+		if err := p.passModel(ctx, g, g.Vectors[CandidateModel]); err != nil {
+			return err
+		}
+		if !g.Check.Paused {
 			g.Check.Lag = nil
 		} else {
 			g.Check.Lag.PassedUnchecked, g.Check.Lag.PassedUpdateCount = true, g.Check.Lag.UnservedUpdateCount
@@ -160,6 +150,7 @@ func (g *Group) submitCandidate(isChecked bool, candidateMass float64, version u
 		g.Check.Trial = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass, UpdateCount: g.Check.Lag.UnservedUpdateCount}
 		g.Vectors[frozenModel] = g.Vectors[CandidateModel]
 	}
+	return nil
 }
 
 func (g *Group) closeTrial() {
@@ -183,7 +174,10 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			}
 			model = Values(values)
 		}
-		if group.passModel(model, e.version, e.taskTime); !state.Paused {
+		if err := e.newPublisher(seed).passModel(ctx, group, model); err != nil {
+			return err
+		}
+		if !state.Paused {
 			// The best point holds all that was useful of that mass. Counting the rest as staleness would lower the gain without bound.
 			state.Lag.ServedMass = trial.Mass
 			state.Lag.UnservedUpdateCount -= trial.UpdateCount
@@ -207,30 +201,22 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 	return nil
 }
 
-// passModel serves model from version on, or keeps it for an operator's approval if the group is paused.
-func (g *Group) passModel(model Vector, version uint64, taskTime float64) {
-	if g.Check.Paused {
-		g.Vectors[passedModel] = model
-	} else {
-		g.serveModel(model, version, taskTime)
+// passModel publishes model, or keeps it for an operator's approval if the group is paused.
+func (p publisher) passModel(ctx context.Context, group *Group, model Vector) error {
+	if group.Check.Paused {
+		group.Vectors[passedModel] = model
+		return nil
 	}
-}
-
-// serveModel replaces the served model from version on.
-func (g *Group) serveModel(model Vector, version uint64, taskTime float64) {
-	// No client has seen a lag that began at this version.
-	if lag := g.Check.Lag; lag != nil && lag.FirstVersion < version {
-		g.Check.LaggingSnapshots = g.addSnapshot(g.getLaggingHistory(), version, taskTime)
-	}
-	g.Vectors[ServedModel], g.ReleasedVersion = model, version
-	delete(g.Vectors, passedModel)
-	delete(g.Vectors, servedCoverage)
+	return p.publishModel(ctx, group, model)
 }
 
 // DescribeRelease returns the release check of the live group id, as operators see it.
 func (s *State) DescribeRelease(id uint64) api.Release {
 	group := s.Groups[id]
 	release := group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil)
+	if s.Privacy != nil && release.State == api.ReleaseUnchecked {
+		release.Reason = "A private task has no release check, so each release is served at once."
+	}
 	release.Reason = s.describeMissingClients(id) + release.Reason
 	return release
 }

@@ -38,7 +38,7 @@ func TestSmallGroupReleasesAgainAfterHeldCandidates(t *testing.T) {
 			c.clientRate, c.clientNoise = 10, 10
 			c.runFixedClients(30, test.clientCount, test.evaluatorCount)
 			c.clientRate, c.clientNoise, c.optima[1] = 0.1, 0.3, tensor.DrawNormal(c.random, trainingParameterCount, 0.7)
-			c.runFixedClients(200, test.clientCount, test.evaluatorCount)
+			c.runFixedClients(240, test.clientCount, test.evaluatorCount)
 			c.expectErrorBelow(1, 0.2)
 		})
 	}

@@ -6,16 +6,16 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// Several operations share each epoch, so they meet open trials, comparisons, pauses and each other's results.
+// Several operations share each epoch, so they meet open trials, pauses and each other's results.
 func TestRandomOperationsDuringTrialsKeepTheStateConsistent(t *testing.T) {
 	for randomSeed := range uint64(6) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
@@ -95,13 +95,9 @@ func (c *testTask) expectConsistentState(random *rand.Rand, appliedCount uint64)
 		if (group.Check.Trial != nil) != (group.Vectors[frozenModel] != nil) || !group.Check.Paused && group.Vectors[passedModel] != nil {
 			c.t.Errorf("the vectors of group %d contradict its check at version %d: %v", id, c.Version, group.Check)
 		}
-		deployment := require.Value(c.NewRouter(c.t.Context())).SelectModel(id, tensor.DrawNormal(random, 2, drawChoice(random, 0, 10, 1e37)))
-		if deployment.GetModel() == nil || len(group.Check.RetainedModels) > maxRetainedModelCount {
-			c.t.Errorf("group %d deploys no model, or retains too many, at version %d: %v", id, c.Version, group.Check)
-		}
-		retainedNames := slices.DeleteFunc(slices.Collect(maps.Keys(group.Vectors)), func(name string) bool { return !strings.HasPrefix(name, retainedModelPrefix) })
-		if len(retainedNames) != 2*len(group.Check.RetainedModels) {
-			c.t.Errorf("group %d stores %v at version %d for the retained models %v", id, retainedNames, c.Version, group.Check.RetainedModels)
+		client := registry.Client{Signature: tensor.DrawNormal(random, 2, drawChoice(random, 0, 10, 1e37)), Decides: random.IntN(2) == 0}
+		if c.selectModel(id, client).Offer.Model == nil {
+			c.t.Errorf("group %d offers no model at version %d", id, c.Version)
 		}
 		for _, isLagging := range []bool{false, true} {
 			history := group.getHistory(c.Pool.GetSeed(id).GetState().Optimizer, isLagging)

@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -47,7 +48,7 @@ func (c *checkedTraining) runRounds(count int, group uint64) []testUpdate {
 func (c *checkedTraining) offerEvaluation(update *testUpdate) {
 	group := update.Group
 	router := require.Value(c.NewRouter(c.t.Context()))
-	assignment := router.AssignApplicant(router.SelectModel(group, nil), check.Applicant{Client: update.Client.GetContributorID(), Draw: c.random.Float64(), Balance: 1})
+	assignment := router.AssignApplicant(router.SelectModel(group, registry.Client{}), check.Applicant{Client: update.Client.GetContributorID(), Draw: c.random.Float64(), Balance: 1})
 	update.BaseMass, update.IsBaseLagging, update.IsEvaluator = assignment.Base.Mass, assignment.Base.IsLagging, assignment.Base.IsEvaluator
 	if assignment.TrainingModel != nil {
 		tensor.Axpy(c.clientRate, c.readVector(group, ServedModel), update.delta.(Values))
@@ -65,7 +66,7 @@ func (c *checkedTraining) queueReport(client uint64, assignment Assignment) {
 	computeLoss := func(model Vector) float32 {
 		return tensor.SquaredDistance(require.Value(model.ReadValues(c.t.Context())), heldOut) / trainingParameterCount
 	}
-	report, arrival := check.Report{Request: *assignment.Request, Client: client, ServedLoss: computeLoss(c.Groups[assignment.Base.Group].Vectors[ServedModel])}, c.Version
+	report, arrival := check.Report{Request: *assignment.Request, Client: client, ServedLoss: computeLoss(c.Groups[assignment.Base.Group].Head.Model)}, c.Version
 	for _, model := range assignment.Models {
 		report.Losses = append(report.Losses, computeLoss(model))
 	}
@@ -270,7 +271,7 @@ func TestChildOfASplitLeavesAModelThatIsWorseThanTheInitialOne(t *testing.T) {
 	c := newCheckedTraining(t, []float32{1, 0})
 	c.runCheckedEpochs(30, 6)
 	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{1, 0}, []float32{0, 1})[0].Child
-	c.expectVector(child, ServedModel, c.readVector(1, ServedModel)...)
+	c.expectVector(child, ServedModel, c.InitialModel.(Values)...)
 	c.optima[child] = c.InitialModel.(Values)
 	// The child's clients report at once, and none of their updates has arrived yet.
 	for range 8 {

@@ -8,21 +8,15 @@ import (
 	"strings"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// Vector refers to immutable values, which a node reads from a blob only on demand.
-// Assigning a Vector to another name or group shares its storage.
-type Vector interface {
-	// ReadValues returns a copy that the caller may modify.
-	ReadValues(ctx context.Context) ([]float32, error)
-}
+// Vector refers to immutable values.
+type Vector = registry.Vector
 
 // Values is a Vector in memory. Every vector that the engine adds to a Group has this type.
-type Values []float32
-
-// ReadValues returns a copy of v.
-func (v Values) ReadValues(context.Context) ([]float32, error) { return slices.Clone(v), nil }
+type Values = registry.Values
 
 // The names of a group's vectors. They are stored, so they must never change.
 const (
@@ -30,33 +24,17 @@ const (
 	// is the same sum of the other applied deltas. Together they are the working model, which no optimizer state enters.
 	// Only an audited task has ReleasedSum.
 	ReleasedSum, BufferedSum = "working", aggregator.DeltaSum
-	// ServedModel is the model that clients deploy, and CandidateModel the one that the optimizer steps.
-	ServedModel, CandidateModel = "served", "candidate"
-	// frozenModel is the candidate of the open trial, and neighborModel the other group's model in the open comparison.
-	// passedModel awaits an operator's approval.
-	frozenModel, neighborModel, passedModel = "frozen", "neighbor", "passed"
-	// The ID of a substitute follows these, in the names of the versions that its check.Pin describes.
-	pinnedModelPrefix, pendingModelPrefix = "pinned_", "pending_"
-	// servedCoverage is the coverage of ServedModel. Only a checked group has it.
-	servedCoverage = "coverage"
-	// The ID of a folded group follows these, in the names of its last ServedModel and servedCoverage.
-	retainedModelPrefix, retainedCoveragePrefix = "retained_", "retained_coverage_"
+	// CandidateModel is the model that the optimizer steps.
+	CandidateModel = "candidate"
+	// frozenModel is the candidate of the open trial, and passedModel awaits an operator's approval.
+	frozenModel, passedModel = "frozen", "passed"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
 )
 
 // IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
 func IsDownloadable(name string) bool {
-	return name == ServedModel || name == CandidateModel || name == frozenModel || name == neighborModel || name == servedCoverage ||
-		isPinVector(name) || strings.HasPrefix(name, retainedModelPrefix)
-}
-
-func isPinVector(name string) bool {
-	return strings.HasPrefix(name, pinnedModelPrefix) || strings.HasPrefix(name, pendingModelPrefix)
-}
-
-func isCoverage(name string) bool {
-	return name == servedCoverage || strings.HasPrefix(name, retainedCoveragePrefix)
+	return name == CandidateModel || name == frozenModel
 }
 
 // vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
@@ -72,24 +50,17 @@ type vectorPolicy struct {
 }
 
 var vectorPolicies = map[string]vectorPolicy{
-	ReleasedSum:            {isInherited: true, foldVectors: keepSuccessorVector},
-	ServedModel:            {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	CandidateModel:         {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
-	servedCoverage:         {isInherited: true, foldVectors: keepSuccessorVector},
-	retainedModelPrefix:    {foldVectors: keepSuccessorVector},
-	retainedCoveragePrefix: {foldVectors: keepSuccessorVector},
-	frozenModel:            {foldVectors: keepSuccessorVector},
-	passedModel:            {foldVectors: keepSuccessorVector},
-	pinnedModelPrefix:      {foldVectors: keepSuccessorVector},
-	pendingModelPrefix:     {foldVectors: keepSuccessorVector},
-	neighborModel:          {foldVectors: keepSuccessorVector},
-	laggingSnapshotPrefix:  {isInherited: true, foldVectors: keepSuccessorVector},
-	snapshotPrefix:         {isInherited: true, foldVectors: keepSuccessorVector},
-	secondMoments:          {isInherited: true, foldVectors: mixVectors},
-	velocityVector:         {foldVectors: mixVectors},
-	formerParentModel:      {foldVectors: keepSuccessorVector},
-	statisticsSum:          {foldVectors: keepSuccessorVector},
-	rowEnergies:            {isInherited: true, foldVectors: mixVectors},
+	ReleasedSum:           {isInherited: true, foldVectors: keepSuccessorVector},
+	CandidateModel:        {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	frozenModel:           {foldVectors: keepSuccessorVector},
+	passedModel:           {foldVectors: keepSuccessorVector},
+	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
+	snapshotPrefix:        {isInherited: true, foldVectors: keepSuccessorVector},
+	secondMoments:         {isInherited: true, foldVectors: mixVectors},
+	velocityVector:        {foldVectors: mixVectors},
+	formerParentModel:     {foldVectors: keepSuccessorVector},
+	statisticsSum:         {foldVectors: keepSuccessorVector},
+	rowEnergies:           {isInherited: true, foldVectors: mixVectors},
 }
 
 // newVectors returns the vectors of a group that starts from model.
@@ -103,7 +74,7 @@ func newVectors(model Vector) map[string]Vector {
 	return vectors
 }
 
-// CheckRequiredModels returns an error if the group lacks ServedModel or CandidateModel.
+// CheckRequiredModels returns an error if the group lacks CandidateModel.
 func (g *Group) CheckRequiredModels() error {
 	for name, policy := range vectorPolicies {
 		if policy.startsAsModel && g.Vectors[name] == nil {
@@ -162,16 +133,6 @@ func mixVectors(ctx context.Context, successor, folded Vector, foldWeight float3
 	tensor.Scale(1-foldWeight, values)
 	reader.addVector(float64(foldWeight), folded, values)
 	return Values(values), reader.err
-}
-
-// addToVector sets the vector with that name to retention times itself plus sum, and keeps sum. It does nothing if sum is nil.
-func (g *Group) addToVector(ctx context.Context, name string, retention float64, sum []float32) error {
-	reader := vectorReader{ctx: ctx}
-	if sum != nil {
-		reader.addVector(retention, g.Vectors[name], sum)
-		g.Vectors[name] = Values(sum)
-	}
-	return reader.err
 }
 
 // vectorReader keeps its first error in err, and reads nothing after it.

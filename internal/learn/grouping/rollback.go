@@ -14,7 +14,7 @@ const maxDiscardedRanges = 64
 // in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates. restoredMass is that of DiscardedRange, or nil.
 func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *float64) *Pool {
 	next := p.GetSeed(id).clone()
-	next.state.Optimizer, next.state.Aggregator = next.state.Optimizer.Restart(), next.state.Aggregator.Restart()
+	next.state.Aggregator = next.state.Aggregator.Restart()
 	next.state.Revision++
 	next.state.addDiscardedRanges(&DiscardedRange{Group: id, FirstVersion: firstVersion, EndVersion: endVersion, RestoredMass: restoredMass})
 	return p.replaceSeeds(0, next)
@@ -49,6 +49,13 @@ func (p *Pool) IsModelDiscarded(group, version uint64) bool {
 	updates := []Update{{BaseGroup: group, BaseVersion: version}}
 	p.markDiscardedBases(updates)
 	return updates[0].IsBaseDiscarded
+}
+
+// EditSeed returns the pool in which edit has modified a copy of the state of the seed id.
+func (p *Pool) EditSeed(id uint64, edit func(*SeedState)) *Pool {
+	next := p.GetSeed(id).clone()
+	edit(next.state)
+	return p.replaceSeeds(0, next)
 }
 
 // AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.

@@ -11,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -57,46 +58,58 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	deployment, err := selectDeployment(state, client, request.Body, locale)
+	deployment, err := selectDeployment(state, client, request, locale)
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
 	reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding)
-	if reply.ModelGroup, reply.ModelVersion = deployment.Base.Group, deployment.PinnedVersion; err != nil || len(request.Body) == 0 {
+	// A packed model is relative to the base that the client holds for the offer.
+	formatURL := func(model engine.Vector) string {
+		return api.FormatModelURL(state.FormatModelName(model, request.Encoding), reply.BaseName)
+	}
+	reply.ModelGroup, reply.Offer = deployment.GetModelGroup(), deployment.DescribeOffer(formatURL)
+	if err != nil || len(request.Body) == 0 {
 		return reply, err
 	}
 	c.deployments.WithLabelValues(formatSource(deployment)).Inc()
-	base := deployment.Base
+	assignment := deployment.Assignment
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
 	if request.IsEvaluator && state.Privacy == nil {
-		assignment := state.Router.AssignApplicant(deployment, c.newApplicant(state, request.ClientID, client))
-		if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request, reply.BaseName); err != nil {
-			return api.CheckInReply{}, err
-		}
-		base = assignment.Base
+		assignment = state.Router.AssignApplicant(deployment, c.newApplicant(state, request.ClientID, client))
 	}
-	reply.Ticket, err = c.issueTicket(state, deployment.Group, base, request.ClientID)
+	if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL); err != nil {
+		return api.CheckInReply{}, err
+	}
+	reply.Ticket, err = c.issueTicket(state, deployment.Group, assignment.Base, request.ClientID)
 	if locale != "" {
 		reply.Ticket += ticketLocaleSeparator + locale
 	}
 	return reply, err
 }
 
-// selectDeployment returns the group and the model of the client whose check-in has that body and locale.
-func selectDeployment(state *catalog.State, client *ledgerpb.Client, body []byte, locale string) (engine.Deployment, error) {
-	if len(body) == 0 {
-		return state.Router.SelectModel(state.Pool.FindLocaleGroup(locale), nil), nil
+// selectDeployment returns the group and the models of the client whose check-in has that locale.
+func selectDeployment(state *catalog.State, client *ledgerpb.Client, request api.CheckInRequest, locale string) (engine.Deployment, error) {
+	var device registry.Client
+	if request.Decides {
+		device = registry.NewDecidingClient(request.Incumbent, request.Received)
 	}
-	signature, err := state.Task.ParseSignature(body)
+	if len(request.Body) == 0 {
+		if last := state.View.ResolveGroup(client.Group); last != nil {
+			return state.Router.SelectModel(last.Id, device), nil
+		}
+		return state.Router.SelectModel(state.Pool.FindLocaleGroup(locale), device), nil
+	}
+	signature, err := state.Task.ParseSignature(request.Body)
 	if err != nil {
 		return engine.Deployment{}, err
 	}
 	defer bufferpool.PutFloats(signature)
-	return state.Router.SelectModel(assignClient(state, client, signature).Group, signature), nil
+	device.Signature = signature
+	return state.Router.SelectModel(assignClient(state, client, signature).Group, device), nil
 }
 
 func formatSource(deployment engine.Deployment) string {
-	switch deployment.Base.Group {
+	switch deployment.GetModelGroup() {
 	case deployment.Group:
 		return "own"
 	case 0:

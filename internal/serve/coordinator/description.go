@@ -32,6 +32,7 @@ type eventEvidence struct {
 
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
+	WithdrawingGroup     uint64        `json:"withdrawing_group"`
 	SeparatedGroup       uint64        `json:"separated_group"`
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
@@ -91,6 +92,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 			group, formatCount(evidence.ClientCount, "client"), formatCount(evidence.DroppedUpdateCount, "update"))
 	case api.EventRollback:
 		action = fmt.Sprintf("rolled group %s back to its model of version %d", group, evidence.CheckpointVersion)
+		if evidence.WithdrawingGroup != 0 {
+			return fmt.Sprintf("The rollback of group %s also rolled back group %s, which served one of the withdrawn models.", getLabel(evidence.WithdrawingGroup), group)
+		}
 		if evidence.RestoredGroup != 0 {
 			return fmt.Sprintf("A rollback returned group %s to the model that group %s had before the merge.", group, getLabel(evidence.RestoredGroup))
 		}

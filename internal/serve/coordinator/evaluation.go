@@ -25,11 +25,8 @@ func (c *Coordinator) newApplicant(state *catalog.State, clientID string, client
 	}
 }
 
-// buildEvaluationRequest names the models of assignment. Packed ones are relative to baseName, which the client holds for the served model.
-func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment engine.Assignment, checkIn api.CheckInRequest, baseName string) (request api.EvaluationRequest, err error) {
-	formatURL := func(model engine.Vector) string {
-		return api.FormatModelURL(state.FormatModelName(model, checkIn.Encoding), baseName)
-	}
+// buildEvaluationRequest names the models of assignment.
+func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment engine.Assignment, clientID string, formatURL func(engine.Vector) string) (request api.EvaluationRequest, err error) {
 	if assignment.TrainingModel != nil {
 		request.TrainingURL = formatURL(assignment.TrainingModel)
 	}
@@ -37,7 +34,7 @@ func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment en
 		request.URLs = append(request.URLs, formatURL(model))
 	}
 	if assignment.Request != nil {
-		request.Ticket, err = c.TicketKeys.SignEvaluation(ticket.Evaluation{Request: *assignment.Request, IssueTimeUnixSeconds: c.Now().Unix()}, state.Task.ID, checkIn.ClientID)
+		request.Ticket, err = c.TicketKeys.SignEvaluation(ticket.Evaluation{Request: *assignment.Request, IssueTimeUnixSeconds: c.Now().Unix()}, state.Task.ID, clientID)
 	}
 	return request, err
 }
@@ -72,10 +69,8 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 		}
 	}
 	record := &ledgerpb.Report{
-		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, Comparison: evaluation.Comparison, Neighbor: evaluation.Neighbor,
-		TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
-		DeployedSource: uint32(evaluation.Route.Deployed), Substitute: evaluation.Route.Substitute, Similarity: evaluation.Route.Similarity,
-		Position: uint32(evaluation.Route.Position), Foreign: evaluation.Route.IsForeign,
+		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, RunnerUp: evaluation.RunnerUp,
+		IncludesHead: evaluation.IncludesHead, Foreign: evaluation.IsForeign, TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
 	}
 	for _, loss := range report.Losses {
 		record.Losses = append(record.Losses, convertLoss(loss))

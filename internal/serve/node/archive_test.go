@@ -166,8 +166,8 @@ func TestDroppedCheckpointRemainsABaseForRetainedVersions(t *testing.T) {
 		if state.Groups[group].Checkpoints[1].Version == held.Version {
 			t.Fatalf("checkpoint %d was not dropped", held.Version)
 		}
-		name := state.FormatModelName(state.Groups[group].Vectors[engine.ServedModel], api.EncodingPacked)
-		baseName := state.FormatModelName(held.ServedModel, api.EncodingPacked)
+		name := state.FormatModelName(state.Groups[group].Head.Model, api.EncodingPacked)
+		baseName := state.FormatModelName(held.Entry.Model, api.EncodingPacked)
 		model, err := node.GetNamedModel(c.ctx, name, baseName)
 		if err != nil || model.BaseName != baseName {
 			t.Errorf("got the base %q and error %v, expected %q", model.BaseName, err, baseName)

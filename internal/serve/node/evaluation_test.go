@@ -24,7 +24,7 @@ func (c *testCluster) checkInEvaluator(index int) api.CheckInReply {
 	}))
 }
 
-// buildReport returns losses by which the middle point of a trial wins, and the initial model wins a comparison.
+// buildReport returns losses by which the middle point of a trial wins.
 func buildReport(reply api.CheckInReply) api.EvaluationReport {
 	return api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: []*float64{new(0.9), new(0.8), new(0.9), new(0.1)}[:len(reply.Evaluation.URLs)]}
 }
@@ -82,23 +82,6 @@ func TestTrialSurvivesARestartAndARestore(t *testing.T) {
 	})
 }
 
-func TestGroupReturnsToAnInitialModelThatIsBetter(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.openTrial()
-		for _, isInitialExpected := range []bool{false, true} {
-			for index := range 5 {
-				for _, url := range c.reportLosses(index).Evaluation.URLs {
-					require.Value(c.getCoordinator(2).GetNamedModel(c.ctx, strings.TrimPrefix(url, api.ModelsPath), ""))
-				}
-			}
-			c.flushEpoch(1)
-			if served := c.readServedModel(group); (slices.Max(served) == 0) != isInitialExpected {
-				t.Fatalf("the served model is %v; initial model expected: %t", served, isInitialExpected)
-			}
-		}
-	})
-}
-
 func TestInvalidReportsAreRefused(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group, reply := c.openTrial(), c.checkInEvaluator(0)
@@ -140,16 +123,16 @@ func TestErasureRemovesAClientsReports(t *testing.T) {
 	})
 }
 
-func TestUncoveredClientGetsTheInitialModelUntilItReportsAGain(t *testing.T) {
+func TestUncoveredClientIsOfferedTheInitialModelAndTheHead(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.openTrial()
 		for index := range 5 {
 			c.reportLosses(index)
 		}
 		c.flushEpoch(1)
-		checkIn := func(isEvaluator bool) api.CheckInReply {
+		checkIn := func(decides bool) api.CheckInReply {
 			return require.Value(c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{
-				ClientID: "foreign", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(2, -1), IsEvaluator: isEvaluator,
+				ClientID: "foreign", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(2, -1), Decides: decides,
 			}))
 		}
 		for reply := checkIn(false); reply.Group != group; reply = checkIn(false) {
@@ -164,13 +147,12 @@ func TestUncoveredClientGetsTheInitialModelUntilItReportsAGain(t *testing.T) {
 			t.Fatalf("the client got the model of group %d, expected the initial one", reply.ModelGroup)
 		}
 		reply := checkIn(true)
-		report := api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: slices.Repeat([]*float64{new(0.5)}, len(reply.Evaluation.URLs))}
-		require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Evaluation.TrainingURL, api.ModelsPath), ""))
-		require.NoError(c, c.getCoordinator(3).ReportEvaluation(c.ctx, "foreign", report))
-		c.flushEpoch(1)
-		if reply := checkIn(false); reply.ModelGroup != group || !slices.Equal(c.decodeModel(reply.Model, nil), c.readServedModel(group)) {
-			t.Errorf("the client got the model of group %d, expected that of group %d", reply.ModelGroup, group)
-		}
+		require.True(c, reply.Offer.Entry == api.InitialEntry && reply.Evaluation.TrainingURL == reply.Offer.HeadURL,
+			"the reply has %+v and %+v, expected the initial entry and training from the head", reply.Offer, reply.Evaluation)
+		head := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Offer.HeadURL, api.ModelsPath), ""))
+		require.True(c, slices.Equal(c.decodeModel(head, nil), c.readServedModel(group)), "the head URL does not name the served model")
+		covered := c.checkInEvaluator(1)
+		require.True(c, covered.Offer.Entry == reply.Offer.HeadEntry, "a covered client is offered %q, expected %q", covered.Offer.Entry, reply.Offer.HeadEntry)
 		counts := map[string]float64{}
 		for _, family := range require.Value(registry.Gather()) {
 			for _, metric := range family.Metric {

@@ -27,6 +27,10 @@ func (c *testCluster) listDigestsByKind(group uint64) map[string][]byte {
 	for _, vector := range record.Vectors {
 		digests[strings.TrimRight(vector.Name, "0123456789")] = vector.Digest
 	}
+	digests["served_region"] = record.Head.GetRegion()
+	for _, former := range record.FormerEntries {
+		digests["former_model_"], digests["former_region"] = former.Model, former.Entry.Region
+	}
 	for _, checkpoint := range record.Checkpoints {
 		if digests["checkpoint_model_"] = checkpoint.ServedModel; checkpoint.Merged != nil {
 			digests["checkpoint_folded_model_"], digests["checkpoint_folded_centroid_"] = checkpoint.Merged.ServedModel, checkpoint.Merged.Centroid
@@ -69,11 +73,11 @@ var lossScenarios = map[string]lossScenario{
 	},
 	"trial": {kinds: "served candidate frozen", buildGroup: (*testCluster).openTrial},
 	"checked": {
-		kinds:      "served candidate coverage lagging_",
+		kinds:      "served candidate served_region lagging_",
 		buildGroup: func(c *testCluster) uint64 { return c.passFirstTrial() },
 	},
 	"retaining": {
-		kinds: "retained_ retained_coverage_",
+		kinds: "former_model_ former_region",
 		buildGroup: func(c *testCluster) uint64 {
 			folded := c.passFirstTrial()
 			return c.applyOperation(api.Operation{Type: api.EventMerge, Group: folded, Successor: folded%2 + 1}).Successor

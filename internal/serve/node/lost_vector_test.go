@@ -29,16 +29,6 @@ func (c *testCluster) checkDiscardAfterLossOfVector(group uint64, name string) {
 	require.NoError(c, c.tryFlush(api.FlushRequest{}))
 }
 
-func TestDiscardEndsStallOfLostCoverage(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.openTrial()
-		for index := range 8 {
-			c.reportLosses(index)
-		}
-		c.checkDiscardAfterLossOfVector(group, "coverage")
-	})
-}
-
 func TestDiscardEndsStallOfLostRowEnergies(t *testing.T) {
 	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
 		var group uint64

@@ -22,7 +22,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	if request.IsEvaluator, err = e.parseEvaluateHeader(); err != nil {
+	if err := e.parseEvaluationHeaders(&request); err != nil {
 		return err
 	}
 	maxBytes, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID)
@@ -52,10 +52,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if reply.ModelGroup != reply.Group {
 		e.setIntegerHeader(api.HeaderModelGroup, reply.ModelGroup)
 	}
-	if reply.ModelVersion != 0 {
-		e.setIntegerHeader(api.HeaderModelVersion, reply.ModelVersion)
-	}
-	e.setEvaluationHeaders(reply.Evaluation)
+	e.setEvaluationHeaders(reply.Evaluation, reply.Offer)
 	e.setIntegerHeader(api.HeaderLastSequence, reply.LastSequence)
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)
 	e.setIntegerHeader(api.HeaderCost, reply.Cost)

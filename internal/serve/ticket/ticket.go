@@ -4,7 +4,7 @@
 //
 //	upload      kind (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
 //	aged upload kind (1) | the fields of an upload ticket (40) | model age (8) | tag (16)
-//	evaluation  kind (1) | group (8) | trial (8) | comparison (8) | neighbor (8) | task time (8) | route (15) | issue time (8) | tag (16)
+//	evaluation  kind (1) | group (8) | trial (8) | runner-up (8) | flags (2) | task time (8) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
 package ticket

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 const (
@@ -56,10 +57,16 @@ func (b *Batch) archiveVectors(ctx context.Context, state *State, previous, grou
 
 func indexDownloadableDigests(group *engine.Group) map[string]bool {
 	digests := map[string]bool{}
-	for _, name := range group.ListDownloadableNames() {
-		if stored, isStored := group.Vectors[name].(blobVector); isStored {
+	addDigest := func(vector engine.Vector) {
+		if stored, isStored := vector.(blobVector); isStored {
 			digests[string(stored.digest)] = true
 		}
+	}
+	for _, name := range group.ListDownloadableNames() {
+		addDigest(group.Vectors[name])
+	}
+	for _, entry := range group.ListEntries() {
+		addDigest(entry.Model)
 	}
 	return digests
 }
@@ -75,13 +82,13 @@ func isCheckpointArchivalDue(state *State, id uint64) bool {
 func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Checkpoint) {
 	var err error
 	for index, checkpoint := range checkpoints {
-		if stored, isStored := checkpoint.ServedModel.(blobVector); !isStored || stored.originalDigest != nil {
+		if stored, isStored := checkpoint.Entry.Model.(blobVector); !isStored || stored.originalDigest != nil {
 			continue
 		}
 		archived := *checkpoint
-		if archived.ServedModel, err = b.archiveModel(ctx, archived.ServedModel); err == nil && archived.Fold != nil {
+		if archived.Entry, err = b.archiveEntry(ctx, archived.Entry); err == nil && archived.Fold != nil {
 			archived.Fold = new(*archived.Fold)
-			archived.Fold.ServedModel, err = b.archiveModel(ctx, archived.Fold.ServedModel)
+			archived.Fold.Entry, err = b.archiveEntry(ctx, archived.Fold.Entry)
 		}
 		if err == nil {
 			checkpoints[index] = &archived
@@ -90,12 +97,12 @@ func (b *Batch) archiveCheckpoint(ctx context.Context, checkpoints []*engine.Che
 	}
 }
 
-// archiveModel returns an exact copy of a stored model, of which no node stores more than a fragment.
-func (b *Batch) archiveModel(ctx context.Context, model engine.Vector) (engine.Vector, error) {
-	values, err := model.ReadValues(ctx)
+// archiveEntry returns entry with an exact copy of its stored model, of which no node stores more than a fragment.
+func (b *Batch) archiveEntry(ctx context.Context, entry *registry.Entry) (*registry.Entry, error) {
+	values, err := entry.Model.ReadValues(ctx)
 	if err != nil {
 		return nil, err
 	}
-	stored := model.(blobVector)
-	return blobVector{store: stored.store, digest: b.AddArchived(encodeVector(archivedVectorHeader, values)), originalDigest: stored.digest}, nil
+	stored, digest := entry.Model.(blobVector), b.AddArchived(encodeVector(archivedVectorHeader, values))
+	return entry.ReplaceStorage(blobVector{store: stored.store, digest: digest, originalDigest: stored.digest}), nil
 }

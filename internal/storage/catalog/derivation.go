@@ -20,7 +20,7 @@ func (b *Batch) DeriveServedModel(ctx context.Context, previous, group *engine.G
 	if group == nil {
 		return nil
 	}
-	values, isNew := group.Vectors[engine.ServedModel].(engine.Values)
+	values, isNew := group.Head.Model.(engine.Values)
 	if !isNew {
 		return nil
 	}

@@ -20,7 +20,7 @@ func CheckFinite(seed *grouping.Seed, group *engine.Group) error {
 	if group == nil {
 		return nil
 	}
-	for name, vector := range group.Vectors {
+	for name, vector := range group.ListStoredVectors() {
 		if values, isComputed := vector.(engine.Values); isComputed && !tensor.IsFinite(values) {
 			return fmt.Errorf("%s of group %d: %w", name, seed.ID, ErrNonFinite)
 		}

@@ -186,6 +186,10 @@ func listDigests(view *ledger.View) (common, dispersed []blob.Digest) {
 	common = appendDigests(common, listDefinitionParts(view.Control.Task)...)
 	for _, seed := range view.Catalog.Seeds {
 		common, dispersed = appendDigests(common, seed.Centroid, seed.ServedModel), appendDigests(dispersed, seed.WorkingModel)
+		common = appendDigests(common, seed.Head.GetRegion())
+		for _, former := range seed.FormerEntries {
+			common = appendDigests(common, former.Model, former.Entry.GetRegion())
+		}
 		downloadableNames := listDownloadableNames(seed)
 		for _, vector := range seed.Vectors {
 			if slices.Contains(downloadableNames, vector.Name) {
@@ -196,9 +200,7 @@ func listDigests(view *ledger.View) (common, dispersed []blob.Digest) {
 		}
 		for _, checkpoint := range seed.Checkpoints {
 			common = appendDigests(common, checkpoint.Merged.GetCentroid(), checkpoint.Merged.GetWorkingModel(), checkpoint.Successor.GetCentroid())
-			for _, coverage := range slices.Concat(checkpoint.Merged.GetVectors(), checkpoint.Successor.GetVectors()) {
-				common = appendDigests(common, coverage.Digest)
-			}
+			common = appendDigests(common, checkpoint.Entry.GetRegion(), checkpoint.Merged.GetHead().GetRegion())
 			if checkpoint.OriginalModel == nil {
 				common = appendDigests(common, checkpoint.ServedModel, checkpoint.Merged.GetServedModel())
 			} else {

@@ -26,7 +26,7 @@ func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerp
 
 // GetDeployedModel is GetServedModel for the model that a check-in returns. The result's Group is the client's.
 func (s *Store) GetDeployedModel(ctx context.Context, state *State, deployment engine.Deployment, encoding api.Encoding) (api.Model, error) {
-	model, err := s.getServedBody(ctx, state, newModelSource(state, deployment.GetModel(), encoding))
+	model, err := s.getServedBody(ctx, state, newModelSource(state, deployment.Offer.Model, encoding))
 	model.Group, model.Version = deployment.Group, state.GetVersion()
 	return model, err
 }
@@ -191,7 +191,7 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 	}
 	for _, group := range state.Groups {
 		for _, checkpoint := range group.Checkpoints {
-			models[formatNameStem(state.View, checkpoint.ServedModel)] = releasedModel{checkpoint.ServedModel, version, false}
+			models[formatNameStem(state.View, checkpoint.Entry.Model)] = releasedModel{checkpoint.Entry.Model, version, false}
 		}
 	}
 	for _, vector := range state.ListDownloadableModels() {

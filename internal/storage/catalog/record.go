@@ -85,25 +85,26 @@ func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {
 
 func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *engine.Group {
 	group := &engine.Group{
-		Vectors:        map[string]engine.Vector{engine.ServedModel: blobVector{store: s, digest: record.ServedModel}},
+		Vectors:        map[string]engine.Vector{},
 		CreatedVersion: record.CreatedVersion, ReleasedVersion: record.ReleasedVersion, Check: checkState,
 	}
 	if len(record.WorkingModel) > 0 {
 		group.Vectors[engine.ReleasedSum] = blobVector{store: s, digest: record.WorkingModel}
 	}
+	s.decodeEntries(record, group)
 	// A record omits a candidate that is the served model.
-	group.Vectors[engine.CandidateModel] = group.Vectors[engine.ServedModel]
+	group.Vectors[engine.CandidateModel] = group.Head.Model
 	for _, vector := range record.Vectors {
 		group.Vectors[vector.Name] = blobVector{store: s, digest: vector.Digest}
 	}
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
 			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
-			ServedModel: blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel}, Coverage: s.decodeCoverage(stored.Successor),
+			Entry: s.decodeEntry(blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel}, stored.Entry),
 		}
 		if stored.Merged != nil {
-			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), ServedModel: blobVector{store: s, digest: stored.Merged.ServedModel}}
-			checkpoint.Fold.Coverage = s.decodeCoverage(stored.Merged)
+			entry := s.decodeEntry(blobVector{store: s, digest: stored.Merged.ServedModel}, stored.Merged.Head)
+			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), Entry: entry}
 			if stored.Successor != nil {
 				checkpoint.Fold.Successor = new(s.decodeSavedSeed(stored.Successor))
 			}
@@ -169,7 +170,8 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 		return
 	}
 	record.CreatedVersion, record.ReleasedVersion = group.CreatedVersion, group.ReleasedVersion
-	record.Check, record.ServedModel = check.MarshalState(group.Check), e.addCommonVector(engine.ServedModel, group.Vectors[engine.ServedModel])
+	record.Check = check.MarshalState(group.Check)
+	e.encodeEntries(record, group)
 	for _, name := range slices.Sorted(maps.Keys(group.Vectors)) {
 		if engine.IsDownloadable(name) {
 			e.addCommonVector(name, group.Vectors[name])
@@ -177,7 +179,7 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 		switch digest := e.addVector(name, group.Vectors[name]); {
 		case name == engine.ReleasedSum:
 			record.WorkingModel = digest
-		case name == engine.ServedModel, name == engine.CandidateModel && bytes.Equal(digest, record.ServedModel):
+		case name == engine.CandidateModel && bytes.Equal(digest, record.ServedModel):
 		default:
 			record.Vectors = append(record.Vectors, &ledgerpb.NamedVector{Name: name, Digest: digest})
 		}
@@ -185,19 +187,18 @@ func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) 
 	for _, checkpoint := range group.Checkpoints {
 		stored := &ledgerpb.Checkpoint{
 			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)), ServedMass: checkpoint.ServedMass,
-			ServedModel: e.addCommonVector("checkpoint", checkpoint.ServedModel),
 		}
-		if model, isStored := checkpoint.ServedModel.(blobVector); isStored {
+		stored.ServedModel, stored.Entry = e.encodeEntry("checkpoint", checkpoint.Entry)
+		if model, isStored := checkpoint.Entry.Model.(blobVector); isStored {
 			stored.OriginalModel = model.originalDigest
 		}
 		if fold := checkpoint.Fold; fold != nil {
-			stored.Merged = e.encodeCoverage(e.encodeSavedSeed(fold.Seed), fold.Coverage)
-			stored.Merged.ServedModel = e.addCommonVector("checkpoint", fold.ServedModel)
+			stored.Merged = e.encodeSavedSeed(fold.Seed)
+			stored.Merged.ServedModel, stored.Merged.Head = e.encodeEntry("checkpoint", fold.Entry)
 			if fold.Successor != nil {
 				stored.Successor = e.encodeSavedSeed(*fold.Successor)
 			}
 		}
-		stored.Successor = e.encodeCoverage(stored.Successor, checkpoint.Coverage)
 		record.Checkpoints = append(record.Checkpoints, stored)
 	}
 }

@@ -145,7 +145,6 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	state.State = &engine.State{
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds), Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
-		Lineage: view.GetSplits(), HasChangedMinReleaseClients: view.HasChangedMinReleaseClients(),
 	}
 	if view.IsPrivate() {
 		state.Privacy = privacy.NewMechanism(*state.Task.Privacy)

@@ -90,7 +90,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 	}
 	for _, read := range history.Reads {
 		id := read.getModelGroup()
-		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.getModelVersion()) == id {
+		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.Version) == id {
 			continue
 		}
 		if finalDigests[id] = cmp.Or(finalDigests[id], read.BodyDigest); finalDigests[id] != read.BodyDigest {
@@ -113,11 +113,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 	latest, reportedDigests := map[model]Read{}, history.indexReportedDigests()
 	// lastVersions holds the last version at which each replaced body was read.
 	lastVersions := map[modelBody]uint64{}
-	// A pinned substitute must be the body that its group served at that earlier version.
 	byVersion := slices.Clone(history.Reads)
-	for index, read := range byVersion {
-		byVersion[index].Version = read.getModelVersion()
-	}
 	slices.SortStableFunc(byVersion, func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
 		// A reply without a model would have the key of the initial model.

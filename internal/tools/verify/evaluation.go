@@ -86,7 +86,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 	digests := map[groupEpoch]uint64{}
 	for _, read := range h.Reads {
 		if read.Kind == ModelServed {
-			digests[groupEpoch{read.getModelGroup(), read.getModelVersion()}] = read.BodyDigest
+			digests[groupEpoch{read.getModelGroup(), read.Version}] = read.BodyDigest
 		}
 	}
 	return digests
@@ -96,7 +96,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 func (h *History) indexReportedDigests() map[uint64]uint64 {
 	servedDigests, reportedDigests := h.indexServedDigests(), map[uint64]uint64{}
 	for _, read := range h.Reads {
-		if digest, isRead := servedDigests[groupEpoch{read.getModelGroup(), read.getModelVersion()}]; isRead && (read.Kind == ModelServed || read.Kind == ModelExact) {
+		if digest, isRead := servedDigests[groupEpoch{read.getModelGroup(), read.Version}]; isRead && (read.Kind == ModelServed || read.Kind == ModelExact) {
 			reportedDigests[read.BodyDigest] = digest
 		}
 	}

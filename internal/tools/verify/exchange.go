@@ -166,9 +166,6 @@ func (p reply) describeModel() Read {
 	}
 	if p.header.Get(api.HeaderModelGroup) != "" {
 		read.Substitute = new(p.parseHeader(api.HeaderModelGroup))
-		if p.header.Get(api.HeaderModelVersion) != "" {
-			read.PinnedVersion = p.parseHeader(api.HeaderModelVersion)
-		}
 	}
 	return read
 }

@@ -84,8 +84,6 @@ type Read struct {
 	Version, Group uint64
 	// Substitute is set if a check-in returned the model of that other group, or with 0 the initial model.
 	Substitute *uint64
-	// PinnedVersion is the earlier version at which that group served the model, or 0.
-	PinnedVersion uint64
 	// RequestedGroup is 0 for a check-in.
 	RequestedGroup uint64
 	Kind           ModelKind
@@ -95,14 +93,6 @@ type Read struct {
 	// AcknowledgedSequence is the client's last acknowledged sequence before a check-in,
 	// and LastSequence is the one in the reply.
 	AcknowledgedSequence, LastSequence uint64
-}
-
-// getModelVersion returns the version at which the group of getModelGroup served the read's model.
-func (r Read) getModelVersion() uint64 {
-	if r.PinnedVersion != 0 {
-		return min(r.PinnedVersion, r.Version)
-	}
-	return r.Version
 }
 
 // getModelGroup returns the group that released the read's model, or 0 for the initial model as a substitute.

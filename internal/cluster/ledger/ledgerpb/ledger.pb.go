@@ -1569,22 +1569,18 @@ func (x *UpdateBatch) GetUpdates() []*Update {
 
 // Report adds a client's held-out losses to the open epoch. The ledger only copies the fields after client; see check.Report.
 type Report struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Client         []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Group          uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Trial          uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
-	Neighbor       uint64                 `protobuf:"varint,4,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
-	ServedLoss     float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
-	Losses         []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
-	TaskTime       float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
-	Comparison     uint64                 `protobuf:"varint,8,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	DeployedSource uint32                 `protobuf:"varint,9,opt,name=deployed_source,json=deployedSource,proto3" json:"deployed_source,omitempty"`
-	Substitute     uint64                 `protobuf:"varint,10,opt,name=substitute,proto3" json:"substitute,omitempty"`
-	Similarity     float32                `protobuf:"fixed32,11,opt,name=similarity,proto3" json:"similarity,omitempty"`
-	Position       uint32                 `protobuf:"varint,12,opt,name=position,proto3" json:"position,omitempty"`
-	Foreign        bool                   `protobuf:"varint,13,opt,name=foreign,proto3" json:"foreign,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Trial         uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
+	ServedLoss    float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
+	Losses        []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	TaskTime      float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
+	Foreign       bool                   `protobuf:"varint,13,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	RunnerUp      uint64                 `protobuf:"varint,14,opt,name=runner_up,json=runnerUp,proto3" json:"runner_up,omitempty"`
+	IncludesHead  bool                   `protobuf:"varint,15,opt,name=includes_head,json=includesHead,proto3" json:"includes_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1638,13 +1634,6 @@ func (x *Report) GetTrial() uint64 {
 	return 0
 }
 
-func (x *Report) GetNeighbor() uint64 {
-	if x != nil {
-		return x.Neighbor
-	}
-	return 0
-}
-
 func (x *Report) GetServedLoss() float32 {
 	if x != nil {
 		return x.ServedLoss
@@ -1666,44 +1655,23 @@ func (x *Report) GetTaskTime() float64 {
 	return 0
 }
 
-func (x *Report) GetComparison() uint64 {
-	if x != nil {
-		return x.Comparison
-	}
-	return 0
-}
-
-func (x *Report) GetDeployedSource() uint32 {
-	if x != nil {
-		return x.DeployedSource
-	}
-	return 0
-}
-
-func (x *Report) GetSubstitute() uint64 {
-	if x != nil {
-		return x.Substitute
-	}
-	return 0
-}
-
-func (x *Report) GetSimilarity() float32 {
-	if x != nil {
-		return x.Similarity
-	}
-	return 0
-}
-
-func (x *Report) GetPosition() uint32 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
 func (x *Report) GetForeign() bool {
 	if x != nil {
 		return x.Foreign
+	}
+	return false
+}
+
+func (x *Report) GetRunnerUp() uint64 {
+	if x != nil {
+		return x.RunnerUp
+	}
+	return 0
+}
+
+func (x *Report) GetIncludesHead() bool {
+	if x != nil {
+		return x.IncludesHead
 	}
 	return false
 }
@@ -2881,8 +2849,12 @@ type Seed struct {
 	BufferedUpdateCount uint64 `protobuf:"varint,30,opt,name=buffered_update_count,json=bufferedUpdateCount,proto3" json:"buffered_update_count,omitempty"`
 	ReleasedUpdateCount uint64 `protobuf:"varint,31,opt,name=released_update_count,json=releasedUpdateCount,proto3" json:"released_update_count,omitempty"`
 	RemovedUpdateCount  uint64 `protobuf:"varint,32,opt,name=removed_update_count,json=removedUpdateCount,proto3" json:"removed_update_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The entry of served_model.
+	Head          *Entry         `protobuf:"bytes,90,opt,name=head,proto3" json:"head,omitempty"`
+	FormerEntries []*FormerEntry `protobuf:"bytes,91,rep,name=former_entries,json=formerEntries,proto3" json:"former_entries,omitempty"`
+	Withdrawals   []*Withdrawal  `protobuf:"bytes,92,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seed) Reset() {
@@ -3027,6 +2999,277 @@ func (x *Seed) GetRemovedUpdateCount() uint64 {
 	return 0
 }
 
+func (x *Seed) GetHead() *Entry {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Seed) GetFormerEntries() []*FormerEntry {
+	if x != nil {
+		return x.FormerEntries
+	}
+	return nil
+}
+
+func (x *Seed) GetWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+// Entry is a registry.Entry without its model. That of the initial model is absent.
+type Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *EntryID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A blob digest, or empty.
+	Region        []byte  `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	SquaredNorm   float64 `protobuf:"fixed64,3,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
+	Noisy         bool    `protobuf:"varint,4,opt,name=noisy,proto3" json:"noisy,omitempty"`
+	Mass          float64 `protobuf:"fixed64,5,opt,name=mass,proto3" json:"mass,omitempty"`
+	Checked       bool    `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Entry) GetId() *EntryID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Entry) GetRegion() []byte {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
+func (x *Entry) GetSquaredNorm() float64 {
+	if x != nil {
+		return x.SquaredNorm
+	}
+	return 0
+}
+
+func (x *Entry) GetNoisy() bool {
+	if x != nil {
+		return x.Noisy
+	}
+	return false
+}
+
+func (x *Entry) GetMass() float64 {
+	if x != nil {
+		return x.Mass
+	}
+	return 0
+}
+
+func (x *Entry) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *EntryID) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *EntryID) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EntryID) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type FormerEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Model         []byte                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerEntry) Reset() {
+	*x = FormerEntry{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerEntry) ProtoMessage() {}
+
+func (x *FormerEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
+func (*FormerEntry) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FormerEntry) GetModel() []byte {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
+func (x *FormerEntry) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+type Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *EntryID               `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          *EntryID               `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Withdrawal) GetAfter() *EntryID {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetLast() *EntryID {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 // NamedVector refers to a blob whose meaning only the engine knows.
 type NamedVector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3038,7 +3281,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3293,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3306,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NamedVector) GetName() string {
@@ -3088,19 +3331,20 @@ type Checkpoint struct {
 	// The seed that was merged in just after this checkpoint, if any.
 	Merged *Seed `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
 	// The ID, state and centroid of the checkpoint's own seed before that merge, if they are known.
-	// Both seeds also hold the coverage of their served model, and a checkpoint without a merge has this seed for that alone.
 	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
 	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
 	// The released mass that served_model holds, if it lagged behind the candidate.
-	ServedMass    *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
+	ServedMass *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
+	// The entry of served_model.
+	Entry         *Entry `protobuf:"bytes,8,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3356,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3369,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -3177,6 +3421,13 @@ func (x *Checkpoint) GetServedMass() float64 {
 	return 0
 }
 
+func (x *Checkpoint) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the ledger.
@@ -3201,7 +3452,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3464,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3477,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3328,7 +3579,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3591,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3604,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -3442,7 +3693,7 @@ type EndGeneration struct {
 
 func (x *EndGeneration) Reset() {
 	*x = EndGeneration{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3705,7 @@ func (x *EndGeneration) String() string {
 func (*EndGeneration) ProtoMessage() {}
 
 func (x *EndGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3718,7 @@ func (x *EndGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndGeneration.ProtoReflect.Descriptor instead.
 func (*EndGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
@@ -3603,29 +3854,18 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xfd\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\x8a\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05trial\x18\x03 \x01(\x04R\x05trial\x12\x1a\n" +
-	"\bneighbor\x18\x04 \x01(\x04R\bneighbor\x12\x1f\n" +
+	"\x05trial\x18\x03 \x01(\x04R\x05trial\x12\x1f\n" +
 	"\vserved_loss\x18\x05 \x01(\x02R\n" +
 	"servedLoss\x12\x16\n" +
 	"\x06losses\x18\x06 \x03(\x02R\x06losses\x12\x1b\n" +
-	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x1e\n" +
-	"\n" +
-	"comparison\x18\b \x01(\x04R\n" +
-	"comparison\x12'\n" +
-	"\x0fdeployed_source\x18\t \x01(\rR\x0edeployedSource\x12\x1e\n" +
-	"\n" +
-	"substitute\x18\n" +
-	" \x01(\x04R\n" +
-	"substitute\x12\x1e\n" +
-	"\n" +
-	"similarity\x18\v \x01(\x02R\n" +
-	"similarity\x12\x1a\n" +
-	"\bposition\x18\f \x01(\rR\bposition\x12\x18\n" +
-	"\aforeign\x18\r \x01(\bR\aforeign\"\xa3\x01\n" +
+	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x18\n" +
+	"\aforeign\x18\r \x01(\bR\aforeign\x12\x1b\n" +
+	"\trunner_up\x18\x0e \x01(\x04R\brunnerUp\x12#\n" +
+	"\rincludes_head\x18\x0f \x01(\bR\fincludesHeadJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xa3\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
@@ -3731,7 +3971,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vevent_count\x18\x06 \x01(\x04R\n" +
 	"eventCount\x124\n" +
-	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xf0\x04\n" +
+	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\x94\x06\n" +
 	"\x04Seed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x14\n" +
@@ -3749,10 +3989,31 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05check\x18F \x01(\fR\x05check\x122\n" +
 	"\x15buffered_update_count\x18\x1e \x01(\x04R\x13bufferedUpdateCount\x122\n" +
 	"\x15released_update_count\x18\x1f \x01(\x04R\x13releasedUpdateCount\x120\n" +
-	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\"9\n" +
+	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\x12&\n" +
+	"\x04head\x18Z \x01(\v2\x12.acfl.ledger.EntryR\x04head\x12?\n" +
+	"\x0eformer_entries\x18[ \x03(\v2\x18.acfl.ledger.FormerEntryR\rformerEntries\x129\n" +
+	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xac\x01\n" +
+	"\x05Entry\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x02id\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\fR\x06region\x12!\n" +
+	"\fsquared_norm\x18\x03 \x01(\x01R\vsquaredNorm\x12\x14\n" +
+	"\x05noisy\x18\x04 \x01(\bR\x05noisy\x12\x12\n" +
+	"\x04mass\x18\x05 \x01(\x01R\x04mass\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\"O\n" +
+	"\aEntryID\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"M\n" +
+	"\vFormerEntry\x12\x14\n" +
+	"\x05model\x18\x01 \x01(\fR\x05model\x12(\n" +
+	"\x05entry\x18\x02 \x01(\v2\x12.acfl.ledger.EntryR\x05entry\"b\n" +
+	"\n" +
+	"Withdrawal\x12*\n" +
+	"\x05after\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x05after\x12(\n" +
+	"\x04last\x18\x02 \x01(\v2\x14.acfl.ledger.EntryIDR\x04last\"9\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xb8\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xe2\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -3762,7 +4023,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12%\n" +
 	"\x0eoriginal_model\x18\x06 \x01(\fR\roriginalModel\x12$\n" +
 	"\vserved_mass\x18\a \x01(\x01H\x00R\n" +
-	"servedMass\x88\x01\x01B\x0e\n" +
+	"servedMass\x88\x01\x01\x12(\n" +
+	"\x05entry\x18\b \x01(\v2\x12.acfl.ledger.EntryR\x05entryB\x0e\n" +
 	"\f_served_mass\"\xcf\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3810,7 +4072,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -3846,11 +4108,15 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Counters)(nil),         // 31: acfl.ledger.Counters
 	(*Catalog)(nil),          // 32: acfl.ledger.Catalog
 	(*Seed)(nil),             // 33: acfl.ledger.Seed
-	(*NamedVector)(nil),      // 34: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 35: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 36: acfl.ledger.Event
-	(*GroupSample)(nil),      // 37: acfl.ledger.GroupSample
-	(*EndGeneration)(nil),    // 38: acfl.ledger.EndGeneration
+	(*Entry)(nil),            // 34: acfl.ledger.Entry
+	(*EntryID)(nil),          // 35: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 36: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 37: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 38: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 39: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 40: acfl.ledger.Event
+	(*GroupSample)(nil),      // 41: acfl.ledger.GroupSample
+	(*EndGeneration)(nil),    // 42: acfl.ledger.EndGeneration
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -3863,7 +4129,7 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	26, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
 	18, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 9: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	38, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
+	42, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
 	7,  // 11: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	8,  // 12: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 13: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
@@ -3875,7 +4141,7 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	10, // 19: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
 	32, // 20: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
 	31, // 21: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	36, // 22: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	40, // 22: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
 	12, // 23: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
 	11, // 24: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
 	14, // 25: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
@@ -3885,13 +4151,13 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	16, // 29: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
 	33, // 30: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
 	21, // 31: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	36, // 32: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	40, // 32: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
 	23, // 33: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	37, // 34: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	41, // 34: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
 	0,  // 35: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
 	27, // 36: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	36, // 37: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	37, // 38: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	40, // 37: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	41, // 38: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
 	28, // 39: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
 	10, // 40: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
 	19, // 41: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
@@ -3899,15 +4165,23 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	29, // 43: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
 	22, // 44: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
 	33, // 45: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	35, // 46: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	34, // 47: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	33, // 48: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	33, // 49: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 46: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	38, // 47: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	34, // 48: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	36, // 49: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	37, // 50: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	35, // 51: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	34, // 52: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	35, // 53: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	35, // 54: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	33, // 55: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	33, // 56: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	34, // 57: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -3932,15 +4206,15 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_MigrationPart)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/privacy"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/tools/simulate"
@@ -86,7 +87,7 @@ func (b *Backend) GetServedModel(groupIndex int) []float32 {
 
 // getServedValues returns a slice that clients and other groups share.
 func (b *Backend) getServedValues(group uint64) []float32 {
-	return b.state.Groups[group].Vectors[engine.ServedModel].(engine.Values)
+	return b.state.Groups[group].Head.Model.(engine.Values)
 }
 
 func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
@@ -102,14 +103,29 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	}
 }
 
-// CheckIn returns the served model of the client's group. The ticket is an engine.Base.
-func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (assignment simulate.Assignment, err error) {
-	deployment := b.router.SelectModel(b.computeOutcome(checkIn).Group, checkIn.Signature)
-	assignment = simulate.Assignment{Group: deployment.Group, Parameters: deployment.GetModel().(engine.Values), Ticket: deployment.Base}
-	if checkIn.Evaluate != nil && b.state.Privacy == nil {
-		err = b.evaluateModels(ctx, checkIn, deployment, &assignment)
+// CheckIn returns the client's group and its offer. The ticket is an engine.Base.
+func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
+	var client registry.Client
+	if checkIn.Decides {
+		client = registry.NewDecidingClient(checkIn.Incumbent, checkIn.Received)
 	}
-	return assignment, err
+	client.Signature = checkIn.Signature
+	deployment := b.router.SelectModel(b.computeOutcome(checkIn).Group, client)
+	assignment := deployment.Assignment
+	if checkIn.Evaluate != nil && b.state.Privacy == nil {
+		assignment = b.router.AssignApplicant(deployment, b.newApplicant(checkIn.Client))
+	}
+	reply := simulate.Assignment{
+		Group: deployment.Group, Parameters: deployment.Offer.Model.(engine.Values), Entry: deployment.Offer.ID.String(),
+		IsIncumbentWithdrawn: deployment.IsIncumbentWithdrawn, Received: deployment.Received, Ticket: assignment.Base,
+	}
+	if checkIn.Decides && !deployment.OffersHead() {
+		reply.Head, reply.HeadEntry = deployment.Head.Model.(engine.Values), deployment.Head.ID.String()
+	}
+	if assignment.TrainingModel != nil {
+		reply.TrainingParameters = assignment.TrainingModel.(engine.Values)
+	}
+	return reply, b.evaluateModels(ctx, checkIn, reply.Parameters, assignment)
 }
 
 // Upload queues the update for the next Flush.

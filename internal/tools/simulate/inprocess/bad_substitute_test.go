@@ -3,26 +3,22 @@ package inprocess
 import (
 	"testing"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func TestBadSubstituteDoesNotReachPausedGroup(t *testing.T) {
-	f := newFleet(t)
+func TestBadEntryDoesNotReachDevicesThatItCovers(t *testing.T) {
+	f := newDecidingFleet(t)
 	language := f.addCommunity(f.drawPoint(nil, 1), 30, 30)
-	dialect := f.addCommunity(f.drawPoint(language.optimum, 0.2), 12, 12)
+	// The dialect's devices only check in, so they get no group, and report no losses.
+	dialect := f.addCommunity(f.drawPoint(language.optimum, 0.2), 12, 0)
 	f.trainUntilGrouped(language)
-	f.trainUntilGrouped(language, dialect)
-	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause, Group: f.findGroup(dialect)}))
-	// After a common drift the dialect prefers the language's model to its own.
-	drift := f.drawPoint(nil, 0.4)
-	tensor.Axpy(1, drift, language.optimum)
-	tensor.Axpy(1, drift, dialect.optimum)
-	f.runRounds(10, 1, language, dialect)
+	f.runRounds(10, 1, language)
 	requireBetterThanLocalOnly(t, f.measureError(dialect))
 
 	language.optimum = f.drawPoint(language.optimum, 4)
 	f.runRounds(8, 0.5, language)
+	offer := f.getAssignment(dialect.devices[0]).Parameters
+	require.True(t, tensor.SquaredDistance(offer, dialect.optimum) > fleetParameterCount, "the dialect is offered no bad model")
 	requireBetterThanLocalOnly(t, f.measureError(dialect))
 }

@@ -13,16 +13,12 @@ import (
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
-// evaluateModels completes the assignment of a client that evaluates, and queues its report for the next Flush.
-func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, deployment engine.Deployment, served *simulate.Assignment) error {
-	assignment := b.router.AssignApplicant(deployment, b.newApplicant(checkIn.Client))
-	if served.Ticket = assignment.Base; assignment.TrainingModel != nil {
-		served.TrainingParameters = assignment.TrainingModel.(engine.Values)
-	}
+// evaluateModels queues the report that assignment requests, if any, for the next Flush.
+func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, offer []float32, assignment engine.Assignment) error {
 	if assignment.Request == nil {
 		return nil
 	}
-	report := check.Report{Request: *assignment.Request, Client: uint64(checkIn.Client), ServedLoss: checkIn.Evaluate(served.Parameters)}
+	report := check.Report{Request: *assignment.Request, Client: uint64(checkIn.Client), ServedLoss: checkIn.Evaluate(offer)}
 	for _, model := range assignment.Models {
 		parameters, err := model.ReadValues(ctx)
 		if err != nil {

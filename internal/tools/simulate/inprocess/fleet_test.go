@@ -1,11 +1,13 @@
 package inprocess
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -25,6 +27,8 @@ type fleet struct {
 	backend                  *Backend
 	random                   *rand.Rand
 	deviceCount, uploadCount int
+	// decides makes the devices that are added afterwards apply the device rule. The others deploy each offer.
+	decides bool
 }
 
 type fleetCommunity struct {
@@ -37,6 +41,9 @@ type fleetDevice struct {
 	community *fleetCommunity
 	// trainingOffset is the device's optimum minus its community's.
 	trainingOffset []float32
+	// incumbent is the deployed model of a device that decides, and excess the second result of api.SelectModel.
+	incumbent []float32
+	excess    float64
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -45,6 +52,12 @@ func newFleet(t *testing.T) *fleet {
 	random := rand.New(rand.NewPCG(1, 2))
 	layout.Geometry.AddTensor(0, []int{16, 16}, tensor.DrawNormal(random, fleetParameterCount, 1))
 	return &fleet{t: t, random: random, backend: New(Options{Config: grouping.DefaultConfig(), InitialParameters: initialModel, Layout: layout, Seed: 1})}
+}
+
+func newDecidingFleet(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.decides = true
+	return f
 }
 
 // newFleetWithoutSmallGroups returns a fleet with the min_group_clients of a task of release 0.3.0, in which 7 devices get no group.
@@ -74,7 +87,8 @@ func (f *fleet) addCommunity(optimum []float32, deviceCount, evaluatorCount int)
 	community := &fleetCommunity{optimum: optimum}
 	for index := range deviceCount {
 		f.deviceCount++
-		device := &fleetDevice{community: community, trainingOffset: f.drawPoint(nil, localOnlyError)}
+		device := &fleetDevice{community: community, trainingOffset: f.drawPoint(nil, localOnlyError), excess: 1}
+		device.Decides = f.decides
 		device.Client, device.Signature = f.deviceCount, device.computeGradient(make([]float32, fleetParameterCount), device.trainingOffset)
 		if heldOutOffset := f.drawPoint(nil, localOnlyError); index < evaluatorCount {
 			device.Evaluate = func(model []float32) float32 {
@@ -94,10 +108,35 @@ func (d *fleetDevice) computeGradient(model, offset []float32) []float32 {
 	return gradient
 }
 
+// deployModel returns the model that the device deploys after assignment.
+func (d *fleetDevice) deployModel(assignment simulate.Assignment) []float32 {
+	if !d.Decides {
+		return assignment.Parameters
+	}
+	models := map[api.ModelSource][]float32{
+		api.SourceOffer: assignment.Parameters, api.SourceHead: assignment.Head, api.SourceInitial: make([]float32, fleetParameterCount),
+	}
+	if !assignment.IsIncumbentWithdrawn {
+		models[api.SourceIncumbent] = d.incumbent
+	}
+	losses := map[api.ModelSource]float64{}
+	for source, model := range models {
+		if model != nil {
+			gradient := d.computeGradient(model, d.trainingOffset)
+			losses[source] = float64(tensor.Dot(gradient, gradient))
+		}
+	}
+	source, excess := api.SelectModel(losses, d.excess)
+	entries := map[api.ModelSource]string{api.SourceOffer: assignment.Entry, api.SourceHead: assignment.HeadEntry, api.SourceIncumbent: d.Incumbent}
+	d.incumbent, d.excess, d.Incumbent, d.Received = models[source], excess, entries[source], cmp.Or(assignment.Received, d.Received)
+	return d.incumbent
+}
+
 // prepareUpload checks device in, and trains it 30% of the way to its optimum.
 func (f *fleet) prepareUpload(device *fleetDevice) simulate.Upload {
 	f.uploadCount++
 	assignment := require.Value(f.backend.CheckIn(f.t.Context(), device.CheckIn))
+	device.deployModel(assignment)
 	model := assignment.Parameters
 	if assignment.TrainingParameters != nil {
 		model = assignment.TrainingParameters
@@ -146,18 +185,20 @@ func (f *fleet) trainUntilGrouped(communities ...*fleetCommunity) {
 
 // getAssignment returns the result of a check-in that reports no losses.
 func (f *fleet) getAssignment(device *fleetDevice) simulate.Assignment {
-	return require.Value(f.backend.CheckIn(f.t.Context(), simulate.CheckIn{Client: device.Client, Signature: device.Signature}))
+	checkIn := device.CheckIn
+	checkIn.Evaluate = nil
+	return require.Value(f.backend.CheckIn(f.t.Context(), checkIn))
 }
 
 func (f *fleet) findGroup(community *fleetCommunity) uint64 {
 	return f.getAssignment(community.devices[0]).Group
 }
 
-// measureError returns the median root mean square distance of the devices' served models from the community's optimum.
+// measureError returns the median root mean square distance of the devices' deployed models from the community's optimum.
 func (f *fleet) measureError(community *fleetCommunity) float64 {
 	var distances []float64
 	for _, device := range community.devices {
-		distances = append(distances, math.Sqrt(float64(tensor.SquaredDistance(f.getAssignment(device).Parameters, community.optimum))/fleetParameterCount))
+		distances = append(distances, math.Sqrt(float64(tensor.SquaredDistance(device.deployModel(f.getAssignment(device)), community.optimum))/fleetParameterCount))
 	}
 	slices.Sort(distances)
 	return distances[len(distances)/2]

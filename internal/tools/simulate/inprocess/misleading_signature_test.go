@@ -6,12 +6,16 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A device with only a rare label has a signature unlike the others', although their model suits it.
 func TestUncheckedModelReachesOutlierThatItSuits(t *testing.T) {
-	f := newFleet(t)
+	for name, createFleet := range map[string]func(*testing.T) *fleet{"devices decide": newDecidingFleet, "devices deploy each offer": newFleet} {
+		t.Run(name, func(t *testing.T) { runOutlier(t, createFleet(t)) })
+	}
+}
+
+func runOutlier(t *testing.T, f *fleet) {
 	community := f.addCommunity(f.drawPoint(nil, 1), 30, 0)
 	outlier := f.addCommunity(community.optimum, 1, 0)
 	outlier.devices[0].Signature = f.drawPoint(nil, 1)
@@ -23,7 +27,7 @@ func TestUncheckedModelReachesOutlierThatItSuits(t *testing.T) {
 
 // The newcomers' signatures overstate their similarity, and they have not reported yet.
 func TestCoveredNewcomersAreNotWorseOffThanWithInitialModel(t *testing.T) {
-	f := newFleet(t)
+	f := newDecidingFleet(t)
 	community := f.addCommunity(f.drawPoint(nil, 1), 30, 30)
 	optimum := slices.Clone(community.optimum)
 	tensor.Scale(0.45, optimum)
@@ -35,5 +39,5 @@ func TestCoveredNewcomersAreNotWorseOffThanWithInitialModel(t *testing.T) {
 	f.trainUntilGrouped(community)
 	f.runRounds(10, 1, community)
 	actualError := f.measureError(newcomers)
-	require.True(xfail.Mark(t), actualError < initialError+0.05, "the newcomers' model has the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
+	require.True(t, actualError < initialError+0.05, "the newcomers' model has the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestMergedCommunityKeepsTrainedModelThroughOutageOrPause(t *testing.T) {
@@ -25,7 +24,7 @@ func TestMergedCommunityKeepsTrainedModelThroughOutageOrPause(t *testing.T) {
 			requireBetterThanLocalOnly(t, f.measureError(merged))
 			// The default retire_after_s is 7 days.
 			f.runRounds(2, 24, activeCommunities...)
-			requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(merged))
+			requireBetterThanLocalOnly(t, f.measureError(merged))
 		})
 	}
 }

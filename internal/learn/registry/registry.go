@@ -1,0 +1,149 @@
+// Package registry holds the models that clients may deploy, and selects the one that a check-in offers.
+//
+// A served model is an immutable Entry, and a group only points to one: its head. A split copies a pointer, a merge
+// drops one and a rollback replaces one, so no edit of the groups changes a model or the clients that it covers.
+// The package has these invariants:
+//
+//   - An entry leaves only if it is no head and IsObsolete, or if a rollback withdraws it.
+//   - An offer depends only on the registry, the head and the Client.
+//   - No client is offered an earlier entry of a group than one that it has received, except after a rollback.
+//
+// The offer is an estimate from the signature. A device that decides compares it with other models on its own data.
+package registry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Registry is the set of a task's entries at one version, with their regions in memory. It is immutable.
+type Registry struct {
+	// entries are in order of ID, which is unique.
+	entries []loadedEntry
+	// earliest and latest are keyed by the group that published the entry.
+	earliest, latest map[uint64]ID
+}
+
+// AddEntries returns the registry that also has entries, which may repeat. The zero Registry is empty.
+func (r Registry) AddEntries(ctx context.Context, entries ...*Entry) (Registry, error) {
+	next := Registry{entries: slices.Clone(r.entries), earliest: map[uint64]ID{}, latest: map[uint64]ID{}}
+	for _, entry := range entries {
+		index, isFound := next.findIndex(entry.ID)
+		if isFound {
+			continue
+		}
+		loaded := loadedEntry{Entry: entry}
+		if entry.Coverage.Region != nil {
+			region, err := entry.Coverage.Region.ReadValues(ctx)
+			if err != nil {
+				return Registry{}, fmt.Errorf("read the region of entry %v: %w", entry.ID, err)
+			}
+			loaded.anchor, loaded.direction = region[:len(region)/2], region[len(region)/2:]
+		}
+		next.entries = slices.Insert(next.entries, index, loaded)
+	}
+	for _, entry := range next.entries {
+		if _, isFound := next.earliest[entry.ID.Group]; !isFound {
+			next.earliest[entry.ID.Group] = entry.ID
+		}
+		next.latest[entry.ID.Group] = entry.ID
+	}
+	return next, nil
+}
+
+func (r Registry) findIndex(id ID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(r.entries, id, func(entry loadedEntry, id ID) int { return entry.ID.Compare(id) })
+}
+
+// getEntry returns the entry id, which the registry must have.
+func (r Registry) getEntry(id ID) loadedEntry {
+	index, _ := r.findIndex(id)
+	return r.entries[index]
+}
+
+// Client is what a check-in shows of a device.
+type Client struct {
+	// Signature is nil if the client sent none.
+	Signature []float32
+	// Decides is set if the client applies the device rule. Only then has it the other fields.
+	Decides bool
+	// Incumbent is the entry that its deployed model is, or came from.
+	Incumbent ID
+	Received  Received
+}
+
+// NewDecidingClient returns the client that has sent those values of api.HeaderIncumbent and api.HeaderReceived.
+// They are opaque to it and can be of another task, so what is no ID counts as absent.
+func NewDecidingClient(incumbent, received string) Client {
+	client := Client{Decides: true, Incumbent: parseID(incumbent)}
+	for text := range strings.SplitSeq(received, receivedSeparator) {
+		if id := parseID(text); !id.IsInitial() {
+			client.Received = append(client.Received, id)
+		}
+	}
+	return client
+}
+
+// SelectOffer returns the entry for a client whose group has the head headID: the head if it covers the client,
+// else the covering entry with the nearest anchor, else a head without a region, else nil for the initial model.
+//
+// A client that does not decide deploys the offer untested, and may have received any entry. So it gets only a checked entry
+// that is its group's latest, and always gets an unchecked head.
+func (r Registry) SelectOffer(headID ID, client Client) *Entry {
+	head := r.getEntry(headID)
+	if r.isOutdated(headID, client.Received) {
+		head = r.getEntry(r.latest[headID.Group])
+	}
+	isTrained := !headID.IsInitial()
+	if client.Signature == nil || isTrained && (head.coversOwnClient(client.Signature) || !client.Decides && !head.IsChecked) {
+		return head.Entry
+	}
+	var offer *Entry
+	if isTrained && head.anchor == nil {
+		offer = head.Entry
+	}
+	var bestScore float64
+	for _, entry := range slices.Backward(r.entries) {
+		if !client.Decides && (!entry.IsChecked || r.latest[entry.ID.Group] != entry.ID) || r.isOutdated(entry.ID, client.Received) {
+			continue
+		}
+		if score := entry.computeScore(client.Signature); score > bestScore && entry.hasSimilarity(client.Signature, minCoveredSimilarity) {
+			offer, bestScore = entry.Entry, score
+		}
+	}
+	return offer
+}
+
+// IsObsolete reports whether the entry id leaves the registry unless it is a head. It does if it covers nobody, or
+// if a later entry for the same clients is of its group or has as much mass.
+func (r Registry) IsObsolete(id ID) bool {
+	index, _ := r.findIndex(id)
+	entry := r.entries[index]
+	return r.isRemovable(id) && (entry.anchor == nil || slices.ContainsFunc(r.entries[index+1:], func(later loadedEntry) bool {
+		if later.ID.Group == id.Group {
+			// Two noisy anchors of one community are not similar.
+			return entry.Coverage.IsNoisy && later.Coverage.IsNoisy || entry.hasSameClients(later)
+		}
+		return later.Mass >= entry.Mass && entry.hasSameClients(later)
+	}))
+}
+
+// ListExcess returns the oldest entries that are no head, beyond maxCount of those.
+func (r Registry) ListExcess(heads []ID, maxCount int) (ids []ID) {
+	for _, entry := range slices.Backward(r.entries) {
+		if slices.Contains(heads, entry.ID) {
+			continue
+		}
+		if maxCount--; maxCount < 0 && r.isRemovable(entry.ID) {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
+// isRemovable keeps the latest entry of a group while an earlier one remains, since only it may be offered to its former clients.
+func (r Registry) isRemovable(id ID) bool {
+	return r.latest[id.Group] != id || r.earliest[id.Group] == id
+}
