@@ -30,7 +30,7 @@ def create_reference(arrays):
 
 
 def compute_signatures(reference, numpy_client):
-    learner = FlowerLearner(numpy_client)
+    learner = FlowerLearner(numpy_client, adds_noise=False)
     trained, example_count = learner.train(reference.parameters, CONFIG)
     delta = reference.compute_signature(
         {name: values - reference.parameters[name] for name, values in trained.items()}

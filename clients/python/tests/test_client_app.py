@@ -9,7 +9,6 @@ import pytest
 
 import acfl
 from acfl.flower import ClientAppLearner, FlowerLearner, encode_task
-from known_issue import expect_failure
 
 # Not in alphabetical order, which is the task's.
 ARRAY_NAMES = ["weight", "bias"]
@@ -160,16 +159,15 @@ def test_round_runs_client_fn_app_and_its_client(cluster, fake_flower):
         assert result.losses["local"] == sum(index**2 for index in range(11)) / 4
 
 
-@expect_failure("^context.state is")
 def test_round_leaves_context_state_of_one_training(run_app_round):
     states = []
 
     def run_counting_app(message, context):
         if message.metadata.message_type == "train":
             context.state.setdefault("counters", MetricRecord(trainings=0))["trainings"] += 1
-            states.append(context.state)
+        states.append(context.state)
         return run_app(message, context)
 
     for _ in range(2):
         run_app_round(run_counting_app)
-    assert states[-1] == {"counters": {"trainings": 2}}, f"context.state is {states[-1]}"
+    assert states[-1] == {"counters": {"trainings": 2}}

@@ -29,7 +29,9 @@ def test_flower_signature_with_grad_scaler(cluster):
 
     cluster.create_task(acfl.flower.encode_task(ConfigurableClient().initial_arrays))
     actual, expected = (
-        acfl.flower.FlowerLearner(client).compute_signature(cluster.get_reference(), {})
+        acfl.flower.FlowerLearner(client, adds_noise=False).compute_signature(
+            cluster.get_reference(), {}
+        )
         for client in (ScalingClient(), ConfigurableClient())
     )
     assert_close_signatures(actual, expected)

@@ -66,7 +66,7 @@ def reference(cluster):
 
 
 def compute_signature(numpy_client, reference):
-    return FlowerLearner(numpy_client).compute_signature(reference, {"lr": 0.02})
+    return FlowerLearner(numpy_client, adds_noise=False).compute_signature(reference, {"lr": 0.02})
 
 
 def compute_finite_differences(numpy_client, reference):

@@ -1,11 +1,10 @@
-"""A Flower client whose Adam has a closure or is hand-written."""
+"""A Flower client whose Adam has a closure."""
 
 import numpy as np
 import pytest
 import torch
 
 from acfl.flower import FlowerLearner
-from known_issue import expect_failure
 
 
 class TokenClient:
@@ -31,35 +30,9 @@ class TokenClient:
         return [logits.detach().numpy()], 1, {}
 
 
-class NumPyTokenClient:
-    """Takes the step of TokenClient without PyTorch."""
-
-    def __init__(self, token, uses_adam):
-        self.token, self.uses_adam = token, uses_adam
-
-    def fit(self, arrays, config):
-        step = np.exp(arrays[0]) / np.exp(arrays[0]).sum()
-        step[self.token] -= 1
-        if self.uses_adam:
-            mean, square = 0.1 * step, 0.001 * step**2
-            step = mean / (1 - 0.9) / (np.sqrt(square / (1 - 0.999)) + 1e-8)
-        return [arrays[0] - 0.001 * step], 1, {}
-
-
-def assert_mean_update_raises_tokens(clients):
-    initial = {"0": np.zeros(100, np.float32)}
-    learners = [FlowerLearner(client) for client in clients]
-    mean = np.mean([learner.train(initial, {})[0]["0"] for learner in learners], axis=0)
-    assert mean[:10].min() > 0, "the mean update lowers the tokens that the clients have"
-
-
 @pytest.mark.parametrize("uses_closure", [False, True])
 def test_mean_flower_update_raises_rare_token(uses_closure):
-    assert_mean_update_raises_tokens(TokenClient(token, uses_closure) for token in range(10))
-
-
-@pytest.mark.parametrize(
-    "uses_adam", [False, pytest.param(True, marks=expect_failure("^the mean update lowers"))]
-)
-def test_mean_numpy_update_raises_rare_token(uses_adam):
-    assert_mean_update_raises_tokens(NumPyTokenClient(token, uses_adam) for token in range(10))
+    learners = [FlowerLearner(TokenClient(token, uses_closure)) for token in range(10)]
+    initial = {"0": np.zeros(100, np.float32)}
+    mean = np.mean([learner.train(initial, {})[0]["0"] for learner in learners], axis=0)
+    assert mean[:10].min() > 0

@@ -9,7 +9,8 @@ from configurable_client import ConfigurableClient
 
 
 def assert_parallel_signatures(reference, *clients):
-    first, second = (FlowerLearner(client).compute_signature(reference, {}) for client in clients)
+    learners = (FlowerLearner(client, adds_noise=False) for client in clients)
+    first, second = (learner.compute_signature(reference, {}) for learner in learners)
     cosine = first @ second / np.linalg.norm(first) / np.linalg.norm(second)
     assert cosine > 0.99, f"the signatures of equal data have the cosine {cosine}"
 

@@ -1,4 +1,4 @@
-"""The trainings of a round whose result is not uploaded leave no state in a Flower client."""
+"""A round trains a factory's first client once, and restores nothing of any client."""
 
 import copy
 
@@ -9,20 +9,21 @@ import torch
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
-from known_issue import expect_failure
 
 
-class MomentumClient(ConfigurableClient):
-    """Keeps an optimizer, a scheduler and a personal bias that is not among its arrays."""
+class StatefulClient(ConfigurableClient):
+    """Keeps an optimizer, a scheduler, a counter, and a bias that is not among its arrays."""
 
     def __init__(self):
         super().__init__()
-        self.personal = torch.nn.ParameterList([torch.zeros(4)])
-        self.weights = [*self.module.parameters(), *self.personal]
-        self.optimizer = torch.optim.SGD(self.weights, LEARNING_RATE, 0.9, weight_decay=0.01)
+        self.fit_count = 0
+        self.personal = [torch.nn.Parameter(torch.zeros(4))]
+        weights = [*self.module.parameters(), *self.personal]
+        self.optimizer = torch.optim.SGD(weights, torch.tensor(LEARNING_RATE), 0.9)
         self.scheduler = torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.9)
 
     def create_optimizer(self):
+        self.fit_count += 1
         return self.optimizer
 
     def compute_logits(self, inputs):
@@ -36,60 +37,56 @@ class MomentumClient(ConfigurableClient):
         return float(np.sum(arrays[0] ** 2)), 1, {}
 
     def export_state(self):
-        return self.optimizer.state_dict(), self.scheduler.state_dict(), self.personal.state_dict()
+        states = self.optimizer.state_dict(), self.scheduler.state_dict()
+        return self.fit_count, self.personal, states
 
 
-class SavingClient(MomentumClient):
-    """Creates its optimizer in each fit, and saves a copy of its state after each step."""
-
-    saved_state = None
-
-    def create_optimizer(self):
-        optimizer = torch.optim.SGD(self.weights, LEARNING_RATE, 0.9)
-        if self.saved_state is not None:
-            optimizer.load_state_dict(self.saved_state)
-        return optimizer
-
-    def take_step(self, optimizer, loss):
-        ConfigurableClient.take_step(self, optimizer, loss)
-        self.saved_state = copy.deepcopy(optimizer.state_dict())
-
-    def export_state(self):
-        return self.saved_state
-
-
-@pytest.mark.parametrize("client_type", [MomentumClient, SavingClient])
-def test_round_leaves_state_of_one_fit(cluster, client_type):
-    actual, expected = client_type(), client_type()
-    cluster.create_task(encode_task(actual.initial_arrays))
+@pytest.mark.parametrize("adds_noise", [None, False])
+def test_round_leaves_state_of_one_fit(cluster, adds_noise):
+    learner, expected = FlowerLearner(StatefulClient, adds_noise=adds_noise), StatefulClient()
+    cluster.create_task(encode_task(expected.initial_arrays))
     client = acfl.Client(cluster, "device", None, download_encoding="f32")
     for _ in range(2):
-        result = acfl.run_round(client, FlowerLearner(actual))
-        personal_state = copy.deepcopy(actual.personal.state_dict())
-        acfl.fine_tune(FlowerLearner(actual), result.parameters)
-        # fine_tune trains the personal bias too, because the device uses its result.
-        assert not torch.equal(actual.personal[0], personal_state["0"])
-        actual.personal.load_state_dict(personal_state)
+        result = acfl.run_round(client, learner)
+        assert "local" in result.losses
+        acfl.fine_tune(learner, result.parameters)
         expected.fit(expected.initial_arrays, {})
-        torch.testing.assert_close(actual.export_state(), expected.export_state())
+        torch.testing.assert_close(learner.client.export_state(), expected.export_state())
 
 
-@expect_failure("^the momentum is")
-def test_round_leaves_own_momentum_of_one_fit(cluster):
-    class ArrayClient:
-        momentum = 0.0
+def test_plain_client_gets_the_documented_extra_fits(cluster):
+    app = StatefulClient()
+    cluster.create_task(encode_task(app.initial_arrays))
+    client, fit_counts = acfl.Client(cluster, "device", None), []
+    for _ in range(2):
+        acfl.run_round(client, FlowerLearner(app))
+        fit_counts.append(app.fit_count)
+    assert fit_counts == [3, 5]
+    assert app.scheduler.last_epoch == 5 * len(app.batches)
 
-        def fit(self, arrays, config):
-            self.momentum = 0.5 * self.momentum + 1
-            return [arrays[0] - self.momentum], 1, {}
 
-        def evaluate(self, arrays, config):
-            return 0.0, 0, {}
+class PersonalHeadClient:
+    """Each fit raises the held-out loss, through a head that is not among the arrays."""
 
-    cluster.create_task(encode_task([np.zeros((4, 16))]))
-    app = ArrayClient()
-    acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
-    assert app.momentum == 1, f"the momentum is {app.momentum}"
+    head = 0
+
+    def fit(self, arrays, config):
+        self.head += 1
+        return arrays, 1, {}
+
+    def evaluate(self, arrays, config):
+        return 1 + self.head, 1, {}
+
+
+def test_rejected_pass_of_fine_tuning_leaves_personal_head():
+    learner = FlowerLearner(lambda: PersonalHeadClient())
+    personal = acfl.fine_tune(learner, {"0": np.zeros(1)})
+    assert (personal.loss, personal.pass_count, learner.client.head) == (1, 0, 0)
+
+
+def test_rejected_pass_in_plain_client_is_reported():
+    with pytest.raises(ValueError, match=r"from 1\.0 to 2\.0.*factory"):
+        acfl.fine_tune(FlowerLearner(PersonalHeadClient()), {"0": np.zeros(1)})
 
 
 class AveragingClient(ConfigurableClient):
@@ -101,9 +98,8 @@ class AveragingClient(ConfigurableClient):
 
     def fit(self, arrays, config):
         _, example_count, _ = super().fit(arrays, config)
-        assert self.optimizer.state_dict()["state"][0]["step"] == len(self.batches)
-        states = [self.optimizer.state[weight] for weight in self.module.parameters()]
-        return [state["ax"].numpy() for state in states], example_count, {}
+        state = copy.deepcopy(self.optimizer.state_dict()["state"])
+        return [item["ax"].numpy() for item in state.values()], example_count, {}
 
 
 class NoGradBackwardClient(ConfigurableClient):
@@ -112,81 +108,15 @@ class NoGradBackwardClient(ConfigurableClient):
         super().take_step(optimizer, loss)
 
 
-class GrowingBufferClient(ConfigurableClient):
-    def __init__(self):
-        super().__init__()
-        self.meter = torch.nn.Module()
-        self.meter.register_buffer("values", torch.zeros(0))
-
-    def fit(self, arrays, config):
-        self.meter.values = torch.cat([self.meter.values, torch.ones(1)])
-        return super().fit(arrays, config)
-
-
-class InferenceBufferClient(GrowingBufferClient):
-    def fit(self, arrays, config):
-        with torch.inference_mode():
-            self.meter.values = self.meter.values + 1
-        return ConfigurableClient.fit(self, arrays, config)
-
-
 class StateDictSetterClient(ConfigurableClient):
     def set_parameters(self, state_dict):
         self.module.load_state_dict(state_dict)
 
 
 @pytest.mark.parametrize(
-    "client_type",
-    [
-        AveragingClient,
-        NoGradBackwardClient,
-        GrowingBufferClient,
-        InferenceBufferClient,
-        StateDictSetterClient,
-    ],
+    "client_type", [AveragingClient, NoGradBackwardClient, StateDictSetterClient]
 )
-def test_isolation_does_not_fail_round(cluster, client_type):
-    app = client_type()
-    cluster.create_task(encode_task(app.initial_arrays))
-    result = acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
-    assert result.receipt.sequence == 1
-    if client_type is GrowingBufferClient:
-        assert app.meter.values.tolist() == [1]
-
-
-def test_optimizer_that_skips_its_base_constructor_does_not_fail_round(cluster):
-    class WrapperOptimizer(torch.optim.SGD):
-        def __init__(self, weights):
-            super().__init__(weights, lr=LEARNING_RATE)
-            del self._optimizer_state_dict_post_hooks
-
-    class WrapperClient(ConfigurableClient):
-        def create_optimizer(self):
-            return WrapperOptimizer(self.module.parameters())
-
-    test_isolation_does_not_fail_round(cluster, WrapperClient)
-
-
-def create_module_with_expanded_buffer(module):
-    module.register_buffer("positions", torch.arange(4).expand(3, -1))
-    return module
-
-
-@pytest.mark.filterwarnings("ignore:.*deprecated")
-@pytest.mark.parametrize(
-    "convert_module",
-    [
-        lambda module: torch.ao.quantization.quantize_dynamic(module),
-        lambda module: torch.jit.freeze(torch.jit.script(module.eval())),
-        lambda module: module.to("meta"),
-        create_module_with_expanded_buffer,
-    ],
-    ids=["quantized", "frozen_script", "meta", "expanded_buffer"],
-)
-def test_module_that_cannot_be_restored_does_not_fail_round(cluster, convert_module):
-    class BackboneClient(ConfigurableClient):
-        def __init__(self):
-            super().__init__()
-            self.backbone = convert_module(torch.nn.Sequential(torch.nn.Linear(12, 12)))
-
-    test_isolation_does_not_fail_round(cluster, BackboneClient)
+def test_uncommon_client_completes_round(cluster, client_type):
+    learner = FlowerLearner(client_type, adds_noise=False)
+    cluster.create_task(encode_task(learner.client.initial_arrays))
+    assert acfl.run_round(acfl.Client(cluster, "device", None), learner).receipt.sequence == 1

@@ -23,7 +23,7 @@ def test_round_accepts_negative_loss(cluster):
 def test_signature_of_negative_loss_points_along_gradient(cluster):
     cluster.create_task(encode_task([np.zeros((4, 16))]))
     reference = cluster.get_reference()
-    signature = FlowerLearner(NegativeLossClient()).compute_signature(reference, {})
+    signature = FlowerLearner(NegativeLossClient, adds_noise=False).compute_signature(reference, {})
     expected = reference.compute_signature({"0": np.full((4, 16), -2 / 64 / 9)})
     np.testing.assert_allclose(signature, expected, atol=1e-4)
 

@@ -24,6 +24,24 @@ def test_fused_adam_learns_with_grad_scaler():
     assert ratio > 0.5, f"the fused optimizer changes the weights {ratio} times as much"
 
 
+def test_scheduler_of_momentum_does_not_change_training():
+    class OneCycleClient(ConfigurableClient):
+        def create_optimizer(self):
+            optimizer = super().create_optimizer()
+            self.scheduler = torch.optim.lr_scheduler.OneCycleLR(
+                optimizer, LEARNING_RATE, len(self.batches), cycle_momentum=self.cycles_momentum
+            )
+            return optimizer
+
+        def take_step(self, optimizer, loss):
+            super().take_step(optimizer, loss)
+            self.scheduler.step()
+
+    first, second = OneCycleClient(), OneCycleClient()
+    first.cycles_momentum, second.cycles_momentum = False, True
+    assert first.measure_change() == second.measure_change()
+
+
 def test_compiled_adam_step_is_finite():
     class CompiledClient(ConfigurableClient):
         def take_step(self, optimizer, loss):
@@ -58,6 +76,6 @@ def test_restored_adam_state_steps_at_most_learning_rate(cluster):
 
     client = StatefulClient()
     cluster.create_task(encode_task(client.initial_arrays))
-    FlowerLearner(client).compute_signature(cluster.get_reference(), {})
+    FlowerLearner(client, adds_noise=False).compute_signature(cluster.get_reference(), {})
     change, max_change = client.measure_change(), len(client.batches) * LEARNING_RATE
     assert change < max_change, f"the training changes the weights by {change}"

@@ -5,7 +5,6 @@ import numpy as np
 import pytest
 
 import acfl
-from known_issue import expect_failure
 from mean_learner import MeanLearner
 
 LOCAL_NAMES = ["personal", "mask"]
@@ -135,13 +134,12 @@ def test_local_tensor_that_multiplies_held_out_loss_is_not_stored(
     assert client.load_local_tensors()["personal"].tolist() == [expected_personal] * 2
 
 
-@expect_failure("^the state file holds")
 def test_diverged_local_tensor_is_not_stored_without_held_out_data(client):
     learner = PersonalLearner(1e6)
+    learner.evaluate_all_data = lambda parameters, config: 9 + parameters["personal"].sum()
     learner.held_out_target = None
     acfl.run_round(client, learner, LOCAL_NAMES)
-    stored = client.load_local_tensors()["personal"].tolist()
-    assert stored == [1, 1], f"the state file holds {stored}"
+    assert client.load_local_tensors()["personal"].tolist() == [1, 1]
 
 
 @pytest.mark.parametrize("mask", [-np.inf, np.finfo(np.float32).min])

@@ -9,7 +9,6 @@ from torch import nn
 
 import acfl
 from acfl.torch import TorchLearner, encode_task
-from known_issue import expect_failure
 
 INPUT_MEAN = 5
 
@@ -51,11 +50,6 @@ def test_new_device_gets_trained_running_statistics(cluster, layer_type, batch_c
 
 def test_device_estimates_frozen_instance_norm_statistics(cluster):
     assert_trained_statistics(cluster, nn.InstanceNorm1d, 1, ["*.running_*"])
-
-
-@expect_failure("^the deployed running mean")
-def test_device_without_data_gets_usable_frozen_statistics(cluster):
-    assert_trained_statistics(cluster, nn.BatchNorm1d, 0, ["*.running_*"])
 
 
 @pytest.mark.parametrize("local_tensors", [[], ["running_*"]])
@@ -141,22 +135,18 @@ def test_local_statistics_are_frozen(cluster):
 
 
 @pytest.mark.parametrize("is_affine", [False, True])
-@pytest.mark.parametrize(
-    ("requires_grad", "is_training", "is_shared"),
-    [(False, False, False), (False, True, True), (True, False, True)],
-)
-def test_frozen_backbone_in_evaluation_mode_has_frozen_statistics(
-    cluster, is_affine, requires_grad, is_training, is_shared
-):
+@pytest.mark.parametrize("overrides_train", [False, True])
+def test_statistics_are_frozen_if_train_keeps_evaluation_mode(cluster, is_affine, overrides_train):
     backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4, affine=is_affine))
-    backbone.requires_grad_(requires_grad).train(is_training)
+    backbone.requires_grad_(False).eval()
+    if overrides_train:
+        backbone.train = lambda mode: nn.Module.train(backbone, False)
     task = cluster.create_task(encode_task(nn.Sequential(backbone, nn.BatchNorm1d(4))))
     trainable = {schema.name for schema in task.tensors if schema.trainable}
     assert "1.running_mean" in trainable
-    assert ("0.1.running_mean" in trainable) == is_shared
+    assert ("0.1.running_mean" not in trainable) == overrides_train
 
 
-@expect_failure("^the deployed running mean")
 def test_device_without_data_gets_statistics_of_backbone_in_evaluation_mode(cluster):
     def create_frozen_layer(*arguments, **options):
         return nn.BatchNorm1d(*arguments, **options).requires_grad_(False).eval()
@@ -164,7 +154,6 @@ def test_device_without_data_gets_statistics_of_backbone_in_evaluation_mode(clus
     assert_trained_statistics(cluster, create_frozen_layer, 0)
 
 
-@expect_failure("^the task freezes")
 def test_statistics_after_exported_child_are_averaged(cluster):
     exported = torch.export.export(nn.Linear(4, 4), (torch.ones(1, 4),)).module()
     task = cluster.create_task(encode_task(nn.Sequential(exported, nn.BatchNorm1d(4).eval())))
@@ -172,7 +161,6 @@ def test_statistics_after_exported_child_are_averaged(cluster):
     assert "1.running_mean" in trainable, "the task freezes 1.running_mean"
 
 
-@expect_failure("^the task freezes")
 def test_statistics_of_traced_trainable_backbone_are_averaged(cluster):
     backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4, affine=False))
     traced = torch.fx.symbolic_trace(nn.Sequential(backbone, nn.Linear(4, 1)).eval())

@@ -7,7 +7,7 @@ client's amount of data. BlackBoxLearner uses the first of these that applies:
 2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
 3. The direction of training.
 
-A training with declared or detected noise gets the third, which reveals only its result.
+The first two would bypass a training's noise, so they need the declaration adds_noise=False.
 
 journal/flower-signature.md compares the alternatives.
 """
@@ -20,7 +20,6 @@ from typing import Any
 import numpy as np
 
 import acfl
-from acfl._noise import PerturbedTrainingError
 
 # The Euclidean length of a finite-difference step in parameter space. A much shorter step is lost
 # in the rounding of a float32 loss; a much longer one measures curvature instead of the gradient.
@@ -29,9 +28,6 @@ _STEP_LENGTH = 0.02
 _PROBE_COUNT = 2
 # The relative difference up to which two evaluations of one model count as equal.
 _LOSS_TOLERANCE = 1e-6
-# The keys are the values of adds_noise. Signatures that 0.3.0 stored, without a prefix, can bypass
-# the noise of a training.
-_FINGERPRINT_PREFIXES = {None: "2:", True: "noisy:", False: "noise-free:"}
 
 
 class BlackBoxLearner(acfl.Learner):
@@ -40,7 +36,7 @@ class BlackBoxLearner(acfl.Learner):
     def __init__(self, adds_noise: bool | None) -> None:
         if adds_noise not in (None, True, False):
             raise ValueError(f"adds_noise is {adds_noise!r}, expected True, False or None")
-        self._adds_noise = adds_noise
+        self._adds_noise = adds_noise is None or adds_noise
 
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
         losses = [
@@ -49,7 +45,7 @@ class BlackBoxLearner(acfl.Learner):
         ]
         if not all(loss and math.isfinite(loss) for loss in losses):
             return None
-        return _FINGERPRINT_PREFIXES[self._adds_noise] + repr(losses)
+        return ("noisy:" if self._adds_noise else "noise-free:") + repr(losses)
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
         """Return the sketched gradient of the loss, divided by the loss's magnitude.
@@ -62,16 +58,10 @@ class BlackBoxLearner(acfl.Learner):
         if "torch" in sys.modules:
             from acfl._torch_recorder import record_log_loss_gradient
 
-            try:
-                with self.isolate_training():
-                    gradient = record_log_loss_gradient(
-                        lambda model: self.train(model, config)[0],
-                        reference.parameters,
-                        reference.weights,
-                        detects_noise=self._adds_noise is None,
-                    )
-            except PerturbedTrainingError:
-                return self._compute_training_direction(reference, config)
+            with self.isolate_training():
+                gradient = record_log_loss_gradient(
+                    lambda model: self.train(model, config), reference.parameters, reference.weights
+                )
             if gradient is not None:
                 return reference.compute_signature(gradient)
         loss = self.evaluate(reference.parameters, config)

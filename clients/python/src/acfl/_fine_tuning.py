@@ -11,6 +11,7 @@ from acfl._parameters import copy_parameters, interpolate_parameters
 
 # A learning rate that suits the mean of many updates can overfit one device in a single pass.
 _STEP_FRACTIONS = (1, 1 / 2, 1 / 4, 1 / 8, 1 / 16)
+_LOSS_TOLERANCE = 0.01
 
 
 @dataclass(frozen=True)
@@ -50,12 +51,19 @@ def fine_tune(
     with learner.preserve_model():
         loss = evaluate_copy(learner, parameters, config)
         model = PersonalModel(loss, 0, copy_parameters(parameters))
-        with learner.isolate_training(is_deployed=True):
+        with learner.isolate_training():
             while model.loss is not None and model.pass_count < max_pass_count:
                 next_model = _run_pass(learner, model, config)
                 if next_model is model:
                     break
                 model = next_model
+        if model.loss is not None and math.isfinite(model.loss):
+            loss = evaluate_copy(learner, model.parameters, config)
+            if loss is not None and not loss <= model.loss + _LOSS_TOLERANCE * abs(model.loss):
+                raise ValueError(
+                    f"a rejected pass raised the loss of the result from {model.loss} to {loss}; "
+                    "include all trained layers in the parameters, or give FlowerLearner a factory"
+                )
         learner.load_model(copy_parameters(model.parameters))
     return model
 

@@ -55,11 +55,10 @@ class Learner(ABC):
         """
         return nullcontext()
 
-    def isolate_training(self, *, is_deployed: bool = False) -> AbstractContextManager[None]:
+    def isolate_training(self) -> AbstractContextManager[None]:
         """Return a context manager for trainings whose result is not uploaded.
 
         Override it if train keeps state, such as momentum, that these trainings must not change.
-        If is_deployed, the device uses their result, so layers outside the task stay trained.
         """
         return nullcontext()
 

@@ -1,11 +1,12 @@
 """Conversion between a torch.nn.Module's state and a task's named arrays."""
 
 import warnings
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 import numpy as np
 import torch
+from torch.nn.parameter import is_lazy
 
 from acfl._encoding import Parameters
 from acfl._parameters import is_shared
@@ -54,6 +55,10 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
 def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
     """Call module.train(), and restore each layer's mode on exit."""
     modes = _get_modes(module)
+    # A child of torch.export ends train() early, before it reaches the later layers.
+    for layer in modes:
+        if hasattr(layer, "track_running_stats"):
+            layer.training = True
     _set_mode_if_supported(module, True)
     try:
         yield
@@ -63,37 +68,26 @@ def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
 
 @contextmanager
 def preserve_module(module: torch.nn.Module) -> Iterator[None]:
-    """Restore the tensors and the modes of module if the block raises."""
-    restore_module = snapshot_module(module)
+    """Restore the modes, parameters and persistent buffers of module if the block raises."""
+    modes = _get_modes(module)
+    copies = [
+        (layer, name, tensor.detach().to("cpu", copy=True))
+        for layer in module.modules()
+        for name, tensor in (*layer.named_parameters("", False), *layer.named_buffers("", False))
+        if name not in layer._non_persistent_buffers_set
+        and not is_lazy(tensor)
+        and not tensor.is_meta
+    ]
     try:
         yield
     except BaseException:
-        restore_module()
-        raise
-
-
-def snapshot_module(module: torch.nn.Module) -> Callable[[], None]:
-    """Return a function that restores the modes, parameters and persistent buffers of module.
-
-    A tensor that cannot be read or written, such as a meta, lazy or expanded one, is skipped.
-    """
-    modes = _get_modes(module)
-    copies = []
-    for layer in module.modules():
-        tensors = (*layer.named_parameters(recurse=False), *layer.named_buffers(recurse=False))
-        for name, tensor in tensors:
-            if name not in layer._non_persistent_buffers_set:
-                with suppress(Exception):
-                    copies.append((layer, name, tensor.detach().to("cpu", copy=True)))
-
-    def restore_module() -> None:
         # The modes come first, because a layer's train method can change its weights.
         _restore_modes(modes)
         for layer, name, original in copies:
-            with suppress(Exception):
+            # An expanded tensor cannot be written, and its error must not hide the first one.
+            with suppress(RuntimeError):
                 _restore_tensor(layer, name, original)
-
-    return restore_module
+        raise
 
 
 def _restore_tensor(layer: torch.nn.Module, name: str, original: torch.Tensor) -> None:

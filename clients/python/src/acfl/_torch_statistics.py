@@ -29,24 +29,6 @@ def list_tracking_layers(module: torch.nn.Module) -> list[Any]:
     ]
 
 
-def find_frozen_layers(
-    module: torch.nn.Module, is_frozen: bool = True
-) -> Iterator[torch.nn.Module]:
-    """Yield the layers that are in evaluation mode and have no trainable parameter.
-
-    is_frozen applies to a layer without parameters. It is False within a trainable layer in
-    evaluation mode, because eval() of a whole model does not freeze it.
-    """
-    if weights := list(module.parameters()):
-        is_frozen = not any(weight.requires_grad for weight in weights)
-    # torch.jit.freeze removes the attribute.
-    is_training = getattr(module, "training", False)
-    if is_frozen and not is_training:
-        yield module
-    for child in module.children():
-        yield from find_frozen_layers(child, is_frozen or is_training)
-
-
 def _is_normalization_layer(layer: torch.nn.Module) -> bool:
     if isinstance(layer, torch.jit.ScriptModule):
         return all(hasattr(layer, name) for name in _NORMALIZATION_ATTRIBUTES)

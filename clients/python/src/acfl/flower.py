@@ -7,7 +7,7 @@ import logging
 import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any, Protocol
 
 import numpy as np
@@ -79,6 +79,7 @@ class _FlowerAdapter(BlackBoxLearner):
     """Loads a model by evaluating it, because Flower has no call that only sets parameters."""
 
     _last_config: Any = None
+    _is_isolated = False
     _loaded_model: acfl.Parameters | None = None
 
     def load_model(self, parameters: acfl.Parameters) -> None:
@@ -91,33 +92,23 @@ class _FlowerAdapter(BlackBoxLearner):
 
     @contextmanager
     def preserve_model(self) -> Iterator[None]:
-        with ExitStack() as stack:
-            for module in self._list_torch_modules():
-                from acfl._torch_state import preserve_module
-
-                stack.enter_context(preserve_module(module))
-            deployed_model = self._export_model() or self._loaded_model
-            try:
-                yield
-            except BaseException:
-                if deployed_model is not None:
-                    # A second failure of evaluate must not hide the first exception.
-                    with suppress(Exception):
-                        self.load_model(deployed_model)
-                raise
+        deployed_model = self._export_model() or self._loaded_model
+        try:
+            yield
+        except BaseException:
+            if deployed_model is not None:
+                # A second failure of evaluate must not hide the first exception.
+                with suppress(Exception):
+                    self.load_model(deployed_model)
+            raise
 
     @contextmanager
-    def isolate_training(self, *, is_deployed: bool = False) -> Iterator[None]:
-        with ExitStack() as stack:
-            if "torch" in sys.modules:
-                from acfl._torch_state import snapshot_module
-                from acfl._torch_steps import isolate_optimizers
-
-                stack.enter_context(isolate_optimizers(self._list_attributes()))
-                # A module can have tensors that are not among the arrays, such as a personal head.
-                for module in [] if is_deployed else self._list_torch_modules():
-                    stack.callback(snapshot_module(module))
+    def isolate_training(self) -> Iterator[None]:
+        self._is_isolated = True
+        try:
             yield
+        finally:
+            self._is_isolated = False
 
     def _set_parameters(self, parameters: acfl.Parameters) -> None:
         """Load a model into a client whose evaluation may not have done so."""
@@ -126,16 +117,6 @@ class _FlowerAdapter(BlackBoxLearner):
         """Return the application's current model, or None if it offers none."""
         return None
 
-    def _list_attributes(self) -> list[Any]:
-        """Return the attribute values of the application's client object."""
-        return []
-
-    def _list_torch_modules(self) -> list[Any]:
-        torch = sys.modules.get("torch")
-        return [
-            item for item in self._list_attributes() if torch and isinstance(item, torch.nn.Module)
-        ]
-
 
 class FlowerLearner(_FlowerAdapter):
     """Adapts a NumPyClient, or a Client such as a client_fn returns.
@@ -143,29 +124,29 @@ class FlowerLearner(_FlowerAdapter):
     If it implements evaluate, that must be deterministic.
 
     Args:
-        numpy_client: The application's client.
-        adds_noise: True if the training clips or adds noise for privacy, so that the signature must
-            derive from its result. None detects noise if the training calls PyTorch's backward.
+        numpy_client: A function that creates the application's client. Its first result is the
+            attribute client, which each round trains once. The trainings for the signature, the
+            local model and fine_tune each use a new one. If it is a client, it gets those too.
+        adds_noise: False declares that the training neither clips nor adds noise for privacy.
+            Otherwise the signature derives from a training's result, instead of its gradients.
     """
 
-    def __init__(self, numpy_client: NumPyClient | Any, *, adds_noise: bool | None = None) -> None:
+    def __init__(
+        self, numpy_client: Callable[[], Any] | NumPyClient, *, adds_noise: bool | None = None
+    ) -> None:
         super().__init__(adds_noise)
-        if not hasattr(numpy_client, "fit"):
+        source: Any = numpy_client
+        is_client = hasattr(source, "fit") and not isinstance(source, type)
+        self._create_client = (lambda: source) if is_client else source
+        try:
+            inspect.signature(self._create_client).bind()
+        except TypeError as error:
             raise TypeError(
-                f"numpy_client is a {type(numpy_client).__name__}, which has no fit method; "
-                "for a ClientApp use ClientAppLearner(app, context)"
-            )
-        # A Client inherits from flwr's class of that name, and a NumPyClient does not.
-        is_client = any(
-            base.__name__ == "Client" and base.__module__.startswith("flwr.")
-            for base in type(numpy_client).__mro__
-        )
-        self._numpy_client: Any = _ClientAdapter(numpy_client) if is_client else numpy_client
-        # The result of NumPyClient.to_client holds the application's object in this attribute.
-        self._module_owner = getattr(numpy_client, "numpy_client", numpy_client)
-
-    def _list_attributes(self) -> list[Any]:
-        return list(getattr(self._module_owner, "__dict__", {}).values())
+                f"numpy_client is a {type(source).__name__}, expected a client or a function "
+                "without arguments; for a ClientApp use ClientAppLearner(app, context)"
+            ) from error
+        self.client: Any = self._create_client()
+        self._numpy_client = _adapt_client(self.client)
 
     def _export_model(self) -> acfl.Parameters | None:
         # The method is optional, and can raise before a model's first training.
@@ -175,12 +156,11 @@ class FlowerLearner(_FlowerAdapter):
 
     def _set_parameters(self, parameters: acfl.Parameters) -> None:
         # Flower does not define this method, but its examples give it to a NumPyClient.
-        set_parameters = getattr(self._module_owner, "set_parameters", None)
-        if not callable(set_parameters):
-            return
+        # The result of NumPyClient.to_client holds the application's object in numpy_client.
+        owner = getattr(self.client, "numpy_client", self.client)
         try:
-            if len(inspect.signature(set_parameters).parameters) == 1:
-                set_parameters(_convert_to_arrays(parameters))
+            if hasattr(owner, "set_parameters"):
+                owner.set_parameters(_convert_to_arrays(parameters))
         except Exception as error:
             # The method can expect another type, such as a state_dict.
             _logger.warning(
@@ -189,8 +169,9 @@ class FlowerLearner(_FlowerAdapter):
             )
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
+        client = _adapt_client(self._create_client()) if self._is_isolated else self._numpy_client
         with _prepare_torch_optimizers():
-            arrays, example_count, _ = self._numpy_client.fit(
+            arrays, example_count, _ = client.fit(
                 _convert_to_arrays(parameters), copy.deepcopy(config)
             )
         if example_count == 0:
@@ -205,6 +186,14 @@ class FlowerLearner(_FlowerAdapter):
             _convert_to_arrays(parameters), copy.deepcopy(config)
         )
         return float(loss) if example_count > 0 else None
+
+
+def _adapt_client(client: Any) -> Any:
+    # A Client inherits from flwr's class of that name, and a NumPyClient does not.
+    for base in type(client).__mro__:
+        if base.__name__ == "Client" and base.__module__.startswith("flwr."):
+            return _ClientAdapter(client)
+    return client
 
 
 class _ClientAdapter:
@@ -237,7 +226,8 @@ class ClientAppLearner(_FlowerAdapter):
     Args:
         app: Has a client_fn, or an @app.train() function and optionally an @app.evaluate() one.
             Evaluation must be deterministic.
-        context: The flwr.app.Context that those functions receive.
+        context: The flwr.app.Context that those functions receive. Each round trains it once, and
+            its other trainings receive copies.
         array_names: The keys of the model's ArrayRecord, in order. A task does not store the order.
             None stands for a task that was made from a list of arrays.
         loss_metric: The metric of the evaluate function's reply that holds the loss.
@@ -311,7 +301,8 @@ class ClientAppLearner(_FlowerAdapter):
             message_type=message_type,
         )
         message = flower.Message(content=flower.RecordDict(records), metadata=metadata)
-        reply = self._app(message, self._context)
+        is_disposable = self._is_isolated and message_type == "train"
+        reply = self._app(message, copy.deepcopy(self._context) if is_disposable else self._context)
         if reply.has_error():
             raise RuntimeError(
                 f"the {message_type} function replied with the error {reply.error.reason!r}"
@@ -322,9 +313,10 @@ class ClientAppLearner(_FlowerAdapter):
 def _prepare_torch_optimizers() -> AbstractContextManager[None]:
     if "torch" not in sys.modules:
         return nullcontext()
-    from acfl._torch_adam import prepare_new_optimizers
+    from acfl._torch_adam import prepare_optimizer
+    from acfl._torch_steps import observe_steps
 
-    return prepare_new_optimizers()
+    return observe_steps("before", prepare_optimizer)
 
 
 def _get_metric(content: Any, name: str) -> float:

@@ -37,7 +37,6 @@ from acfl._torch_state import (
 )
 from acfl._torch_statistics import (
     estimate_statistics,
-    find_frozen_layers,
     list_tracking_layers,
     update_spectral_norms,
 )
@@ -60,8 +59,8 @@ def encode_task(
     """Return the task file for Cluster.create_task, with module as the initial model.
 
     Tied weights are stored once. The cluster averages the running statistics of BatchNorm and
-    InstanceNorm, unless the task is private, or the layer is frozen and in evaluation mode. Other
-    buffers, and parameters without requires_grad, are frozen.
+    InstanceNorm, unless the task is private, or module.train() leaves the layer in evaluation mode.
+    Other buffers, and parameters without requires_grad, are frozen.
 
     Args:
         module: The initial model. A pre-trained one separates groups better than a random one.
@@ -74,14 +73,12 @@ def encode_task(
     """
     if public_batches is not None and loss_function is None:
         raise ValueError("public_batches requires loss_function")
-    frozen_layers = set(find_frozen_layers(module))
     with use_training_mode(module):
         state = get_tensors(module)
         aliases = find_aliases(state)
         statistics = {
             buffer
             for layer in list_tracking_layers(module)
-            if layer not in frozen_layers
             for buffer in (layer.running_mean, layer.running_var)
         }
         frozen = {aliases.get(name, name) for name in match_names(state, local_tensors)}
