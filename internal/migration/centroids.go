@@ -14,11 +14,8 @@ import (
 // Up to format 3, a centroid did not record whether it is one client's signature, so no erasure can find it.
 // Such a centroid stays if the records show several clients or name its only one. Otherwise it is reset.
 
-const (
-	// unknownClient is the main client that format 4 stored for a centroid that can be any client's signature.
-	unknownClient = math.MaxUint64
-	oldCoverage   = "coverage"
-)
+// unknownClient is the main client that format 4 stored for a centroid that can be any client's signature.
+const unknownClient = math.MaxUint64
 
 // setsMinReleaseClients reports whether event changed that setting. No event has its first value.
 func setsMinReleaseClients(event *format4pb.Event) bool {
@@ -77,7 +74,7 @@ func hasReleased(record *format4pb.Seed, state *format4pb.SeedState) bool {
 func (c *conversion) raiseCentroids(seed *seedConversion) error {
 	isGroupPersonal, err := c.attributeCentroid(seed.oldRecord, seed.oldState)
 	if isGroupPersonal {
-		removeVector(seed.oldRecord, oldCoverage)
+		removeVector(seed.oldRecord, coverageName)
 		seed.oldCheck.SquaredCentroidNorm = 0
 		for _, checkpoint := range seed.oldRecord.Checkpoints {
 			removeSavedCoverage(checkpoint.Successor)
@@ -87,8 +84,8 @@ func (c *conversion) raiseCentroids(seed *seedConversion) error {
 		isPersonal, err := c.attributeCentroid(saved, state)
 		if isPersonal {
 			removeSavedCoverage(saved)
-			removeVector(seed.oldRecord, fmt.Sprint("retained_", saved.Id))
-			removeVector(seed.oldRecord, fmt.Sprint("retained_coverage_", saved.Id))
+			removeVector(seed.oldRecord, fmt.Sprint(retainedPrefix, saved.Id))
+			removeVector(seed.oldRecord, fmt.Sprint(retainedCoveragePrefix, saved.Id))
 			seed.oldCheck.RetainedModels = slices.DeleteFunc(seed.oldCheck.RetainedModels, func(retained *format4pb.RetainedModel) bool {
 				return retained.Group == saved.Id
 			})

@@ -28,7 +28,7 @@ func TestSpareThatCanHoldOneSignatureIsReset(t *testing.T) {
 func TestErasureFindsCentroidOfClientThatReleasedAlone(t *testing.T) {
 	blobs, client := testBlobs{}, grouping.ComputeClientKey("single")
 	record := blobs.newGroup(encodeState(newTrainedState(3), client.GetContributorID()))
-	setVector(record, oldCoverage, blobs.addVector(2*testSignatureSize, 3, 4, 5))
+	setVector(record, coverageName, blobs.addVector(2*testSignatureSize, 3, 4, 5))
 	converted := blobs.convertTask(t, newOldTask(record, `{"grouping":{"min_release_clients":1}}`))
 	require.True(t, blobs.hasVectorWith(converted, 3, 4, 0), "the group has lost its centroid before the erasure")
 

@@ -145,14 +145,13 @@ func TestConversionSucceedsWithAnyLostBlob(t *testing.T) {
 	}
 }
 
-func TestInvalidValuesOfFormat3AreRepaired(t *testing.T) {
+func TestStepSizeThatOverflowedIsCleared(t *testing.T) {
 	for _, stepSize := range []float64{math.Inf(1), math.NaN(), 1e300} {
 		blobs := testBlobs{}
 		_, state := blobs.convertSeed(t, blobs.newGroup(encodeState(&format4pb.SeedState{
-			Optimizer:     &format4pb.OptimizerState{StepSize: stepSize, StepSizeEvidence: 1},
-			CentroidNoise: 1e30, CentroidMass: 4, SquaredRadius: &format4pb.RunningMedian{Value: 2},
+			Optimizer: &format4pb.OptimizerState{StepSize: stepSize, StepSizeEvidence: 1},
 		}, 1, 2)))
-		require.True(t, state.Optimizer.StepSize == 0 && state.Optimizer.StepSizeEvidence == 0 && state.CentroidNoise == 0.5, "the state is %v", state)
+		require.True(t, state.Optimizer.StepSize == 0 && state.Optimizer.StepSizeEvidence == 0, "the state is %v", state)
 	}
 }
 

@@ -40,7 +40,7 @@ func (c *conversion) raiseFormat2Seed(record *format4pb.Seed, state *format4pb.S
 	state.Aggregator.Buffer, buffer.LegacySquaredNorms = buffer, 0
 	// Format 2 kept this mass until the group's first release. With a lost model, the records stay as they are for a discard.
 	if legacy.AbsorbedMass > 0 && !bytes.Equal(record.WorkingModel, record.ServedModel) {
-		if err := c.bufferUnservedSum(record, legacy, buffer); err != nil && !errors.Is(err, errLost) {
+		if err := c.bufferUnservedSum(record, legacy, buffer); ignoreLoss(err) != nil {
 			return err
 		}
 	}

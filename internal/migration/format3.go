@@ -8,10 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/migration/format4pb"
 )
 
-const (
-	maxStepSize   = 1e6
-	maxNoiseRatio = 4
-)
+const maxStepSize = 1e6
 
 // raiseSeed decodes seed.oldRecord, and converts it from any earlier format to format 4.
 // A catalog of format 4 can hold the values of format 3, so the content selects each conversion.
@@ -31,14 +28,16 @@ func (c *conversion) raiseSeed(seed *seedConversion) error {
 			return err
 		}
 	}
-	repairSeedState(state)
+	// Release 0.3.0 could store a step size that had overflowed. The next release estimates a new one.
+	if !(state.Optimizer.GetStepSize() <= maxStepSize) {
+		state.Optimizer.StepSize, state.Optimizer.StepSizeEvidence = 0, 0
+	}
 	// No outlier can be removed from the sum of an unfinished round of format 2, so that round starts again.
 	removeVector(record, "statistics_sum")
 	dropClientLosses(state)
 	return errors.Join(c.raiseCentroids(seed), editSavedSeeds(record, func(_ *format4pb.Seed, saved *format4pb.SeedState) error {
 		// Format 2 stored client keys in it.
 		saved.StatisticsRound = nil
-		repairSeedState(saved)
 		dropClientLosses(saved)
 		return nil
 	}))
@@ -62,16 +61,6 @@ func editSavedSeeds(record *format4pb.Seed, edit func(saved *format4pb.Seed, sta
 		}
 	}
 	return nil
-}
-
-// repairSeedState replaces the invalid values that release 0.3.0 could store.
-func repairSeedState(state *format4pb.SeedState) {
-	if !(state.Optimizer.GetStepSize() <= maxStepSize) {
-		state.Optimizer.StepSize, state.Optimizer.StepSizeEvidence = 0, 0
-	}
-	if radius := state.SquaredRadius; radius != nil && state.CentroidNoise > maxNoiseRatio*radius.Value {
-		state.CentroidNoise = radius.Value / max(state.CentroidMass, 1)
-	}
 }
 
 // findVector returns the digest of the vector with that name, or nil.

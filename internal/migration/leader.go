@@ -31,7 +31,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-const retryDelay = 500 * time.Millisecond
+const minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 5 * time.Second
 
 // Leader migrates the cluster's state if its node leads before that is done.
 type Leader struct {
@@ -43,7 +43,7 @@ type Leader struct {
 
 // Run returns once this node has led a migrated cluster, or ctx has ended.
 func (l Leader) Run(ctx context.Context) {
-	for {
+	for retryDelay := minRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		leadership, err := l.Ledger.Replica.WaitForLeadership(ctx)
 		if err != nil {
 			return

@@ -49,8 +49,7 @@ func (c *conversion) convertHead(seed *seedConversion) error {
 	if seed.record.ServedModel, err = c.repairVariances(record.ServedModel); err != nil {
 		return err
 	}
-	if hasOneClient(state) {
-		head.Region, head.SquaredNorm = nil, 0
+	if state.CentroidClient.GetShare() >= minDominantShare {
 		return nil
 	}
 	if head.Region != nil {
@@ -70,14 +69,6 @@ func (c *conversion) convertHead(seed *seedConversion) error {
 		head.Region, err = c.addVector(coverage.Region.(registry.Values))
 	}
 	return err
-}
-
-// hasOneClient reports whether the centroid of state can be one client's signature. No erasure would find a copy of it in an entry.
-func hasOneClient(state *format4pb.SeedState) bool {
-	if state.CentroidClient != nil {
-		return state.CentroidClient.Share >= minDominantShare
-	}
-	return len(state.Aggregator.GetRecentUpdates()) == 1 || state.SquaredRadius.GetCount() == 1
 }
 
 // newEntry returns the entry of a model whose coverage, if any, is in record and check. Only a checked group stored one.
@@ -111,7 +102,7 @@ func (c *conversion) convertCheckpoints(seed *seedConversion) error {
 		old := oldCheckpoints[index]
 		id := &ledgerpb.EntryID{Group: seed.record.Id, Version: checkpoint.Version, Index: uint32(index)}
 		var err error
-		if checkpoint.Entry, err = convertSavedEntry(id, old.Successor, seed.oldState); err != nil {
+		if checkpoint.Entry, err = convertSavedEntry(id, old.Successor); err != nil {
 			return err
 		}
 		if checkpoint.ServedModel, err = c.repairVariances(checkpoint.ServedModel); err != nil {
@@ -122,7 +113,7 @@ func (c *conversion) convertCheckpoints(seed *seedConversion) error {
 			continue
 		}
 		merged := checkpoint.Merged
-		if merged.Head, err = convertSavedEntry(&ledgerpb.EntryID{Group: merged.Id, Version: c.catalog.Version}, old.Merged, nil); err != nil {
+		if merged.Head, err = convertSavedEntry(&ledgerpb.EntryID{Group: merged.Id, Version: c.catalog.Version}, old.Merged); err != nil {
 			return err
 		}
 		for _, retained := range seed.oldCheck.RetainedModels {
@@ -140,18 +131,13 @@ func (c *conversion) convertCheckpoints(seed *seedConversion) error {
 	return nil
 }
 
-// convertSavedEntry returns the entry of a checkpoint's model, whose coverage is in saved. liveState is that of its group.
-// Both may be nil.
-func convertSavedEntry(id *ledgerpb.EntryID, saved *format4pb.Seed, liveState *format4pb.SeedState) (*ledgerpb.Entry, error) {
+// convertSavedEntry returns the entry of a checkpoint's model, whose coverage is in saved. saved may be nil.
+func convertSavedEntry(id *ledgerpb.EntryID, saved *format4pb.Seed) (*ledgerpb.Entry, error) {
 	check, err := format4pb.Decode[format4pb.CheckState](saved.GetCheck())
 	if err != nil {
 		return nil, err
 	}
-	entry := newEntry(id, saved, check)
-	if liveState != nil && hasOneClient(liveState) {
-		entry.Region, entry.SquaredNorm = nil, 0
-	}
-	return entry, nil
+	return newEntry(id, saved, check), nil
 }
 
 // repairVariances returns the digest of the model with each negative variance set to 1. Release 0.1.x stored such models.

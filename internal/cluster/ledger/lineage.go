@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 // lineage is an index of the events. It is not stored: a replica rebuilds it at a start and after a restore.
@@ -22,16 +21,12 @@ type lineage struct {
 	endedGroups []uint64
 	// restorations has, for each ended group, the last split or rollback that gave its clients a group again.
 	restorations map[uint64]*ledgerpb.Event
-	// splits describes the splits of every release, since each has stored its events.
-	splits grouping.Lineage
 	// renames has each group's rename events, oldest first.
 	renames map[uint64][]*ledgerpb.Event
 	// shortIDs has an entry for each group that was created after a restore.
 	shortIDs map[uint64]string
 	// childCount counts the groups that were created since the last restore.
 	restoreCount, childCount int
-
-	hasChangedMinReleaseClients bool
 }
 
 // addEvents returns the lineage after events. It does not modify l, which earlier views share.
@@ -40,7 +35,7 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 		return l
 	}
 	l.successors, l.renames, l.shortIDs = copyMap(l.successors), copyMap(l.renames), copyMap(l.shortIDs)
-	l.restorations, l.splits, l.endedGroups = copyMap(l.restorations), copyMap(l.splits), slices.Clip(l.endedGroups)
+	l.restorations, l.endedGroups = copyMap(l.restorations), slices.Clip(l.endedGroups)
 	l.startSequences, l.endSequences = copyMap(l.startSequences), copyMap(l.endSequences)
 	for _, event := range events {
 		if event.Child != 0 {
@@ -51,14 +46,8 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 			l.successors[event.Group] = event.Successor
 			l.endedGroups = append(l.endedGroups, event.Group)
 		}
-		restored, separated := decodeRestoredGroups(event)
-		if ended := cmp.Or(restored, separated); l.successors[ended] != 0 {
+		if ended := FindRestoredGroup(event); l.successors[ended] != 0 {
 			l.restorations[ended] = event
-		}
-		if l.successors[restored] != 0 {
-			delete(l.splits, cmp.Or(event.Child, event.Group))
-		} else if event.Child != 0 {
-			l.splits[event.Child] = grouping.Split{Parent: event.Group, Version: event.Version}
 		}
 		if event.Child != 0 && l.restoreCount > 0 {
 			l.childCount++
@@ -67,8 +56,6 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 		switch api.EventType(event.Type) {
 		case api.EventRename:
 			l.renames[event.Group] = append(slices.Clip(l.renames[event.Group]), event)
-		case api.EventSettings:
-			l.hasChangedMinReleaseClients = l.hasChangedMinReleaseClients || setsMinReleaseClients(event)
 		case api.EventRestore:
 			l.restoreCount, l.childCount = l.restoreCount+1, 0
 		}
@@ -76,27 +63,16 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 	return l
 }
 
-func setsMinReleaseClients(event *ledgerpb.Event) bool {
-	var partial struct{ Grouping grouping.Config }
-	return event.Type == string(api.EventSettings) && json.Unmarshal(event.Evidence, &partial) == nil && partial.Grouping.MinReleaseClients != 0
-}
-
-// HasChangedMinReleaseClients reports whether an operator has set min_release_clients since the task's creation.
-func (v *View) HasChangedMinReleaseClients() bool { return v.hasChangedMinReleaseClients }
-
 // FindRestoredGroup returns the side of an earlier merge whose clients event gives a group again, or 0.
-func FindRestoredGroup(event *ledgerpb.Event) uint64 { return cmp.Or(decodeRestoredGroups(event)) }
-
-// decodeRestoredGroups returns the result of FindRestoredGroup as restored for a rollback's event, and as separated for any other split.
-func decodeRestoredGroups(event *ledgerpb.Event) (restored, separated uint64) {
+func FindRestoredGroup(event *ledgerpb.Event) uint64 {
 	var evidence struct {
 		RestoredGroup  uint64 `json:"restored_group"`
 		SeparatedGroup uint64 `json:"separated_group"`
 	}
 	if event.Child == 0 && event.Type != string(api.EventRollback) || json.Unmarshal(event.Evidence, &evidence) != nil {
-		return 0, 0
+		return 0
 	}
-	return evidence.RestoredGroup, evidence.SeparatedGroup
+	return cmp.Or(evidence.RestoredGroup, evidence.SeparatedGroup)
 }
 
 // WasLive reports whether group was live at the event with that sequence number.
@@ -104,9 +80,6 @@ func (v *View) WasLive(group, sequence uint64) bool {
 	end, hasEnded := v.endSequences[group]
 	return v.ResolveGroup(group) != nil && v.startSequences[group] < sequence && (!hasEnded || sequence < end)
 }
-
-// GetSplits returns the split that created each group.
-func (v *View) GetSplits() grouping.Lineage { return v.splits }
 
 // FindRestoration returns the group that received the clients of an ended group when its merge was undone, or 0.
 func (v *View) FindRestoration(group uint64) uint64 {
@@ -134,7 +107,7 @@ func copyMap[Value any](source map[uint64]Value) map[uint64]Value {
 func (l *Ledger) loadLineage(reader kv.Reader) error {
 	var events []*ledgerpb.Event
 	err := l.view.ScanEvents(reader, 0, func(event *ledgerpb.Event) bool {
-		if FindRestoredGroup(event) == 0 && !setsMinReleaseClients(event) {
+		if FindRestoredGroup(event) == 0 {
 			event.Evidence = nil // That of a settings event can have 1 MiB.
 		}
 		events = append(events, event)

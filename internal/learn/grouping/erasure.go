@@ -50,16 +50,6 @@ func (s *SeedState) setOnlyClient(client uint64) {
 	s.CentroidClient = &MainClient{Client: client, Share: 1}
 }
 
-// InferCheckpointClient sets the main client of a seed from a checkpoint of release 0.3.0, which lists no clients,
-// unless a review or a release shows that it had several. minReleaseClients is the task's setting.
-func (s *Seed) InferCheckpointClient(minReleaseClients int) {
-	state := s.state
-	hadSeveralClients := state.ConfirmedClients > 0 || state.Optimizer.GetReleasedMass() > 0 && minReleaseClients > 1
-	if state.CentroidClient == nil && state.CentroidMass > 0 && state.Aggregator == nil && !hadSeveralClients {
-		state.setOnlyClient(unknownClient)
-	}
-}
-
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.
 func (s *Seed) HasDominantClient() bool { return s.state.CentroidClient.isDominant() }
 
@@ -108,13 +98,4 @@ func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 		seeds[index] = next
 	}
 	return NewPool(p.config, seeds)
-}
-
-// IsErasedWithoutOwner reports whether an erasure, which changed the encoded state formerData to data, has removed a centroid
-// of several signatures only because release 0.3.0 did not record their clients.
-func IsErasedWithoutOwner(id uint64, data, formerData []byte) bool {
-	seed, err := UnmarshalSeed(id, data, nil)
-	former, formerErr := UnmarshalSeed(id, formerData, nil)
-	return err == nil && formerErr == nil && seed.state.CentroidMass < former.state.CentroidMass &&
-		former.state.CentroidClient == nil && former.state.SquaredRadius.GetCount() > 1
 }

@@ -15,7 +15,7 @@ func (s *SeedState) getNoiseCorrection(squaredNorm float64) float64 {
 	return min(s.CentroidNoise, OutlierSquaredRatio*squaredNorm)
 }
 
-// repairNoise replaces an invalid CentroidNoise, with which the seed would win the clients of all others. Release 0.3.0 could store one.
+// repairNoise replaces an invalid CentroidNoise, with which the seed would win the clients of all others.
 func (s *SeedState) repairNoise() {
 	if radius := s.SquaredRadius; radius != nil && s.CentroidNoise > maxNoiseRatio*radius.Value {
 		s.CentroidNoise = radius.Value / max(s.CentroidMass, 1)
