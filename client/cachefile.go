@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
 )
 
@@ -52,13 +53,10 @@ func (c *Cluster) runWithCacheLock(fileName string, write func() error) error {
 	c.cacheFileMutex.Lock()
 	defer c.cacheFileMutex.Unlock()
 	_ = os.MkdirAll(c.cacheDirectory, 0o700) // write reports the same error.
-	if file, err := os.OpenFile(filepath.Join(c.cacheDirectory, fileName+".lock"), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
-		defer file.Close()
-		if isLocked, err := tryLockFile(file); isLocked {
-			defer unlockFile(file)
-		} else if err == nil {
-			return nil
-		}
+	lock := flock.New(filepath.Join(c.cacheDirectory, fileName+".lock"))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); !isLocked && err == nil {
+		return nil
 	}
 	return write()
 }

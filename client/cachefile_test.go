@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -13,14 +15,13 @@ func TestConnectDoesNotDisturbConcurrentWriteOfCacheFile(t *testing.T) {
 		key, body := h.cluster.loadCacheFile(referenceFileName)
 		path := filepath.Join(h.options.CacheDirectory, referenceFileName)
 		// Another writer holds the lock, and has yet to rename its temporary file.
-		lockFile := require.Value(os.Create(path + ".lock"))
-		defer lockFile.Close()
-		require.True(h, require.Value(tryLockFile(lockFile)), "%s is still locked after Connect", lockFile.Name())
+		lock := flock.New(path + ".lock")
+		require.True(h, require.Value(lock.TryLock()), "%s is still locked after Connect", lock.Path())
 		require.NoError(h, os.Rename(path, path+".tmp"))
 		require.Value(Connect(h.Context(), h.options)).Close()
 		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, key, body))
 		require.NoError(h, os.Rename(path+".tmp", path))
-		unlockFile(lockFile)
+		require.NoError(h, lock.Close())
 
 		require.NoError(h, h.cluster.saveCacheFile(referenceFileName, "later", body))
 		key, _ = h.cluster.loadCacheFile(referenceFileName)

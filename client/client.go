@@ -13,11 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// maxOfferCount is the number of check-ins of one call that offer to evaluate.
+// maxOfferCount is the number of check-ins of one call that can receive a training URL.
 const maxOfferCount = 2
 
 // trainingModelExpiredError reports that the URL of the training model expired during the download of served.
@@ -30,7 +32,7 @@ type trainingModelExpiredError struct {
 type ClientOptions struct {
 	// Token returns a token whose subject is the client's ID. It defaults to Options.Token.
 	Token TokenFunc
-	// Store makes the outbox survive a crash. Nil keeps the state in memory.
+	// Store makes the outbox and the deployed model survive a crash. Nil keeps the state in memory.
 	Store Store
 	// Locale is an optional language tag, such as "de-CH". It selects the model of a client without data.
 	Locale string
@@ -50,23 +52,25 @@ type Client struct {
 	lastETag string
 	// base is the base of the last packed model that had one.
 	base *baseModel
-	// completedUpload, if not nil, has a known outcome or was reported as not saved, but the store still holds it as pending under completedSequence.
-	completedUpload   *PendingUpload
-	completedSequence uint64
-	// unsavedUpload, if not nil, was reported as not saved. The next loadState checks whether the store holds it under unsavedSequence.
-	unsavedUpload   *PendingUpload
-	unsavedSequence uint64
+	// lock is nil unless the store is a FileStore.
+	lock     *flock.Flock
+	isClosed bool
 }
 
-// Assignment is the result of a check-in: the model to deploy, the parameters to train from, and the ticket to upload with.
+// Assignment is the result of a check-in: the offered model, the parameters to train from, and the ticket to upload with.
 type Assignment struct {
 	GroupModel
-	// TrainingParameters are a copy of Parameters, unless CheckInAndEvaluate received a candidate. Never deploy them unchanged: they are not checked.
+	// Entry is the registry entry of the offered model, or empty if the cluster named none.
+	Entry string
+	// TrainingParameters are a copy of Parameters, unless the cluster named another model to train from.
+	// Never deploy them unchanged: they are not checked.
 	TrainingParameters Parameters
 	// Ticket is empty after a check-in without a signature, which permits no upload.
 	Ticket string
 	// LastSequence is the sequence number of the client's last accepted update, or 0.
 	LastSequence uint64
+	// Sequence is the number of this assignment's one update. The cluster applies at most one update under it.
+	Sequence uint64
 	// NextUploadDelay is positive if a private task would refuse an upload now. It is the time until the client's next round.
 	NextUploadDelay time.Duration
 	// ClientConfig is the operator's current client_config.
@@ -76,9 +80,19 @@ type Assignment struct {
 	candidate *Model
 	// evaluate is the argument of CheckInAndEvaluate, or nil.
 	evaluate EvaluateFunc
+	// head is the head of the client's group. It is nil if that is the offer, or was not downloaded.
+	head *Model
+	// headEntry is the entry of that head, also if it is the offer.
+	headEntry string
+}
+
+// checkInMode selects the optional parts of the protocol.
+type checkInMode struct {
+	isEvaluator, isDeciding bool
 }
 
 // NewClient returns the client with the given ID, in the state that options.Store holds.
+// It locks a FileStore until Client.Close or Cluster.Close, and fails if another Client holds that lock.
 func (c *Cluster) NewClient(id string, options ClientOptions) (*Client, error) {
 	path, err := formatClientPath(id)
 	if err != nil {
@@ -89,11 +103,23 @@ func (c *Cluster) NewClient(id string, options ClientOptions) (*Client, error) {
 	}
 	client := &Client{cluster: c, path: path, options: options, state: State{ClientID: id, TaskID: c.task.Load().TaskID}}
 	if options.Store != nil {
-		if err := client.loadState(); err != nil {
-			return nil, err
+		if err := client.openStore(); err != nil {
+			return nil, errors.Join(err, client.Close())
 		}
 	}
 	return client, nil
+}
+
+// Close waits for the current call, and releases the store for another Client. Later calls fail.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	if c.lock == nil {
+		return nil
+	}
+	c.cluster.lockingClients.Delete(c)
+	return c.lock.Close()
 }
 
 func formatClientPath(id string) (string, error) {
@@ -104,8 +130,8 @@ func formatClientPath(id string) (string, error) {
 	return "/v1/clients/" + url.PathEscape(id), nil
 }
 
-// CheckIn returns the nearest group's model, or a substitute that suits signature better. A client with no data yet passes
-// an empty signature, and gets the default model.
+// CheckIn returns the model that the cluster offers for signature, without the device rule of CheckInAndDecide.
+// A client with no data yet passes an empty signature, and gets the default model.
 //
 // It first resends a pending upload, as Resume does, and fails if that fails.
 func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment, error) {
@@ -114,12 +140,12 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 		return nil, err
 	}
 	defer endCall()
-	assignment, _, err := c.checkIn(ctx, signature, false)
+	assignment, _, err := c.checkIn(ctx, signature, checkInMode{})
 	return assignment, err
 }
 
 // checkIn also returns the reply's headers. The caller holds c.mutex.
-func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator bool) (*Assignment, http.Header, error) {
+func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInMode) (*Assignment, http.Header, error) {
 	if c.state.Pending != nil {
 		if _, err := c.sendPending(ctx); err != nil {
 			return nil, nil, fmt.Errorf("resume the previous upload: %w", err)
@@ -127,6 +153,12 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
 	r.header.Set(api.HeaderTask, c.state.TaskID)
+	if c.state.Received != "" {
+		r.header.Set(api.HeaderReceived, c.state.Received)
+	}
+	if deployed := c.state.Deployed; mode.isDeciding && deployed != nil && deployed.Entry != "" {
+		r.header.Set(api.HeaderIncumbent, deployed.Entry)
+	}
 	if c.options.Locale != "" {
 		r.header.Set(api.HeaderLocale, url.PathEscape(c.options.Locale))
 	}
@@ -141,7 +173,7 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	if c.cluster.usesModelURLs {
 		r.header.Set("Prefer", api.PreferMinimal)
 	}
-	assignment, header, err := c.sendCheckIn(ctx, r, isEvaluator)
+	assignment, header, err := c.sendCheckIn(ctx, r, mode)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -150,6 +182,16 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 	assignment.LastSequence, err = parseNumericHeader(header, api.HeaderLastSequence)
 	if err != nil {
 		return nil, nil, err
+	}
+	// The cluster's number is the higher one if this client was reinstalled.
+	assignment.Sequence = max(c.state.LastSequence, assignment.LastSequence) + 1
+	assignment.Entry = getOpaqueHeader(header, api.HeaderEntry, api.MaxEntryBytes)
+	assignment.headEntry = cmp.Or(getOpaqueHeader(header, api.HeaderHeadEntry, api.MaxEntryBytes), assignment.Entry)
+	if path := header.Get(api.HeaderHeadURL); mode.isDeciding && path != "" {
+		// A head that cannot be downloaded is no candidate.
+		if assignment.head, err = c.getNamedModel(ctx, assignment.Group, path); err != nil {
+			assignment.head = nil
+		}
 	}
 	settingsVersion, err := parseNumericHeader(header, api.HeaderSettingsVersion)
 	if err != nil {
@@ -164,15 +206,19 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, isEvaluator b
 }
 
 // sendCheckIn repeats a check-in whose training URL has expired, each time with a new retry timeout. The next check-in names the
-// served model in Acfl-Have, so it is fast unless that model was replaced too. A check-in without an offer has no training URL.
-func (c *Client) sendCheckIn(ctx context.Context, r request, isEvaluator bool) (*Assignment, http.Header, error) {
+// served model in Acfl-Have, so it is fast unless that model was replaced too. The last check-in neither
+// evaluates nor states that it decides, so it has no training URL.
+func (c *Client) sendCheckIn(ctx context.Context, r request, mode checkInMode) (*Assignment, http.Header, error) {
 	held := c.cluster.models.findModel(c.lastETag)
 	for index := 0; ; index++ {
 		if held != nil {
 			r.header.Set(api.HeaderHave, held.etag)
 		}
-		if r.header.Del(api.HeaderEvaluate); isEvaluator && index < maxOfferCount {
+		if r.header.Del(api.HeaderEvaluate); mode.isEvaluator && index < maxOfferCount {
 			r.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
+		}
+		if r.header.Del(api.HeaderDecide); mode.isDeciding && index < maxOfferCount {
+			r.header.Set(api.HeaderDecide, api.HeaderTrue)
 		}
 		assignment, header, err := c.downloadModels(ctx, r, held)
 		expiry, isExpired := errors.AsType[trainingModelExpiredError](err)
@@ -225,7 +271,7 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 		model.Model, err = c.readModel(ctx, reply, model.Group, held)
 		if candidate = nil; err == nil && header.Get(api.HeaderTrainingURL) != "" {
 			candidate, err = c.getNamedModel(ctx, model.Group, header.Get(api.HeaderTrainingURL))
-			if errors.Is(err, errModelExpired) && r.header.Get(api.HeaderEvaluate) != "" {
+			if errors.Is(err, errModelExpired) && r.header.Get(api.HeaderEvaluate)+r.header.Get(api.HeaderDecide) != "" {
 				return permanentError{trainingModelExpiredError{err, model.Model}}
 			}
 		}
@@ -234,81 +280,27 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 	if err := c.cluster.sender.send(ctx, r); err != nil {
 		return nil, nil, err
 	}
-	if next := c.state; model.Version > next.VersionFloor {
-		next.VersionFloor = model.Version
-		err = c.saveState(next)
+	next := c.state
+	next.VersionFloor = model.Version
+	next.Received = cmp.Or(getOpaqueHeader(header, api.HeaderReceived, api.MaxReceivedBytes), next.Received)
+	if header.Get(api.HeaderWithdrawn) == api.HeaderTrue && r.header.Get(api.HeaderIncumbent) != "" {
+		next.Deployed = nil
 	}
+	c.advanceState(next)
 	c.base = cmp.Or(model.base, c.base)
 	model.Model = c.cluster.copyUnlessShared(model.Model)
-	return &Assignment{GroupModel: model, candidate: candidate}, header, err
+	return &Assignment{GroupModel: model, candidate: candidate}, header, nil
 }
 
 func (c *Client) newRequest(method, path string) request {
 	return request{method: method, path: path, header: http.Header{}, token: c.options.Token, affinity: &c.affinity, isURLVerified: true}
 }
 
-// beginCall takes c.mutex. It also locks a FileStore and reads it again, because another Client may have written it.
+// beginCall takes c.mutex, unless the Client is closed.
 func (c *Client) beginCall() (endCall func(), _ error) {
-	c.mutex.Lock()
-	store, isLockable := c.options.Store.(lockableStore)
-	if !isLockable {
-		return c.mutex.Unlock, nil
-	}
-	unlockStore, err := store.lockState()
-	if err != nil {
+	if c.mutex.Lock(); c.isClosed {
 		c.mutex.Unlock()
-		return nil, fmt.Errorf("lock client state: %w", err)
+		return nil, errors.New("the Client is closed")
 	}
-	endCall = func() {
-		unlockStore()
-		c.mutex.Unlock()
-	}
-	if err := c.loadState(); err != nil {
-		endCall()
-		return nil, err
-	}
-	return endCall, nil
-}
-
-// loadState replaces c.state by that of the store, unless the store is empty.
-func (c *Client) loadState() error {
-	state, err := c.options.Store.LoadState()
-	switch {
-	case err != nil:
-		return fmt.Errorf("load client state: %w", err)
-	case state.ClientID != "" && state.ClientID != c.state.ClientID:
-		return fmt.Errorf("the store belongs to client %q, not %q", state.ClientID, c.state.ClientID)
-	case state.TaskID == c.state.TaskID:
-		state.ClientID = c.state.ClientID
-		c.state = state
-		c.discardStaleUpload()
-	case c.state.Pending == nil:
-		// Versions and tickets of another task mean nothing in this one. LastSequence stays constant while it
-		// numbers a pending upload, which the cluster would apply again under another number.
-		c.state.LastSequence = max(c.state.LastSequence, state.LastSequence)
-	}
-	return nil
-}
-
-// discardStaleUpload empties a reloaded outbox that holds c.unsavedUpload or c.completedUpload.
-func (c *Client) discardStaleUpload() {
-	if c.state.holdsUpload(c.unsavedSequence, c.unsavedUpload) {
-		c.completedUpload, c.completedSequence = c.unsavedUpload, c.unsavedSequence
-	}
-	c.unsavedUpload, c.unsavedSequence = nil, 0
-	if c.state.holdsUpload(c.completedSequence, c.completedUpload) {
-		c.state.Pending = nil
-		_ = c.saveState(c.state) // After an error c.completedUpload remains set, and the next call repeats the write.
-	}
-}
-
-// saveState changes the state in memory only once the store holds it.
-func (c *Client) saveState(next State) error {
-	if c.options.Store != nil {
-		if err := c.options.Store.SaveState(next); err != nil {
-			return fmt.Errorf("save client state: %w", err)
-		}
-	}
-	c.state, c.completedUpload, c.completedSequence = next, nil, 0
-	return nil
+	return c.mutex.Unlock, nil
 }

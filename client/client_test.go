@@ -119,13 +119,15 @@ func TestCrashBeforeReceiptContributesOnce(t *testing.T) {
 				h.Fatalf("error = %v, expected ErrUploadPending", err)
 			}
 			h.clearFault()
-			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil {
-				h.Error("a second upload replaced the pending one")
-			}
-			if restarted := h.checkIn(h.newClient(store)); restarted.LastSequence != 1 {
+			other := h.newUpdate()
+			other.Signature[0]++
+			_, err := c.Upload(h.Context(), assignment, other)
+			require.ErrorContains(h, err, "the outbox still holds upload 1")
+			c = h.restartClient(c)
+			if restarted := h.checkIn(c); restarted.LastSequence != 1 {
 				h.Errorf("LastSequence = %d after the restart", restarted.LastSequence)
 			}
-			if receipt := require.Value(h.newClient(store).Resume(h.Context())); receipt != nil {
+			if receipt := require.Value(h.restartClient(c).Resume(h.Context())); receipt != nil {
 				h.Errorf("the outbox still held %+v", receipt)
 			}
 			h.assertAppliedCount(1)
@@ -143,7 +145,9 @@ func TestReinstalledClientContinuesItsSequence(t *testing.T) {
 		require.Value(old.Upload(h.Context(), h.checkIn(old), h.newUpdate()))
 		update := h.newUpdate()
 		update.Signature[0]++
-		if receipt := require.Value(reinstalled.Upload(h.Context(), assignment, update)); receipt.Sequence != 3 || receipt.Duplicate {
+		_, err := reinstalled.Upload(h.Context(), assignment, update)
+		require.True(h, HasCode(err, api.CodeSequenceConflict) && !errors.Is(err, ErrUploadPending), "error = %v, expected a final conflict", err)
+		if receipt := require.Value(reinstalled.Upload(h.Context(), h.checkIn(reinstalled), update)); receipt.Sequence != 3 || receipt.Duplicate {
 			h.Errorf("receipt = %+v, expected a new sequence 3", receipt)
 		}
 		h.assertAppliedCount(3)
@@ -213,7 +217,8 @@ func TestVersionFloorSurvivesRestartAndRedirect(t *testing.T) {
 			http.Redirect(w, r, "/v1/groups/1/model", http.StatusPermanentRedirect)
 			return nil
 		})
-		if model := require.Value(h.newClient(store).GetGroupModel(h.Context(), 7)); model.Group != 1 || model.Version != 9 {
+		c := h.newClient(store)
+		if model := require.Value(c.GetGroupModel(h.Context(), 7)); model.Group != 1 || model.Version != 9 {
 			h.Errorf("model of group %d at version %d, expected the successor's", model.Group, model.Version)
 		}
 		h.setFault("checkins", 1, func(w http.ResponseWriter, r *http.Request) error {
@@ -221,7 +226,7 @@ func TestVersionFloorSurvivesRestartAndRedirect(t *testing.T) {
 			defer setVersion(10)
 			return h.serve(w, r)
 		})
-		if version := h.checkIn(h.newClient(store)).Version; version != 10 {
+		if version := h.checkIn(h.restartClient(c)).Version; version != 10 {
 			h.Errorf("version = %d, expected the stale reply to be discarded", version)
 		}
 	})
@@ -259,7 +264,7 @@ func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
 		for content, expected := range map[string]string{
-			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":3}`: "format version 3", `{"format_`: "corrupt",
+			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":4}`: "format version 4", `{"format_`: "corrupt",
 		} {
 			require.NoError(h, os.WriteFile(store.Path, []byte(content), 0o600))
 			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {

@@ -89,6 +89,8 @@ type Cluster struct {
 	sketches    map[string]sketch
 	models      *modelCache
 	latestBase  atomic.Pointer[baseModel]
+	// lockingClients is the set of the *Clients that hold the lock of a store.
+	lockingClients sync.Map
 	// taskRefreshCount counts the started refreshes.
 	taskRefreshCount atomic.Uint64
 	// sharedRefreshNumber is the taskRefreshCount of the latest refresh whose outcome applies to every Client.
@@ -122,8 +124,13 @@ func Connect(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// Close stops the health probes and closes idle connections.
-func (c *Cluster) Close() { c.sender.close() }
+// Close closes each Client that has locked a FileStore, stops the health probes and closes idle connections.
+func (c *Cluster) Close() {
+	for client := range c.lockingClients.Range {
+		_ = client.(*Client).Close() // The lock file holds no data.
+	}
+	c.sender.close()
+}
 
 // GetTask returns the task, with the client_config that was current at the latest check-in.
 // The caller owns the result.

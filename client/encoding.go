@@ -46,7 +46,7 @@ type EncodedDelta struct {
 // EncodeDelta encodes delta ahead of its upload. A load generator can upload the result many times.
 func (c *Cluster) EncodeDelta(delta Parameters) (*EncodedDelta, error) {
 	var builder tensor.Builder
-	if err := c.addDelta(&builder, delta); err != nil {
+	if err := c.addDelta(&builder, delta, rand.Uint64()); err != nil {
 		return nil, err
 	}
 	file, err := tensor.Parse(builder.Encode())
@@ -57,7 +57,7 @@ func (c *Cluster) EncodeDelta(delta Parameters) (*EncodedDelta, error) {
 }
 
 // addTrained adds trained minus served.
-func (c *Cluster) addTrained(builder *tensor.Builder, served, trained Parameters) error {
+func (c *Cluster) addTrained(builder *tensor.Builder, served, trained Parameters, seed uint64) error {
 	if err := c.validateParameters(trained); err != nil {
 		return err
 	}
@@ -68,10 +68,11 @@ func (c *Cluster) addTrained(builder *tensor.Builder, served, trained Parameters
 		}
 		tensor.Axpy(-1, served[name], delta[name])
 	}
-	return c.addDelta(builder, delta)
+	return c.addDelta(builder, delta, seed)
 }
 
-func (c *Cluster) addDelta(builder *tensor.Builder, delta Parameters) error {
+// addDelta adds delta. seed determines the stochastic rounding.
+func (c *Cluster) addDelta(builder *tensor.Builder, delta Parameters, seed uint64) error {
 	if err := c.validateParameters(delta); err != nil {
 		return err
 	}
@@ -87,6 +88,6 @@ func (c *Cluster) addDelta(builder *tensor.Builder, delta Parameters) error {
 			builder.AddFloats(t.Name, t.Shape, delta[t.Name], c.uploadDType)
 		}
 	}
-	builder.AddUnbiased(packed, rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	builder.AddUnbiased(packed, rand.NewPCG(seed, seed))
 	return nil
 }

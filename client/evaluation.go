@@ -11,12 +11,13 @@ import (
 	"github.com/acfl/acfl/api"
 )
 
-// EvaluateFunc returns the mean loss of a model on the client's held-out data, which it never trains on.
+// EvaluateFunc returns the mean loss of a model on a fixed set of the client's examples, or NaN if that is empty.
 // Equal parameters must give an equal loss. It owns parameters, unless Options.ShareModels is set.
 type EvaluateFunc func(parameters Parameters) (float32, error)
 
 // CheckInAndEvaluate is CheckIn for a client that takes part in the release check. If the cluster asks, it also
-// downloads a few candidate models, and reports their losses under evaluate. Train from Assignment.TrainingParameters.
+// downloads a few candidate models, and reports their losses under evaluate, which uses held-out data only.
+// Train from Assignment.TrainingParameters.
 //
 // The report is best effort: only an error of evaluate, or the end of ctx, fails the call after the check-in.
 func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
@@ -25,11 +26,14 @@ func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, ev
 		return nil, err
 	}
 	defer endCall()
-	return c.checkInAndEvaluate(ctx, signature, evaluate)
+	return c.checkInAndEvaluate(ctx, signature, evaluate, false)
 }
 
-func (c *Client) checkInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
-	assignment, header, err := c.checkIn(ctx, signature, evaluate != nil && len(signature) > 0)
+func (c *Client) checkInAndEvaluate(
+	ctx context.Context, signature []float32, evaluate EvaluateFunc, isDeciding bool,
+) (*Assignment, error) {
+	mode := checkInMode{isEvaluator: evaluate != nil && len(signature) > 0, isDeciding: isDeciding}
+	assignment, header, err := c.checkIn(ctx, signature, mode)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +48,7 @@ func (c *Client) checkInAndEvaluate(ctx context.Context, signature []float32, ev
 
 func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, header http.Header, evaluate EvaluateFunc) (err error) {
 	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), Losses: []*float64{}}
-	if report.ServedLoss, err = c.computeFiniteLoss(evaluate, assignment.Model); report.ServedLoss == nil {
+	if report.ServedLoss, err = c.computeFiniteLoss(evaluate, assignment.Parameters); report.ServedLoss == nil {
 		return err
 	}
 	for path := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
@@ -52,7 +56,7 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 		if err != nil {
 			return ctx.Err()
 		}
-		loss, err := c.computeFiniteLoss(evaluate, model)
+		loss, err := c.computeFiniteLoss(evaluate, model.Parameters)
 		if err != nil {
 			return err
 		}
@@ -70,8 +74,8 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 }
 
 // computeFiniteLoss returns nil for a loss that is not finite.
-func (c *Client) computeFiniteLoss(evaluate EvaluateFunc, model *Model) (*float64, error) {
-	loss, err := evaluate(c.cluster.cloneUnlessShared(model.Parameters))
+func (c *Client) computeFiniteLoss(evaluate EvaluateFunc, parameters Parameters) (*float64, error) {
+	loss, err := evaluate(c.cluster.cloneUnlessShared(parameters))
 	if err != nil {
 		return nil, fmt.Errorf("evaluate: %w", err)
 	}

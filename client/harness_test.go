@@ -144,6 +144,12 @@ func (h *harness) newClient(store Store) *Client {
 	return require.Value(h.cluster.NewClient("user/1 é", ClientOptions{Store: store}))
 }
 
+// restartClient closes c, and returns a new Client of its store.
+func (h *harness) restartClient(c *Client) *Client {
+	require.NoError(h, c.Close())
+	return h.newClient(c.options.Store)
+}
+
 func (h *harness) newUpdate() Update {
 	gradient := readFloatVectors("gradient.safetensors")
 	return Update{Delta: gradient, Signature: require.Value(h.cluster.ComputeSignature(gradient)), ExampleCount: 10}

@@ -176,6 +176,14 @@ func parseModelHeaders(header http.Header) (group, version uint64, err error) {
 	return group, version, err
 }
 
+// getOpaqueHeader treats a value of over maxBytes as absent, since the cluster would refuse its echo.
+func getOpaqueHeader(header http.Header, name string, maxBytes int) string {
+	if value := header.Get(name); len(value) <= maxBytes {
+		return value
+	}
+	return ""
+}
+
 func parseNumericHeader(header http.Header, name string) (uint64, error) {
 	value, err := strconv.ParseUint(header.Get(name), 10, 64)
 	if err != nil {

@@ -71,8 +71,6 @@ func classifyFailure(err error) failureClass {
 	case reply.status == http.StatusTooManyRequests, reply.status == http.StatusRequestTimeout,
 		HasCode(err, api.CodeOverloaded), reply.isTruncatedInTransit:
 		return failureClass{retryAfter: reply.retryAfter}
-	case reply.status == http.StatusNotImplemented, reply.status == http.StatusHTTPVersionNotSupported:
-		return failureClass{isMisconfigured: true, downTime: minDownTime}
 	case reply.status >= http.StatusInternalServerError:
 		return failureClass{retryAfter: reply.retryAfter, downTime: max(reply.retryAfter, minDownTime)}
 	}
@@ -101,12 +99,11 @@ func isDefiniteRefusal(err error) bool {
 	return !slices.Contains([]api.Code{api.CodeUnauthenticated, api.CodeForbidden, api.CodeNotFound, api.CodeMethodNotAllowed, api.CodeTaskNotFound}, problem.Code)
 }
 
-// isTransientProxyReply reports whether a proxy failed without refusing the request itself.
-// A load balancer also sends 400 for a broken transfer, and 404 for a missing backend.
+// isTransientProxyReply reports whether err is a reply without a problem document, other than a definite refusal.
 func isTransientProxyReply(err error) bool {
-	reply, isReply := errors.AsType[*statusError](err)
+	_, isReply := errors.AsType[*statusError](err)
 	_, isProblem := errors.AsType[*api.Problem](err)
-	return isReply && !isProblem && !slices.Contains([]int{401, 403, 405, 407, 411, 413, 414, 415, 431}, reply.status)
+	return isReply && !isProblem && !isDefiniteRefusal(err)
 }
 
 func readStatusError(reply *http.Response, requestBody []byte) error {

@@ -18,35 +18,34 @@ type Trainer struct {
 	ComputeGradient func(reference Parameters) (Parameters, error)
 	// Train changes parameters in place, and returns the number of examples that it used.
 	Train func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
-	// Evaluate, if set, returns the loss on data that Train does not use. It selects Round.Best, and the cluster's releases.
+	// ComputeLoss returns the loss on all of the device's data, training and held-out, for the device rule.
+	// It defaults to Evaluate. Without either, a round deploys the offer unchecked.
+	ComputeLoss EvaluateFunc
+	// Evaluate, if set, returns the loss on data that Train does not use. It selects the cluster's releases,
+	// and makes the fine-tuned model and LocalModel candidates for Round.Best.
 	Evaluate EvaluateFunc
 	// LocalModel, if set, is a model that was trained on this client's data alone.
 	// The operator sees the share of each group's clients for which it beats the served model.
 	LocalModel Parameters
 }
 
-// ModelSource identifies which model of a round had the lowest held-out loss.
-type ModelSource string
-
-// The model sources.
-const (
-	SourceServed    ModelSource = "served"
-	SourceFineTuned ModelSource = "fine_tuned"
-	SourceLocal     ModelSource = "local"
-)
+// getLossFunction returns the function of the device rule, or nil.
+func (t Trainer) getLossFunction() EvaluateFunc {
+	if t.ComputeLoss == nil {
+		return t.Evaluate
+	}
+	return t.ComputeLoss
+}
 
 // Round is the result of RunRound.
 type Round struct {
 	Assignment *Assignment
 	// Receipt is zero if the round skipped its upload because of Assignment.NextUploadDelay.
 	Receipt api.Receipt
-	// Best is the model to use on the device: the served one, unless Evaluate shows that its
-	// fine-tuned copy or Trainer.LocalModel is better. The caller owns it, unless Options.ShareModels is set.
-	Best       Parameters
-	BestSource ModelSource
+	Decision
 }
 
-// RunRound computes the signature, checks in, evaluates, trains, uploads, and selects the best model.
+// RunRound computes the signature, checks in, evaluates, trains, decides which model to deploy, and uploads.
 // If only the upload fails, it returns the round together with the error.
 func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) {
 	if trainer.ComputeGradient == nil || trainer.Train == nil {
@@ -62,7 +61,8 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	if err != nil {
 		return nil, err
 	}
-	assignment, err := c.CheckInAndEvaluate(ctx, signature, evaluate)
+	trainer.Evaluate = evaluate
+	assignment, err := c.beginRound(ctx, signature, trainer)
 	if err != nil {
 		return nil, err
 	}
@@ -76,20 +76,20 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	}
 	// The application's model can keep the slices that it has trained, and Evaluate can overwrite that model.
 	update.Trained = update.Trained.Clone()
-	round := &Round{Assignment: assignment, Best: assignment.Parameters, BestSource: SourceServed}
-	if trainer.Evaluate != nil {
-		if err := round.selectBestModel(c.cluster, trainer, &update); err != nil {
-			return nil, err
-		}
+	round := &Round{Assignment: assignment}
+	round.Decision, err = c.decideModel(assignment, trainer, func(shared candidate) (*candidate, error) {
+		return c.cluster.selectPersonalModel(assignment, trainer, shared, &update)
+	})
+	if err != nil {
+		return nil, err
 	}
-	round.Best = c.cluster.cloneUnlessShared(round.Best)
 	if assignment.NextUploadDelay == 0 {
 		round.Receipt, err = c.Upload(ctx, assignment, update)
 	}
 	return round, err
 }
 
-// prepareCheckIn returns the arguments of CheckInAndEvaluate.
+// prepareCheckIn returns the signature, and trainer.Evaluate unless the device has no held-out data.
 func (c *Client) prepareCheckIn(trainer Trainer) ([]float32, EvaluateFunc, error) {
 	gradient, err := trainer.ComputeGradient(c.cluster.GetReference().Parameters)
 	if err != nil {
@@ -110,29 +110,38 @@ func (c *Client) prepareCheckIn(trainer Trainer) ([]float32, EvaluateFunc, error
 	return signature, trainer.Evaluate, nil
 }
 
-// selectBestModel also puts the held-out losses into update. A non-finite loss, such as
-// the mean over no examples, is neither reported nor selected.
-func (r *Round) selectBestModel(cluster *Cluster, trainer Trainer, update *Update) error {
-	losses := map[ModelSource]*float32{}
-	for _, candidate := range []struct {
-		source     ModelSource
-		parameters Parameters
-	}{{SourceServed, r.Assignment.Parameters}, {SourceFineTuned, update.Trained}, {SourceLocal, trainer.LocalModel}} {
-		if candidate.parameters == nil {
-			continue
-		}
-		loss, err := trainer.Evaluate(cluster.cloneUnlessShared(candidate.parameters))
-		if err != nil {
-			return fmt.Errorf("evaluate the %s model: %w", candidate.source, err)
-		}
-		if math.IsNaN(float64(loss)) || math.IsInf(float64(loss), 0) {
-			continue
-		}
-		if best := losses[r.BestSource]; best == nil || loss < *best {
-			r.Best, r.BestSource = candidate.parameters, candidate.source
-		}
-		losses[candidate.source] = &loss
+// selectPersonalModel returns the fine-tuned or the local model if its held-out loss is below that of shared, and
+// otherwise nil. It puts the finite held-out losses into update.
+func (c *Cluster) selectPersonalModel(
+	assignment *Assignment, trainer Trainer, shared candidate, update *Update,
+) (best *candidate, _ error) {
+	heldOut := lossCache{cluster: c, evaluate: trainer.Evaluate}
+	servedLoss, err := heldOut.computeLoss(candidate{source: SourceServed, parameters: assignment.Parameters})
+	if err != nil {
+		return nil, err
+	} else if !math.IsNaN(servedLoss) {
+		update.ServedLoss = new(float32(servedLoss))
 	}
-	update.ServedLoss, update.LocalLoss = losses[SourceServed], losses[SourceLocal]
-	return nil
+	candidates := []candidate{shared, {SourceFineTuned, update.Trained, assignment.headEntry}}
+	// A diverged or malformed LocalModel is no candidate, and must not stop the rounds.
+	if trainer.LocalModel != nil && c.validateParameters(trainer.LocalModel) == nil {
+		candidates = append(candidates, candidate{source: SourceLocal, parameters: trainer.LocalModel.Clone()})
+	}
+	lowestLoss := math.Inf(1)
+	for _, model := range candidates {
+		loss, err := heldOut.computeLoss(model)
+		if err != nil {
+			return nil, err
+		}
+		if model.source == SourceLocal && !math.IsNaN(loss) {
+			update.LocalLoss = new(float32(loss))
+		}
+		if loss < lowestLoss {
+			best, lowestLoss = &model, loss
+		}
+	}
+	if best != nil && best.source == shared.source {
+		return nil, nil
+	}
+	return best, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,19 +9,15 @@ import (
 	"math"
 	"net/http"
 	"strconv"
-	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/atomicfile"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// maxRenumberCount bounds the resends after a sequence conflict. More conflicts than this mean
-// that two devices are using one client ID.
-const maxRenumberCount = 2
-
-// ErrUploadPending is wrapped by an error that leaves an upload in the outbox, with an unknown
-// outcome. Do not upload that update again: Resume, or the next CheckIn, resends it.
+// ErrUploadPending is wrapped by an error that leaves an upload in the outbox, with an unknown outcome.
+// Resume, or the next check-in, resends it, also after a restart.
 var ErrUploadPending = errors.New("an upload is pending")
 
 // Update is the result of local training.
@@ -36,14 +33,19 @@ type Update struct {
 	ServedLoss, LocalLoss *float32
 }
 
-// Upload stores update in the outbox, sends it, and returns its receipt. The cluster applies it
-// exactly once, however often it is resent. After a late upload the cluster may ask for another evaluation,
-// for which Upload calls the function that CheckInAndEvaluate was given.
+// Upload stores update in the outbox, sends it, and returns its receipt. It is idempotent: an assignment permits one
+// update, which the cluster applies at most once, however often Upload is repeated. If the store fails, the outcome is
+// unknown, because a restart may find the update in the outbox.
+//
+// After a late upload the cluster may ask for another evaluation, for which Upload calls the check-in's function.
 func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Update) (api.Receipt, error) {
 	if assignment == nil || assignment.Ticket == "" {
 		return api.Receipt{}, errors.New("an upload requires the assignment of a check-in with a signature")
 	}
-	body, err := c.cluster.encodeUpdate(cmp.Or(assignment.candidate, assignment.Model), update)
+	sequence := max(assignment.Sequence, assignment.LastSequence+1)
+	// A repetition has the same seed, and therefore the same bytes.
+	seed := xxh3.HashStringSeed(assignment.Ticket, sequence)
+	body, err := c.cluster.encodeUpdate(cmp.Or(assignment.candidate, assignment.Model), update, seed)
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -52,58 +54,31 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 		return api.Receipt{}, err
 	}
 	defer endCall()
-	if c.state.Pending != nil {
-		return api.Receipt{}, fmt.Errorf("the outbox still holds upload %d: call Resume first", c.state.LastSequence)
-	}
-	next := c.state
-	// The cluster's number is the higher one if this client was reinstalled.
-	next.LastSequence = max(next.LastSequence, assignment.LastSequence) + 1
-	next.Pending = &PendingUpload{assignment.Ticket, uint32(update.ExampleCount), body}
-	if err := c.savePending(next); err != nil {
+	if err := c.fillOutbox(sequence, &PendingUpload{assignment.Ticket, uint32(update.ExampleCount), body}); err != nil {
 		return api.Receipt{}, err
 	}
 	receipt, err := c.sendPending(ctx)
 	if err == nil && receipt.IsEvaluationRequested && assignment.evaluate != nil {
 		// The update is acknowledged, so no failure of the evaluation may hide its receipt.
-		_, _ = c.checkInAndEvaluate(ctx, update.Signature, assignment.evaluate)
+		_, _ = c.checkInAndEvaluate(ctx, update.Signature, assignment.evaluate, false)
 	}
 	return receipt, err
 }
 
-// savePending saves next, whose Pending is new. After an error this Client never sends that upload.
-// SaveState can fail after it has replaced the state, as in the fsync of a directory, so the previous state is restored.
-func (c *Client) savePending(next State) error {
-	file, isFileStore := getFileStore(c.options.Store)
-	hasRollbackFile := false
-	if isFileStore {
-		defer file.removeRollbackFile()
-		hasRollbackFile = file.saveRollbackFile(c.state) == nil
-	}
-	err := c.saveState(next)
-	isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-	if hasRollbackFile && isDiskFull && !errors.Is(err, atomicfile.ErrNotDurable) {
-		// The upload may need the disk space of the rollback file.
-		file.removeRollbackFile()
-		hasRollbackFile = false
-		err = c.saveState(next)
-	}
+// fillOutbox makes upload durable before its first transmission.
+func (c *Client) fillOutbox(sequence uint64, upload *PendingUpload) error {
+	next := c.state
 	switch {
-	case err == nil:
-	case isFileStore && !errors.Is(err, atomicfile.ErrNotDurable) && !c.mayHoldUpload(next): // A failed rename can take effect.
-	case hasRollbackFile && file.restoreRollbackFile() == nil:
-	case c.saveState(c.state) != nil:
-		// If the store lacks the upload now, an equal one that it holds later is another Client's.
-		if c.mayHoldUpload(next) {
-			c.unsavedUpload, c.unsavedSequence = next.Pending, next.LastSequence
-		}
+	case next.Pending != nil && (sequence != next.LastSequence || !bytes.Equal(upload.Body, next.Pending.Body)):
+		return fmt.Errorf("the outbox still holds upload %d: call Resume first", next.LastSequence)
+	case sequence < next.LastSequence:
+		return api.NewProblem(api.CodeSequenceSuperseded,
+			"the assignment has sequence %d, but this client has uploaded sequence %d", sequence, next.LastSequence)
 	}
-	return err
-}
-
-// mayHoldUpload reports whether the store is unreadable, or holds the pending upload of next.
-func (c *Client) mayHoldUpload(next State) bool {
-	stored, err := c.options.Store.LoadState()
-	return err != nil || stored.holdsUpload(next.LastSequence, next.Pending)
+	// The store can hold this number even after an error, so no later check-in may assign it.
+	c.state.LastSequence = sequence
+	next.LastSequence, next.Pending = sequence, upload
+	return c.saveState(next)
 }
 
 // Resume resends the upload in the outbox. The receipt is nil if the outbox was empty.
@@ -124,32 +99,18 @@ func (c *Client) Resume(ctx context.Context) (*api.Receipt, error) {
 }
 
 // sendPending empties the outbox once it has a receipt or a definite refusal.
-//
-// A sequence conflict proves that the ledger holds another body under this number, so this one
-// was never applied and can take the next. A superseded sequence proves nothing, and is final.
 func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
-	for renumberCount := 0; ; renumberCount++ {
-		receipt, err := c.putUpdate(ctx, c.state.LastSequence, c.state.Pending)
-		if err != nil && !isDefiniteRefusal(err) {
-			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
-		}
-		next := c.state
-		if HasCode(err, api.CodeSequenceConflict) && renumberCount < maxRenumberCount {
-			next.LastSequence++
-		} else {
-			next.Pending = nil
-		}
-		if err := c.saveState(next); next.Pending == nil && errors.Is(err, syscall.ENOSPC) {
-			// An outbox of release 0.3.0 has no reserve. The cluster deduplicates a resend after a restart.
-			c.completedUpload, c.completedSequence = c.state.Pending, next.LastSequence
-			c.state = next
-		} else if err != nil {
-			return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
-		}
-		if next.Pending == nil {
-			return receipt, err
-		}
+	receipt, err := c.putUpdate(ctx, c.state.LastSequence, c.state.Pending)
+	if err != nil && !isDefiniteRefusal(err) {
+		return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
 	}
+	next := c.state
+	next.Pending = nil
+	c.advanceState(next)
+	if HasCode(err, api.CodeSequenceConflict) {
+		err = fmt.Errorf("each update requires its own check-in, and each device its own client ID: %w", err)
+	}
+	return receipt, err
 }
 
 func (c *Client) putUpdate(ctx context.Context, sequence uint64, upload *PendingUpload) (receipt api.Receipt, err error) {
@@ -173,7 +134,7 @@ func (c *Client) putUpdate(ctx context.Context, sequence uint64, upload *Pending
 	return receipt, err
 }
 
-func (c *Cluster) encodeUpdate(base *Model, update Update) ([]byte, error) {
+func (c *Cluster) encodeUpdate(base *Model, update Update, seed uint64) ([]byte, error) {
 	if update.ExampleCount < 1 || int64(update.ExampleCount) > math.MaxUint32 {
 		return nil, api.NewProblem(api.CodeInvalidExampleCount, "ExampleCount %d is not a positive 32-bit integer", update.ExampleCount)
 	}
@@ -181,9 +142,9 @@ func (c *Cluster) encodeUpdate(base *Model, update Update) ([]byte, error) {
 	var err error
 	switch hasTrained, hasDelta, hasEncoded := update.Trained != nil, update.Delta != nil, update.EncodedDelta != nil; {
 	case hasTrained && !hasDelta && !hasEncoded:
-		err = c.addTrained(&builder, cmp.Or(base.original, base).Parameters, update.Trained)
+		err = c.addTrained(&builder, cmp.Or(base.original, base).Parameters, update.Trained, seed)
 	case hasDelta && !hasTrained && !hasEncoded:
-		err = c.addDelta(&builder, update.Delta)
+		err = c.addDelta(&builder, update.Delta, seed)
 	case hasEncoded && !hasTrained && !hasDelta:
 		for _, t := range update.EncodedDelta.tensors {
 			builder.AddTensor(t)

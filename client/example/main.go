@@ -43,6 +43,10 @@ func newTrainer(data []float32) client.Trainer {
 			}
 			return 1, nil
 		},
+		ComputeLoss: func(parameters client.Parameters) (float32, error) {
+			x, y := parameters["mean"][0]-data[0], parameters["mean"][1]-data[1]
+			return (x*x + y*y) / 2, nil
+		},
 	}
 }
 
@@ -78,15 +82,15 @@ func trainDevices(ctx context.Context, url string, output io.Writer) error {
 
 	data := []float32{8, -4}
 	for roundIndex := range roundCount {
-		var served []float32
+		var deployed []float32
 		for _, device := range devices {
 			round, err := device.RunRound(ctx, newTrainer(data))
 			if err != nil {
 				return err
 			}
-			served = round.Assignment.Parameters["mean"]
+			deployed = round.Best["mean"]
 		}
-		fmt.Fprintf(output, "round %d: served %.1f, data %.1f\n", roundIndex+1, served, data)
+		fmt.Fprintf(output, "round %d: deployed %.1f, data %.1f\n", roundIndex+1, deployed, data)
 		// Without a flush, the cluster publishes new models every epoch_interval.
 		if _, err := admin.Flush(ctx, api.FlushRequest{}); err != nil {
 			return err

@@ -18,7 +18,7 @@ func TestServedModelConvergesToTheData(t *testing.T) {
 	t.Log(output.String())
 	_, lastLine, _ := strings.Cut(output.String(), fmt.Sprintf("round %d: ", roundCount))
 	var x, y float64
-	if _, err := fmt.Sscanf(lastLine, "served [%f %f]", &x, &y); err != nil || math.Hypot(x-8, y+4) > 2 {
-		t.Errorf("the last served model is [%v %v] (%v), expected it within 2 of [8 -4]", x, y, err)
+	if _, err := fmt.Sscanf(lastLine, "deployed [%f %f]", &x, &y); err != nil || math.Hypot(x-8, y+4) > 2 {
+		t.Errorf("the last deployed model is [%v %v] (%v), expected it within 2 of [8 -4]", x, y, err)
 	}
 }

@@ -37,6 +37,7 @@ var suites = map[string]struct {
 		"late_evaluation":       checkEvaluationAfterUpload,
 		"unknown_outcome":       checkUnknownOutcome,
 		"transient_refusals":    checkTransientRefusals,
+		"proxy_replies":         checkProxyReplies,
 		"retry_after":           checkRetryAfter,
 		"retry_timeout":         checkRetryTimeout,
 		"final_refusals":        checkFinalRefusals,
@@ -65,6 +66,9 @@ var suites = map[string]struct {
 		"compressed_reference": checkCompressedReference,
 		"malformed_reference":  checkMalformedReference,
 		"model_urls":           checkModelURLs,
+		"device_rule":          checkDeviceRule,
+		"personal_model":       checkPersonalModel,
+		"offline_round":        checkOfflineRound,
 	}},
 	"foreign_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
 		"foreign_body":  checkForeignBody,
@@ -73,6 +77,7 @@ var suites = map[string]struct {
 	"own_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
 		"shared_state":     checkStateSharedByTwoTasks,
 		"replaced_shape":   checkTaskReplacedByAnotherShape,
+		"device_rule":      checkDeviceRuleOnNode,
 		"corrected_config": checkCorrectedConfig,
 		"offline_failure":  checkLearnerFailureWhileOffline,
 	}},

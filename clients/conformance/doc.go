@@ -18,6 +18,10 @@
 //	                    of "w". SEQUENCE is 0 without a receipt, and SECONDS is the delay until the next upload
 //	round STEP SIZE     as round; its gradient fails with "unsupported task" unless "w" has SIZE values and the
 //	                    library's client_config lacks the key "unsupported"
+//	decide TARGET STEP [HELD_OUT_TARGET]
+//	                    "deployed SOURCE VALUE"; as round, with the loss 1 + |w[0] - TARGET| on all data, and the
+//	                    same for HELD_OUT_TARGET or NaN on held-out data. VALUE is w[0] of the model to deploy
+//	deployed            "deployed VALUE" for the stored model, or "deployed none"; it makes no request
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
 // A failed command answers "error MESSAGE", or "deferred SECONDS" if its refusal has such a delay.

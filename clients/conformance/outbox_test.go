@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -58,13 +59,18 @@ func checkCrash(t *testing.T, d *device) {
 }
 
 // checkReinstallation runs two installations with one client ID.
-func checkReinstallation(_ *testing.T, old *device) {
+func checkReinstallation(t *testing.T, old *device) {
 	current := old.installAgain()
 	old.checkIn()
 	old.requireReceipt(upload, 1)
 	current.checkIn()
 	current.requireReceipt("upload 1 1", 2)
-	// Sequence 2 conflicts, which proves that this body was not applied.
+	// Sequence 2 conflicts, which proves that this body was not applied. The Go client never renumbers.
+	if strings.HasSuffix(t.Name(), "/go") {
+		old.requireError("upload 2 1", "sequence_conflict")
+		old.requireReply(resume, "empty")
+		old.checkIn()
+	}
 	old.requireReceipt("upload 2 1", 3)
 	old.requireReceipt("upload 3 1", 4)
 	// Sequence 3 is superseded, which proves nothing.

@@ -53,6 +53,13 @@ func checkTransientRefusals(_ *testing.T, d *device) {
 	)
 }
 
+// checkProxyReplies requires that no reply without a problem document loses an update.
+func checkProxyReplies(t *testing.T, d *device) {
+	for _, status := range []int{401, 403, 405, 411, 414, 415, 417, 431, 501, 505} {
+		require.True(t, d.isUpdateKept(status, "<html>Refused</html>"), "the client dropped its update after status %d", status)
+	}
+}
+
 func checkRetryAfter(t *testing.T, d *device) {
 	d.checkIn()
 	for index, f := range []fault{
@@ -132,10 +139,7 @@ func checkPreservingRefusals(_ *testing.T, d *device) {
 	d.setToken(d.cluster.issueToken(d.clientID))
 	sequence := 1
 	d.requireReceipt(resume, sequence)
-	for expectedText, f := range listRefusals(
-		[]api.Code{api.CodeTaskNotFound, api.CodeNotFound, api.CodeMethodNotAllowed},
-		[]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented},
-	) {
+	for expectedText, f := range listRefusals([]api.Code{api.CodeTaskNotFound, api.CodeNotFound, api.CodeMethodNotAllowed}, nil) {
 		d.injectFaults(http.MethodPut, f)
 		d.requireError(upload, expectedText)
 		sequence++

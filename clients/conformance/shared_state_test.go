@@ -4,13 +4,15 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/acfl/acfl/api"
 )
 
 // checkStateSharedByTwoTasks resends an accepted update after a process of another task has used the same state directory.
 func checkStateSharedByTwoTasks(t *testing.T, d *device) {
 	d.checkIn()
-	d.injectFaults(http.MethodPut, replaceReply(sendText(http.StatusForbidden, "")))
-	d.requireError(upload, "403")
+	d.injectFaults(http.MethodPut, replaceReply(sendProblem(api.CodeForbidden)))
+	d.requireError(upload, "forbidden")
 
 	other := d.installAgain()
 	other.stateDirectory = d.stateDirectory

@@ -96,9 +96,9 @@ func checkNewBaseModel(t *testing.T, d *device) {
 
 	setEnded(false)
 	d.checkIn()
-	// A proxy's refusal leaves the update in the outbox.
-	d.injectFaults(http.MethodPut, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) })
-	d.requireError(upload, "403")
+	// This refusal leaves the update in the outbox.
+	d.injectFaults(http.MethodPut, sendProblem(api.CodeForbidden))
+	d.requireError(upload, string(api.CodeForbidden))
 	predecessorName := d.taskName
 	successor := selectNewTask()
 	definition := require.Value(client.EncodeTask(client.TaskSpec{

@@ -40,6 +40,8 @@ func main() {
 	}
 }
 
+func getStore() client.FileStore { return client.FileStore{Path: filepath.Join(os.Args[3], "state")} }
+
 func (d *driver) createClient(ctx context.Context) error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(require.Value(os.ReadFile(os.Args[4])))
@@ -58,11 +60,18 @@ func (d *driver) createClient(ctx context.Context) error {
 		return err
 	}
 	d.cluster, d.signature = cluster, require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
-	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Locale: "de-CH", Store: client.FileStore{Path: filepath.Join(os.Args[3], "state")}})
+	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Locale: "de-CH", Store: getStore()})
 	return err
 }
 
 func (d *driver) runCommand(ctx context.Context, command string) (_ string, err error) {
+	if command == "deployed" {
+		state, err := getStore().LoadState()
+		if state.Deployed == nil {
+			return "deployed none", err
+		}
+		return fmt.Sprint("deployed ", state.Deployed.Parameters["w"][0]), nil
+	}
 	if d.device == nil {
 		if err := d.createClient(ctx); err != nil {
 			return "", err
@@ -114,6 +123,8 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			return "", err
 		}
 		return fmt.Sprint("round ", round.Receipt.Sequence, round.Assignment.NextUploadDelay.Seconds()), nil
+	case "decide":
+		return d.decideModel(ctx, argument)
 	case "resume":
 		receipt, err := d.device.Resume(ctx)
 		if receipt == nil {
@@ -128,5 +139,34 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 		trained["w"][index] += step
 	}
 	receipt, err := d.device.Upload(ctx, d.assignment, client.Update{Trained: trained, Signature: d.signature, ExampleCount: 1, ServedLoss: &loss})
+	// An assignment permits one update, and the scenarios must not depend on a check-in before each.
+	if err == nil || !strings.Contains(err.Error(), "outbox") {
+		d.assignment.Sequence++
+	}
 	return fmt.Sprint("receipt ", receipt.Sequence), err
+}
+
+// decideModel runs a round whose losses are 1 plus the distance from the first value of "w" to a target.
+func (d *driver) decideModel(ctx context.Context, argument string) (string, error) {
+	var target, step float64
+	heldOutTarget := math.NaN()
+	_, _ = fmt.Sscan(argument, &target, &step, &heldOutTarget) // The last is optional.
+	newLossFunction := func(target float64) client.EvaluateFunc {
+		return func(parameters client.Parameters) (float32, error) {
+			return float32(1 + math.Abs(float64(parameters["w"][0])-target)), nil
+		}
+	}
+	round, err := d.device.RunRound(ctx, client.Trainer{
+		ComputeGradient: func(reference client.Parameters) (client.Parameters, error) { return reference, nil },
+		Train: func(parameters client.Parameters, _ json.RawMessage) (int, error) {
+			parameters["w"][0] += float32(step)
+			return 1, nil
+		},
+		ComputeLoss: newLossFunction(target),
+		Evaluate:    newLossFunction(heldOutTarget),
+	})
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("deployed %s %v", round.BestSource, round.Best["w"][0]), nil
 }

@@ -200,6 +200,7 @@ func (p *privateTask) uploadTwice(clients []*client.Client, getUpdate func(index
 					receipts = append(receipts, receipt)
 					mutex.Unlock()
 				}
+				assignment.Sequence++
 			}
 			if client.HasCode(err, api.CodeWindowExhausted) {
 				return nil

@@ -28,6 +28,8 @@ type ClusterBackend struct {
 	admin    *client.Admin
 	cluster  *client.Cluster
 	clients  []*client.Client
+	// lastSequences holds the sequence number of each client's last update.
+	lastSequences []uint64
 	// flattened maps the first element of each shared model of the current epoch to its func() []float32.
 	flattened sync.Map
 	// flushes map versions to simulated time. The cluster's task time also counts wall time.
@@ -92,7 +94,7 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 			b.Close()
 			return nil, err
 		}
-		b.clients = append(b.clients, handle)
+		b.clients, b.lastSequences = append(b.clients, handle), append(b.lastSequences, 0)
 	}
 	return b, nil
 }
@@ -156,7 +158,11 @@ func (b *ClusterBackend) flattenParameters(parameters client.Parameters) []float
 
 // Upload implements Backend.
 func (b *ClusterBackend) Upload(ctx context.Context, upload Upload) error {
-	_, err := b.clients[upload.Client].Upload(ctx, upload.Ticket.(*client.Assignment), client.Update{
+	// The sessions of a client can overlap, and their check-ins then have the same sequence number.
+	assignment := upload.Ticket.(*client.Assignment)
+	assignment.Sequence = max(assignment.Sequence, b.lastSequences[upload.Client]+1)
+	b.lastSequences[upload.Client] = assignment.Sequence
+	_, err := b.clients[upload.Client].Upload(ctx, assignment, client.Update{
 		Delta: nameParameters(b.workload.Tensors, upload.Delta), Signature: upload.Signature,
 		ExampleCount: upload.ExampleCount, ServedLoss: upload.ServedLoss, LocalLoss: upload.LocalLoss,
 	})

@@ -1,0 +1,183 @@
+package conformance
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// registry replaces the models and entries of a node's replies. A model is the initial one with an offset of w[0],
+// and that offset is also its entry.
+type registry struct {
+	*device
+	initialValue float64
+}
+
+func newRegistry(d *device) registry {
+	d.encoding = api.EncodingF32
+	return registry{d, float64(d.cluster.task.InitialParameters[0])}
+}
+
+func (g registry) sendModel(w http.ResponseWriter, offset string) {
+	parameters := slices.Clone(g.cluster.task.InitialParameters)
+	parameters[0] += float32(require.Value(strconv.ParseFloat(offset, 64)))
+	w.Header().Set("ETag", strconv.Quote(offset))
+	_, _ = w.Write(require.Value(g.cluster.task.EncodeModel(parameters, g.encoding)))
+}
+
+// offerModel applies to the following check-ins. headers has alternating names and values.
+func (g registry) offerModel(offset string, headers ...string) {
+	g.injectPersistentFault(http.MethodPost, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		for _, name := range []string{api.HeaderEvaluate, api.HeaderDecide, api.HeaderIncumbent, api.HeaderReceived} {
+			r.Header.Del(name)
+		}
+		reply := recordReply(r, node)
+		for _, name := range []string{
+			api.HeaderGroup, api.HeaderVersion, api.HeaderTicket, api.HeaderLastSequence, api.HeaderSettingsVersion,
+		} {
+			w.Header().Set(name, reply.Header().Get(name))
+		}
+		w.Header().Set(api.HeaderEntry, offset)
+		for pair := range slices.Chunk(headers, 2) {
+			w.Header().Set(pair[0], pair[1])
+		}
+		g.sendModel(w, offset)
+	})
+	// No update reaches the cluster, whose own model is constant.
+	g.injectPersistentFault(http.MethodPut, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		fmt.Fprintf(w, `{"sequence":%s,"group":1,"epoch":1,"index":1,"balance":1,"duplicate":false}`, path.Base(r.URL.Path))
+	})
+	g.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if _, offset, found := strings.Cut(r.URL.Path, api.ModelsPath+"offset"); found {
+			g.sendModel(w, offset)
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	})
+}
+
+// requireDecision runs a round. targets are the offsets with the lowest loss on all data, and on any held-out data.
+func (g registry) requireDecision(expectedSource string, expectedOffset, step float64, targets ...float64) {
+	g.t.Helper()
+	command := fmt.Sprintf("decide %v %v", g.initialValue+targets[0], step)
+	if len(targets) > 1 {
+		command += fmt.Sprintf(" %v", g.initialValue+targets[1])
+	}
+	g.requireModel(command, "deployed "+expectedSource+" %g", expectedOffset)
+}
+
+func (g registry) requireModel(command, format string, expectedOffset float64) {
+	g.t.Helper()
+	g.sendCommand(command)
+	reply, value := g.readReply(), 0.0
+	if reply == "deployed none" && expectedOffset == 0 {
+		return
+	}
+	if _, err := fmt.Sscanf(reply, format, &value); err != nil || !(math.Abs(value-g.initialValue-expectedOffset) < 1e-4) {
+		g.t.Fatalf("the reply to %q is %q, expected %q with %g", command, reply, format, g.initialValue+expectedOffset)
+	}
+}
+
+// requireModelAfterRestart reads the deployed model in a new process, while every request fails.
+func (g registry) requireModelAfterRestart(expectedOffset float64) {
+	g.t.Helper()
+	g.killDriver()
+	g.injectPersistentFault(http.MethodGet, closeConnection)
+	g.injectPersistentFault(http.MethodPost, closeConnection)
+	g.requireModel("deployed", "deployed %g", expectedOffset)
+}
+
+func (g registry) requireCheckInHeader(name, expected string) {
+	g.t.Helper()
+	actual := g.listAttempts(http.MethodPost)[0].Header.Get(name)
+	require.True(g.t, actual == expected, "the check-in has %s %q, expected %q", name, actual, expected)
+}
+
+func checkDeviceRule(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	g.offerModel("-1", api.HeaderReceived, "token-1")
+	g.requireDecision("initial", 0, 0, 2)
+	g.requireCheckInHeader(api.HeaderDecide, api.HeaderTrue)
+
+	g.offerModel("2")
+	g.requireDecision("served", 2, 0, 2)
+	g.requireCheckInHeader(api.HeaderIncumbent, api.InitialEntry)
+	g.requireModelAfterRestart(2)
+
+	g.offerModel("1")
+	g.requireDecision("incumbent", 2, 0, 2)
+	g.requireCheckInHeader(api.HeaderIncumbent, "2")
+	g.requireCheckInHeader(api.HeaderReceived, "token-1")
+
+	// The second rise of 0.6% would exceed the bound, also after a restart.
+	g.offerModel("2.006")
+	g.requireDecision("served", 2.006, 0, 2)
+	g.requireModelAfterRestart(2.006)
+	g.offerModel("2.012")
+	g.requireDecision("incumbent", 2.006, 0, 2)
+
+	g.offerModel("1", api.HeaderHeadURL, api.ModelsPath+"offset3", api.HeaderHeadEntry, "3")
+	g.requireDecision("head", 3, 0, 3)
+	g.offerModel("1", api.HeaderHeadURL, api.ModelsPath+"expired", api.HeaderHeadEntry, "4")
+	g.requireDecision("incumbent", 3, 0, 3)
+	g.requireCheckInHeader(api.HeaderIncumbent, "3")
+
+	g.offerModel("1", api.HeaderWithdrawn, api.HeaderTrue)
+	g.requireDecision("served", 1, 0, 3)
+	g.requireModelAfterRestart(1)
+
+	// A device without data takes the offer.
+	g.offerModel("-5")
+	g.requireDecision("served", -5, 0, math.NaN())
+}
+
+func checkPersonalModel(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	// The fine-tuned model is better on held-out data only.
+	g.offerModel("2")
+	g.requireDecision("served", 2, 1, 2, 3)
+
+	g.offerModel("2", api.HeaderTrainingURL, api.ModelsPath+"offset4", api.HeaderHeadURL, api.ModelsPath+"offset3", api.HeaderHeadEntry, "3")
+	g.requireDecision("fine_tuned", 5, 1, 5, 5)
+	g.requireModelAfterRestart(5)
+
+	g.offerModel("3")
+	g.requireDecision("incumbent", 5, 1, 5, 5)
+	g.requireCheckInHeader(api.HeaderIncumbent, "3")
+}
+
+func checkOfflineRound(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	g.offerModel("2")
+	g.requireDecision("served", 2, 0, 2)
+	d.retryTimeout = time.Millisecond
+	g.requireModelAfterRestart(2)
+	g.requireError("decide 0 0", "")
+	g.requireModel("deployed", "deployed %g", 2)
+}
+
+// checkDeviceRuleOnNode has no fault. The peer's updates make the group's model worse for the device.
+func checkDeviceRuleOnNode(t *testing.T, d *device) {
+	g, admin := newRegistry(d), d.createOwnTask()
+	require.Value(admin.Operate(t.Context(), api.Operation{Type: "settings", Settings: []byte(`{"grouping":{"min_release_clients":1}}`)}))
+	g.requireDecision("served", 0, 0, 0)
+	peer := newRegistry(newDevice(t, d.cluster, d.command))
+	peer.taskName = d.taskName
+	var servedValue float64
+	require.WaitUntil(t, time.Minute, "the peer's updates are served", func() bool {
+		peer.sendCommand("decide NaN 1")
+		require.Value(fmt.Sscanf(peer.readReply(), "deployed served %g", &servedValue))
+		require.Value(admin.Flush(t.Context(), api.FlushRequest{}))
+		return servedValue > g.initialValue+0.05
+	})
+	g.requireDecision("incumbent", 0, 0, 0)
+}
