@@ -46,7 +46,7 @@ func (s *State) RecordEpoch(task Traffic, updateCount int, durationSeconds, now 
 	s.UpdatesPerSecond = (s.UpdatesPerSecond*memorySeconds + float64(updateCount)) / max(memorySeconds+durationSeconds, 1)
 }
 
-// Applicant is a client that offers to evaluate.
+// Applicant is a client that can train from another model than its offer.
 type Applicant struct {
 	Client uint64
 	// Draw is uniform in [0, 1). The client cannot predict it, and it changes only with an accepted update.
@@ -55,6 +55,8 @@ type Applicant struct {
 	Balance float64
 	// HasReported is set if the client has sent a report since then.
 	HasReported bool
+	// OnlyTrains is set unless the client offers to evaluate.
+	OnlyTrains bool
 }
 
 // IsSampled reports whether the applicant is asked in a group that asks share of its clients. Repeated check-ins

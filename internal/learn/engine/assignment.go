@@ -15,22 +15,25 @@ type Assignment struct {
 	Models  []Vector
 }
 
-// AssignApplicant returns the assignment of a client with that deployment. The client always trains from a model of its own group.
+// AssignApplicant returns the assignment of a client that decides or offers to evaluate. It always trains from a model of its own group.
 //
-// Only a sampled client evaluates. It also trains from the candidate, so a group that
-// samples all its clients never waits for a trial. A group that samples few is so busy that its trials are short.
+// A sampled client trains from the candidate, so a group that samples all its clients never waits for a trial.
+// A group that samples few is so busy that its trials are short. Only a sampled client evaluates.
 func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applicant) Assignment {
 	s, id := r.state, deployment.Group
 	group, assignment := s.Groups[id], Assignment{Base: s.GetBase(id)}
 	if !deployment.OffersHead() {
 		assignment.TrainingModel = group.Head.Model
 	}
-	if assignment.Base.IsEvaluator = true; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
+	if assignment.Base.IsEvaluator = !applicant.OnlyTrains; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
 		return assignment
 	}
 	if assignment.Base.IsLagging {
 		assignment.TrainingModel, assignment.Base.IsLagging = group.Vectors[CandidateModel], false
 		assignment.Base.Mass = s.getCandidateMass(id)
+	}
+	if applicant.OnlyTrains {
+		return assignment
 	}
 	request := group.Check.BuildRequest(id, applicant.Client, s.TaskTime)
 	request.IsForeign = deployment.isForeign

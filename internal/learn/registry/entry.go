@@ -54,8 +54,8 @@ func (id ID) String() string {
 	return fmt.Sprintf("%d.%d.%d", id.Group, id.Version, id.Index)
 }
 
-// parseID is the inverse of ID.String. It returns the zero ID for any other text.
-func parseID(text string) ID {
+// ParseID is the inverse of ID.String. It returns the zero ID for any other text.
+func ParseID(text string) ID {
 	if fields := strings.Split(text, "."); len(fields) == 3 {
 		group, groupErr := strconv.ParseUint(fields[0], 10, 64)
 		version, versionErr := strconv.ParseUint(fields[1], 10, 64)

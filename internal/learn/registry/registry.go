@@ -77,9 +77,9 @@ type Client struct {
 // NewDecidingClient returns the client that has sent those values of api.HeaderIncumbent and api.HeaderReceived.
 // They are opaque to it and can be of another task, so what is no ID counts as absent.
 func NewDecidingClient(incumbent, received string) Client {
-	client := Client{Decides: true, Incumbent: parseID(incumbent)}
+	client := Client{Decides: true, Incumbent: ParseID(incumbent)}
 	for text := range strings.SplitSeq(received, receivedSeparator) {
-		if id := parseID(text); !id.IsInitial() {
+		if id := ParseID(text); !id.IsInitial() {
 			client.Received = append(client.Received, id)
 		}
 	}

@@ -74,8 +74,8 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	c.deployments.WithLabelValues(formatSource(deployment)).Inc()
 	assignment := deployment.Assignment
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
-	if request.IsEvaluator && state.Privacy == nil {
-		assignment = state.Router.AssignApplicant(deployment, c.newApplicant(state, request.ClientID, client))
+	if (request.IsEvaluator || request.Decides) && state.Privacy == nil {
+		assignment = state.Router.AssignApplicant(deployment, c.newApplicant(state, request, client))
 	}
 	if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL); err != nil {
 		return api.CheckInReply{}, err

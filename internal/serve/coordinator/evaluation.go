@@ -16,12 +16,13 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-func (c *Coordinator) newApplicant(state *catalog.State, clientID string, client *ledgerpb.Client) check.Applicant {
+func (c *Coordinator) newApplicant(state *catalog.State, request api.CheckInRequest, client *ledgerpb.Client) check.Applicant {
 	return check.Applicant{
-		Client:      grouping.ComputeClientKey(clientID).GetContributorID(),
-		Draw:        c.TicketKeys.ComputeDraw(client.Sequence, state.Task.ID, clientID),
+		Client:      grouping.ComputeClientKey(request.ClientID).GetContributorID(),
+		Draw:        c.TicketKeys.ComputeDraw(client.Sequence, state.Task.ID, request.ClientID),
 		Balance:     float64(c.Ledger.GetView().ComputeBalance(client)) / grouping.BalanceOne,
 		HasReported: client.HasReported,
+		OnlyTrains:  !request.IsEvaluator,
 	}
 }
 

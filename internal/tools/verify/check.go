@@ -21,6 +21,7 @@ const (
 	CheckEvents         = "events"
 	CheckStateHashes    = "state_hashes"
 	CheckReads          = "reads"
+	CheckEntries        = "entries"
 	CheckRedirects      = "redirects"
 	CheckReleases       = "releases"
 	CheckCommunities    = "communities"
@@ -67,6 +68,7 @@ func CheckHistory(history *History) []CheckResult {
 		{CheckEvents, "P2: all nodes have one event history, which explains the groups", checkEvents, isAlwaysApplicable},
 		{CheckStateHashes, "P2: replicas have the same state at the same index", checkStateHashes, (*History).hasSeveralNodes},
 		{CheckReads, "P3: no reply is older than an earlier one", checkReads, isAlwaysApplicable},
+		{CheckEntries, "P3: no client is offered an earlier entry of a group", checkEntries, isAlwaysApplicable},
 		{CheckRedirects, "P3: every redirect ends at the live successor", checkRedirects, (*History).hasEndedGroup},
 		{CheckReleases, "a checked group serves only models that its clients preferred", checkReleases, (*History).hasPreferredModels},
 		{CheckCommunities, "no community loses its group", checkCommunities, (*History).hasSettledCommunities},

@@ -54,6 +54,10 @@ func (b historyBuilder) buildHistory() *History {
 		Refusals:       map[Refusal]int{{Request: RequestUpload, Status: http.StatusServiceUnavailable, HasRetryAfter: true}: 1},
 		StateHashes:    []StateHash{{1, 7, "a"}, {2, 7, "a"}, {2, 8, "b"}},
 		FinalStatuses:  []api.Status{{AcceptedUpdateCount: parameterCount - 1, AppliedUpdateCount: parameterCount - 1}},
+		Offers: []Offer{
+			{Entry: "2.1.0", BodyDigest: 20, IsBinding: true}, {Entry: "2.2.0", BodyDigest: 21, IsBinding: true},
+			{Client: 1, Entry: "2.1.0", BodyDigest: 20, IsBinding: true},
+		},
 		Reads: []Read{
 			{Interval: Interval{1, 2}, Version: 1, Group: 3, BodyDigest: 10},
 			{Interval: Interval{3, 8}, Version: 1, Group: 2, BodyDigest: 20},
@@ -275,6 +279,9 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 		{"older last sequence", CheckReads, func(h *History) { h.Reads[3].LastSequence = 0 }},
 		{"older body", CheckReads, func(h *History) { h.Reads[3].BodyDigest = 20 }},
 		{"two bodies at one version", CheckReads, func(h *History) { h.Reads[1].Version = 2 }},
+		{"earlier entry offered", CheckEntries, func(h *History) { h.Offers[2].Client = 0 }},
+		{"entry changed", CheckEntries, func(h *History) { h.Offers[2].BodyDigest++ }},
+		{"entry missing", CheckEntries, func(h *History) { h.Offers[2].Entry = "" }},
 		{"merged group served", CheckRedirects, func(h *History) { h.Reads[2].Group = 3 }},
 		{"redirect to another group", CheckRedirects, func(h *History) { h.Reads[2].Group = 1 }},
 		{"unevaluated model released", CheckReleases, func(h *History) { delete(h.LossReports, 21) }},

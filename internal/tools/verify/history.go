@@ -25,6 +25,8 @@ type History struct {
 
 	Updates []*Update
 	Reads   []Read
+	// Offers are in the order of each client's check-ins.
+	Offers []Offer
 	// GroupLists have increasing versions. The first precedes the load, and the last follows it.
 	GroupLists []api.GroupList
 	// MarkChanges and FinalModels come from the working models at the versions of GroupLists.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
 )
@@ -162,8 +164,9 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 	if slices.Contains(evaluatingCommunities, client.community) {
 		q.header.Set(api.HeaderEvaluate, api.EvaluateOffer)
 	}
+	client.setDecisionHeaders(q.header)
 	acknowledgedSequence := client.acknowledgedSequence.Load()
-	return retryUntilSuccess(ctx, r, countNoCopies, func(endpointIndex int) (reply, error) {
+	received, err := retryUntilSuccess(ctx, r, countNoCopies, func(endpointIndex int) (reply, error) {
 		received, err := r.sendRequest(r.runContext, endpointIndex, q)
 		if err != nil {
 			return reply{}, err
@@ -171,11 +174,19 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 		read := received.describeModel()
 		read.AcknowledgedSequence, read.LastSequence = acknowledgedSequence, received.parseHeader(api.HeaderLastSequence)
 		read.Client = client.index
-		r.recordRead(read)
 		r.latestGroups[client.community].Store(read.Group)
-		received.body = nil
+		if received.header.Get(api.HeaderHeadEntry) != "" {
+			// The offer can be an entry that no group serves, and depends on the client's token. checkEntries verifies it.
+			read.Group, read.Substitute = 0, nil
+		}
+		r.recordRead(read)
 		return received, nil
 	})
+	if err == nil {
+		r.recordOffer(client, received, xxh3.Hash(received.body))
+	}
+	received.body = nil
+	return received, err
 }
 
 // uploadUpdate sends q until update is acknowledged or abandoned, or the run ends.

@@ -48,6 +48,8 @@ type simulatedClient struct {
 	id               string
 	// updateLock is held from a check-in to the end of its upload.
 	updateLock sync.Mutex
+	// incumbent and received are the values of those headers. updateLock guards them.
+	incumbent, received string
 	// sequence is the highest that the client has used.
 	sequence, acknowledgedSequence atomic.Uint64
 	token                          string

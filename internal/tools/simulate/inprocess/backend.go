@@ -112,8 +112,8 @@ func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simula
 	client.Signature = checkIn.Signature
 	deployment := b.router.SelectModel(b.computeOutcome(checkIn).Group, client)
 	assignment := deployment.Assignment
-	if checkIn.Evaluate != nil && b.state.Privacy == nil {
-		assignment = b.router.AssignApplicant(deployment, b.newApplicant(checkIn.Client))
+	if (checkIn.Evaluate != nil || checkIn.Decides) && b.state.Privacy == nil {
+		assignment = b.router.AssignApplicant(deployment, b.newApplicant(checkIn))
 	}
 	reply := simulate.Assignment{
 		Group: deployment.Group, Parameters: deployment.Offer.Model.(engine.Values), Entry: deployment.Offer.ID.String(),

@@ -32,7 +32,8 @@ func (b *Backend) evaluateModels(ctx context.Context, checkIn simulate.CheckIn, 
 	return nil
 }
 
-func (b *Backend) newApplicant(client int) check.Applicant {
+func (b *Backend) newApplicant(checkIn simulate.CheckIn) check.Applicant {
+	client := checkIn.Client
 	lastIndex, isKnown := b.lastIndexes[client]
 	balance := grouping.ComputeBalance(b.acceptedCount-lastIndex+1, b.countActiveClients(), !isKnown)
 	b.mutex.Lock()
@@ -41,6 +42,7 @@ func (b *Backend) newApplicant(client int) check.Applicant {
 	return check.Applicant{
 		Client: uint64(client), Draw: rand.New(rand.NewPCG(uint64(client), lastIndex)).Float64(),
 		Balance: float64(balance) / grouping.BalanceOne, HasReported: hasReported && reportedIndex == lastIndex,
+		OnlyTrains: checkIn.Evaluate == nil,
 	}
 }
 
