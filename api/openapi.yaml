@@ -891,6 +891,7 @@ components:
         discarded_update_count: {type: integer}
         client_count: {type: integer}
         group_count: {type: integer}
+        disk_group_limit: {type: integer, description: The number of groups that the disks can carry; absent if that is at least max_groups}
         event_count: {type: integer}
         applied_index: {type: integer}
         state_hash: {type: string}

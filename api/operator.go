@@ -209,17 +209,19 @@ type Status struct {
 	ReviewerPaused    bool   `json:"reviewer_paused"`
 	TaskID            string `json:"task_id"`
 	// Version is the last published epoch.
-	Version              uint64   `json:"version"`
-	AcceptedUpdateCount  uint64   `json:"accepted_update_count"`
-	AppliedUpdateCount   uint64   `json:"applied_update_count"`
-	DiscardedUpdateCount uint64   `json:"discarded_update_count"`
-	ClientCount          uint64   `json:"client_count"`
-	GroupCount           int      `json:"group_count"`
-	EventCount           uint64   `json:"event_count"`
-	AppliedIndex         uint64   `json:"applied_index"`
-	StateHash            string   `json:"state_hash"`
-	Members              []Member `json:"members"`
-	Alarms               []string `json:"alarms"`
+	Version              uint64 `json:"version"`
+	AcceptedUpdateCount  uint64 `json:"accepted_update_count"`
+	AppliedUpdateCount   uint64 `json:"applied_update_count"`
+	DiscardedUpdateCount uint64 `json:"discarded_update_count"`
+	ClientCount          uint64 `json:"client_count"`
+	GroupCount           int    `json:"group_count"`
+	// DiskGroupLimit is the number of groups that the disks can carry, or nil if that is at least max_groups.
+	DiskGroupLimit *int     `json:"disk_group_limit,omitempty"`
+	EventCount     uint64   `json:"event_count"`
+	AppliedIndex   uint64   `json:"applied_index"`
+	StateHash      string   `json:"state_hash"`
+	Members        []Member `json:"members"`
+	Alarms         []string `json:"alarms"`
 	// StalledEpoch is the epoch whose seal or publication is long overdue, or 0.
 	StalledEpoch uint64 `json:"stalled_epoch,omitempty"`
 	// Privacy is nil unless the task is differentially private.

@@ -42,6 +42,9 @@ func printStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Version\t%d\n", status.Version)
 	fmt.Fprintf(output, "Updates\t%d accepted, %d applied, %d discarded\n", status.AcceptedUpdateCount, status.AppliedUpdateCount, status.DiscardedUpdateCount)
 	fmt.Fprintf(output, "Clients\t%d\nGroups\t%d\nEvents\t%d\n", status.ClientCount, status.GroupCount, status.EventCount)
+	if limit := status.DiskGroupLimit; limit != nil && status.GroupCount >= *limit {
+		fmt.Fprintf(output, "Group limit\tthe disks carry %d groups, so no group is added; add disk space or merge groups\n", *limit)
+	}
 	if status.Predecessor != "" {
 		fmt.Fprintf(output, "Predecessor\t%s; %d of %d groups are in transition\n", status.Predecessor, status.TransitionGroupCount, status.GroupCount)
 	}

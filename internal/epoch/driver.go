@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 const (
@@ -26,19 +27,6 @@ const (
 	maxRetryDelay      = 2 * time.Second
 	// The earlier leader may itself have been the slow node, so a new one leaves time for a second attempt without an unresponsive worker.
 	maxInheritedStepTimeout = capacity.StallTimeout / 2
-	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
-	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
-	intervalPerDuration  = 5
-	maxStretchedInterval = 8 * time.Second
-	// However slow an epoch is, the leader then waits for 1/durationPerPause of its duration. Otherwise it would
-	// win every seal, and no other node could flush, write a backup or prepare to vote.
-	durationPerPause = 32
-	// A pending operation skips that pause. So that a loop of them does not win every seal,
-	// each epochsPerOperationPause-th epoch stays open for as long as the last attempt took, within the interval.
-	epochsPerOperationPause = 8
-	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
-	minUploadBytesPerSecond = 4 << 20
-	maxUploadDuration       = 2500 * time.Millisecond
 	// stalledAttemptCount is the number of failed attempts after which each further one is logged as an error.
 	stalledAttemptCount = 5
 )
@@ -51,18 +39,12 @@ type driver struct {
 	suspectWorkers, suspectOwners suspects
 	// lastCandidates are the nodes that the last attempt could use as workers.
 	lastCandidates []uint64
-	// lastSealTime is the monotonic time up to which task time has been counted.
-	lastSealTime time.Time
-	// lastPublishTime is the monotonic time at which the last successful attempt ended.
-	lastPublishTime time.Time
+	// countedTime is the monotonic time up to which task time has been counted.
+	countedTime time.Time
 	// lastDuration is how long the last successful attempt took.
 	lastDuration time.Duration
 	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
 	lastTransferDuration time.Duration
-	// minPause is the shortest wait between the last publication and the next seal.
-	minPause time.Duration
-	// sealWaitCount is the number of epochs that waitForRequestedSeal has kept open since this leader's last seal.
-	sealWaitCount int
 }
 
 // Run drives the epochs whenever this node leads, until ctx ends.
@@ -92,25 +74,17 @@ func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
 	return delay, view.HasTask() && delay > timeout
 }
 
-// GetMinEpochDuration returns how long an epoch stays open although a flush or an operation waits. An upload
-// fails if it outlasts the epoch after that of its stamp, and an empty epoch takes no time to publish, whatever the model's size.
-func (r *Runner) GetMinEpochDuration() time.Duration {
-	state := r.Catalog.GetLoaded()
-	if state == nil {
-		return 0
-	}
-	return min(time.Duration(4*state.Task.ParameterCount)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
-}
-
 func (r *Runner) leadEpochs(ctx context.Context) {
+	var monitoring sync.WaitGroup
+	defer monitoring.Wait()
+	monitoring.Go(func() { r.deleteAbandonedRetentions(ctx) })
 	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
 		return
 	}
-	d := &driver{Runner: r, reviewer: newBackgroundReviewer(), links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, lastSealTime: time.Now()}
+	reviewer := newBackgroundReviewer(func(state *catalog.State) int { return r.Capacity.LoadPlan(ctx, state).CountMaxGroups() })
+	d := &driver{Runner: r, reviewer: reviewer, links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now()}
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
-	var monitoring sync.WaitGroup
-	defer monitoring.Wait()
 	monitoring.Go(func() { d.links.runChecks(ctx) })
 	for ctx.Err() == nil {
 		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
@@ -120,50 +94,6 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 			syncutil.Sleep(ctx, retryDelay)
 		}
 	}
-}
-
-// sealEpoch seals the open epoch when the interval has passed or an operation waits, unless a flush seals it first.
-// Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
-func (d *driver) sealEpoch(ctx context.Context) error {
-	interval := max(d.Interval, min(intervalPerDuration*d.lastTransferDuration, maxStretchedInterval))
-	waitContext, cancel := context.WithTimeout(ctx, max(interval-time.Since(d.lastSealTime), d.minPause))
-	defer cancel()
-	_, _ = d.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
-		return view.Control.Sealed != nil || len(view.Control.PendingOperations) > 0
-	})
-	delay := d.Ledger.CountSealDelay()
-	if d.Ledger.GetView().GetOpenEpoch()%epochsPerOperationPause == 0 {
-		delay = max(delay, d.lastDuration-time.Since(d.lastPublishTime))
-	}
-	if delay > 0 {
-		delayContext, cancel := context.WithTimeout(waitContext, delay)
-		defer cancel()
-		_, _ = d.Ledger.WaitForView(delayContext, func(view *ledger.View) bool { return view.Control.Sealed != nil })
-	}
-	d.waitForRequestedSeal(ctx)
-	view := d.Ledger.GetView()
-	if view.Control.Sealed != nil {
-		return nil
-	}
-	d.links.beginEpoch(d.getInitialTimeout())
-	now := time.Now()
-	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(now.Sub(d.lastSealTime).Milliseconds())}
-	if view.IsPrivate() {
-		state, err := d.Catalog.Load(ctx, view)
-		if err != nil {
-			return err
-		}
-		seal.ElapsedMilliseconds = state.LimitElapsedMilliseconds(seal.ElapsedMilliseconds)
-		seal.CountedUnixMilliseconds = now.UnixMilli()
-	}
-	_, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
-	if errors.Is(err, ledger.ErrRejected) {
-		return nil
-	}
-	if err == nil {
-		d.lastSealTime, d.sealWaitCount = now, 0
-	}
-	return err
 }
 
 // getInitialTimeout follows the last successful attempt, which is an earlier leader's until this one has published.
@@ -188,9 +118,8 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 			return
 		}
 		if err == nil {
-			d.lastDuration, d.lastPublishTime = time.Since(attemptTime), time.Now()
+			d.lastDuration = time.Since(attemptTime)
 			d.Capacity.RecordAttempt(&capacitypb.SuccessfulAttempt{Epoch: number, DurationMilliseconds: d.lastDuration.Milliseconds()})
-			d.minPause = time.Since(attemptTime) / durationPerPause
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return
 		}
@@ -206,11 +135,22 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 		if time.Since(attemptTime) >= attempts.stepTimeout {
 			attempts.stepTimeout *= 2
 		}
+		if d.Capacity.IsAnyBlobStoreFailing() {
+			d.restartEpoch(ctx)
+		}
 		if !syncutil.Sleep(ctx, delay) {
 			return
 		}
 		delay = min(2*delay, maxRetryDelay)
 	}
+}
+
+// restartEpoch frees the blobs of all failed attempts, so that the next one has the whole reserve.
+// Other failures do not call for it, since an attempt reuses the steps of the earlier ones.
+func (d *driver) restartEpoch(ctx context.Context) {
+	restart := &ledgerpb.RestartEpoch{Stamp: d.Ledger.GetView().GetNextStamp()}
+	// If this fails, so does the next attempt, and it is repeated.
+	_, _ = d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RestartEpoch{RestartEpoch: restart}})
 }
 
 func (d *driver) attemptEpoch(ctx context.Context, number uint64, attempts *attemptState) error {
@@ -240,7 +180,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	// startReview is skipped if the outcome of Publish stays unknown.
 	d.reviewer.queueErasures(sealed.erasedClients)
 	d.reviewer.startFirstReview(sealed.state)
-	control := d.Ledger.GetView().Control
+	view := d.Ledger.GetView()
 	if len(available) == 0 {
 		return errors.New("no voter is available")
 	}
@@ -249,7 +189,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if err != nil {
 		return err
 	}
-	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: control.Voters, DefersAnyFailure: attempts.stepFailures.isPersistent}
+	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: view.Control.Voters, Stamp: view.GetNextStamp(), DefersAnyFailure: attempts.stepFailures.isPersistent}
 	request.IsDiscardAllowed = d.Ledger.GetView().IsDiscardAllowed()
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
@@ -267,8 +207,8 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		return errors.New("a discard was submitted during the steps, so they are repeated to check every vector")
 	}
 	d.lastTransferDuration = time.Since(advanceTime)
-	edits := newEditor(sealed, advanced, control.Generation, d.reviewer.forceSplit, &attempts.edits)
-	if err := d.proposePublish(ctx, edits, control.Voters); err != nil {
+	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
+	if err := d.proposePublish(ctx, edits, view); err != nil {
 		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
 		d.reviewer.intents = nil
 		return err
@@ -285,8 +225,8 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 }
 
 // proposePublish carries out the pending edits, and proposes the result.
-func (d *driver) proposePublish(ctx context.Context, edits *editor, voters []uint64) error {
-	if err := d.editCatalog(ctx, edits, voters); err != nil {
+func (d *driver) proposePublish(ctx context.Context, edits *editor, view *ledger.View) error {
+	if err := d.editCatalog(ctx, edits, view); err != nil {
 		edits.failures.recordCause(err, edits.groupOperations...)
 		return err
 	}

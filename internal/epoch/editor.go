@@ -10,6 +10,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -26,6 +27,8 @@ type editor struct {
 	settings  catalog.Settings
 	publish   *ledgerpb.Publish
 	failures  *editFailures
+	// diskPlan limits the number of groups.
+	diskPlan capacity.Plan
 	// losses are those that the steps have found.
 	losses []*epochpb.Loss
 	// resetSeedIDs are the seeds that were decoded without their lost centroid.
@@ -36,19 +39,20 @@ type editor struct {
 	discardEventSequence uint64
 }
 
-func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, generation uint64, findSplit engine.SplitFinder, failures *editFailures) *editor {
+func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, findSplit engine.SplitFinder, failures *editFailures) *editor {
 	publish := &ledgerpb.Publish{
-		Epoch:      sealed.number,
-		Generation: generation,
-		Seeds:      slices.SortedFunc(slices.Values(advanced.Seeds), func(left, right *ledgerpb.Seed) int { return cmp.Compare(left.Id, right.Id) }),
-		NextSeedId: sealed.view.Catalog.NextSeedId,
-		Tallies:    advanced.Tallies,
+		Epoch:        sealed.number,
+		Generation:   control.GetGeneration(),
+		RestartCount: control.GetSealed().GetRestartCount(),
+		Seeds:        slices.SortedFunc(slices.Values(advanced.Seeds), func(left, right *ledgerpb.Seed) int { return cmp.Compare(left.Id, right.Id) }),
+		NextSeedId:   sealed.view.Catalog.NextSeedId,
+		Tallies:      advanced.Tallies,
 	}
 	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures, losses: advanced.Losses}
 }
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
-func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) error {
+func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) error {
 	if err := e.addResetEvents(); err != nil {
 		return err
 	}
@@ -56,6 +60,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 		return err
 	}
 	sealed := e.sealed
+	e.diskPlan = d.Capacity.LoadPlan(ctx, sealed.state)
 	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
 	// Read after the tallies were made, so that it holds the operation that allowed any discard.
 	operations := d.Ledger.GetView().Control.PendingOperations
@@ -90,7 +95,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, voters []uint64) er
 	if err != nil {
 		return err
 	}
-	return d.Catalog.Replicate(ctx, batch, sealed.number, voters)
+	return d.Catalog.Replicate(ctx, batch, view.GetNextStamp(), view.Control.Voters)
 }
 
 // recordProposalFailure blames the operations only if the ledger has refused the content of the Publish command.
@@ -109,6 +114,9 @@ func (e *editor) computeEdit(edit func(*engine.Editor) ([]engine.Event, error)) 
 		return nil, nil, err
 	}
 	edited := draft.GetState()
+	if err := e.diskPlan.CheckGroupCount(len(edited.Groups)); err != nil && len(edited.Groups) > len(e.state.Groups) {
+		return nil, nil, engine.RejectionError{Reason: err}
+	}
 	for _, seed := range edited.Pool.ListSeeds() {
 		if group := edited.Groups[seed.ID]; group != e.state.Groups[seed.ID] || seed != e.state.Pool.GetSeed(seed.ID) {
 			if err := catalog.CheckFinite(seed, group); err != nil {

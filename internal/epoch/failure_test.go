@@ -83,7 +83,7 @@ func TestUpdatesThatCannotBeBufferedNeedADiscard(t *testing.T) {
 func newFailingEditor(t *testing.T, failures *editFailures) *editor {
 	sealed := planReleasingEpoch(t)
 	sealed.state.Groups[1].Vectors[engine.ReleasedSum] = fillVector(math.NaN())
-	e := newEditor(sealed, &epochpb.AdvanceSeedsReply{}, 0, nil, failures)
+	e := newEditor(sealed, &epochpb.AdvanceSeedsReply{}, nil, nil, failures)
 	e.state = sealed.state.State
 	return e
 }

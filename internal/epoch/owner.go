@@ -84,24 +84,25 @@ func combineReplies(replies []*epochpb.AdvanceSeedsReply) *epochpb.AdvanceSeedsR
 }
 
 // seedStep is the result of one seed, which a repeated attempt reuses. The order of a sum varies, so a second
-// computation would write other blobs, and none of an epoch's blobs can be collected before it is published.
+// computation would write other blobs, and the earlier ones stay until the epoch is published or restarted.
 type seedStep struct {
 	record *ledgerpb.Seed
 	tally  *ledgerpb.Tally
 	// unreplicated has the blobs of the seeds that were stepped together, until they are durable on voters.
 	unreplicated *atomic.Pointer[catalog.Batch]
 	voters       []uint64
+	stamp        uint64
 	// loss is nil unless the seed has lost vectors. Without isDiscardAllowed, the step may not have checked them.
 	loss             *epochpb.Loss
 	isDiscardAllowed bool
 }
 
-// findSteps returns the earlier results of seeds for the same Voters and IsDiscardAllowed as in request, and the seeds that have none.
+// findSteps returns the earlier results of seeds for the same Voters, Stamp and IsDiscardAllowed as in request, and the seeds that have none.
 func (e *sealedEpoch) findSteps(seeds []uint64, request *epochpb.AdvanceSeedsRequest) (steps []seedStep, remainingSeeds []uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, seed := range seeds {
-		if step, found := e.steps[seed]; found && slices.Equal(step.voters, request.Voters) && step.isDiscardAllowed == request.IsDiscardAllowed {
+		if step, found := e.steps[seed]; found && slices.Equal(step.voters, request.Voters) && step.stamp == request.Stamp && step.isDiscardAllowed == request.IsDiscardAllowed {
 			steps = append(steps, step)
 		} else {
 			remainingSeeds = append(remainingSeeds, seed)
@@ -125,7 +126,7 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 		}
 		steps = append(steps, added...)
 	}
-	reply, err := r.replicateSteps(ctx, sealed, steps)
+	reply, err := r.replicateSteps(ctx, steps)
 	if err == nil || ctx.Err() != nil || len(sealed.updates) > 0 || !request.DefersAnyFailure && !r.Capacity.Reserve.IsSuspended() {
 		return reply, err
 	}
@@ -133,14 +134,14 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 	if steps, err = r.stepSeeds(ctx, sealed, request, seeds, nil, err); err != nil {
 		return nil, err
 	}
-	return r.replicateSteps(ctx, sealed, steps)
+	return r.replicateSteps(ctx, steps)
 }
 
-func (r *Runner) replicateSteps(ctx context.Context, sealed *sealedEpoch, steps []seedStep) (*epochpb.AdvanceSeedsReply, error) {
+func (r *Runner) replicateSteps(ctx context.Context, steps []seedStep) (*epochpb.AdvanceSeedsReply, error) {
 	reply := &epochpb.AdvanceSeedsReply{}
 	for _, step := range steps {
 		if batch := step.unreplicated.Load(); batch != nil {
-			if err := r.Catalog.Replicate(ctx, batch, sealed.number, step.voters); err != nil {
+			if err := r.Catalog.Replicate(ctx, batch, step.stamp, step.voters); err != nil {
 				return nil, err
 			}
 			step.unreplicated.Store(nil)
@@ -184,7 +185,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		steps[id] = seedStep{record, tally, unreplicated, request.Voters, s.loss, request.IsDiscardAllowed}
+		steps[id] = seedStep{record, tally, unreplicated, request.Voters, request.Stamp, s.loss, request.IsDiscardAllowed}
 	}
 	unreplicated.Store(batch)
 	sealed.saveSteps(steps)

@@ -28,6 +28,9 @@ const (
 // backgroundReviewer runs reviews beside the epochs. A review starts only once the intents of the
 // previous one are published, so it never proposes a change twice.
 type backgroundReviewer struct {
+	// countMaxGroups returns the number of groups that the disks carry.
+	countMaxGroups func(*catalog.State) int
+
 	mutex sync.Mutex
 	// reviewer is guarded by mutex, which a review holds throughout.
 	reviewer *review.Reviewer
@@ -51,8 +54,8 @@ type backgroundReviewer struct {
 	reviewedPool *grouping.Pool
 }
 
-func newBackgroundReviewer() *backgroundReviewer {
-	return &backgroundReviewer{reviewer: review.New(rand.Uint64())}
+func newBackgroundReviewer(countMaxGroups func(*catalog.State) int) *backgroundReviewer {
+	return &backgroundReviewer{countMaxGroups: countMaxGroups, reviewer: review.New(rand.Uint64())}
 }
 
 // startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
@@ -91,9 +94,19 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		if !state.Settings.ReviewerPaused {
 			b.reviewer.CheckFold = state.CheckFold
 			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
-			result <- b.reviewer.Review(state.Pool, state.GetTaskTime())
+			result <- b.reviewer.Review(b.limitGroupCount(state), state.GetTaskTime())
 		}
 	})
+}
+
+// limitGroupCount returns the pool of state with max_groups lowered to what the disks carry, so that a split replaces a weaker group.
+func (b *backgroundReviewer) limitGroupCount(state *catalog.State) *grouping.Pool {
+	config, maxCount := state.Pool.GetConfig(), b.countMaxGroups(state)
+	if maxCount >= config.MaxGroups {
+		return state.Pool
+	}
+	config.MaxGroups = max(1, maxCount)
+	return grouping.NewPool(config, state.Pool.ListSeeds())
 }
 
 // getModelEditLimit returns how many merges, splits and retirements the epoch carries out. Each writes about as much as

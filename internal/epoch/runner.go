@@ -38,7 +38,8 @@ var (
 	methodForgetSteps       = transport.Method{Name: "epoch.v4.ForgetSteps"}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
-	methodRequestSeal       = transport.Method{Name: "epoch.v1.RequestSeal"}
+	methodIsRetentionOpen   = transport.Method{Name: "epoch.v1.IsRetentionOpen"}
+	methodEvictRetentions   = transport.Method{Name: "epoch.v1.EvictRetentions"}
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
@@ -65,9 +66,7 @@ type Runner struct {
 	payloadEncoder *zstd.Encoder
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
-	// isSealRequested is set while a node waits for an epoch that it can seal itself.
-	isSealRequested atomic.Bool
-	diskFence       diskFence
+	diskFence     diskFence
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -109,7 +108,8 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)
 	options.Transport.Handle(methodForgetSteps, runner.handleForgetSteps)
-	options.Transport.Handle(methodRequestSeal, runner.handleRequestSeal)
+	transport.HandleProto(options.Transport, methodIsRetentionOpen, runner.handleIsRetentionOpen)
+	options.Transport.Handle(methodEvictRetentions, runner.handleEvictRetentions)
 	options.Transport.Handle(methodEcho, handleEcho)
 	return runner
 }

@@ -43,12 +43,12 @@ func (a *applier) applyMessages(messages []*raftpb.Message) (*applyResult, error
 		if batch == nil {
 			batch = a.store.NewBatch(result.applied)
 		}
-		needsSnapshot, err := a.applyEntry(batch, entry, result)
+		needsCommit, err := a.applyEntry(batch, entry, result)
 		if err != nil {
 			return nil, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
 		}
 		a.hashes.recordHash(entry.GetIndex(), batch.GetStateHash())
-		if !needsSnapshot && index+1 < len(entries) {
+		if !needsCommit && index+1 < len(entries) {
 			continue
 		}
 		if result.applied, err = batch.Commit(&wire.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}); err != nil {
@@ -56,17 +56,12 @@ func (a *applier) applyMessages(messages []*raftpb.Message) (*applyResult, error
 		}
 		batch = nil
 		a.options.StateMachine.Commit()
-		if needsSnapshot {
-			if result.outcomes[len(result.outcomes)-1].snapshot, err = a.store.NewSnapshot(); err != nil {
-				return nil, err
-			}
-		}
 	}
 	return result, nil
 }
 
-// applyEntry reports whether a local proposer needs the state after entry.
-func (a *applier) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *applyResult) (needsSnapshot bool, err error) {
+// applyEntry reports whether the state must be committed exactly after entry.
+func (a *applier) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *applyResult) (needsCommit bool, err error) {
 	if entry.GetIndex() == bootstrapIndex+1 {
 		if err := a.options.StateMachine.ApplyVoters(batch, result.membership.ListVoterNodes()); err != nil {
 			return false, err
@@ -99,7 +94,7 @@ func (a *applier) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *ap
 		}
 	}
 	a.metrics.appliedCommands.Add(float64(len(commands.Commands)))
-	return isLocal && commands.CaptureSnapshot, nil
+	return commands.NeedsCommit, nil
 }
 
 // applyConfChange stores the membership that buildConfChange put in the entry.

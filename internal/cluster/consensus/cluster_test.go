@@ -38,11 +38,17 @@ const (
 
 // testMachine applies "key=value" and returns whether the key was new.
 type testMachine struct {
+	onCommit atomic.Pointer[func()]
 	isFaulty atomic.Bool // writes wrong values
 }
 
 func (m *testMachine) Load(kv.Reader) error { return nil }
-func (m *testMachine) Commit()              {}
+
+func (m *testMachine) Commit() {
+	if onCommit := m.onCommit.Load(); onCommit != nil {
+		(*onCommit)()
+	}
+}
 
 func (m *testMachine) Apply(store kv.Store, command []byte) (any, error) {
 	key, value, isValid := bytes.Cut(command, []byte("="))

@@ -30,7 +30,6 @@ const (
 type outcome struct {
 	sequence uint64
 	value    any
-	snapshot Snapshot
 	// isOutdated: the command required an earlier membership, and had no effect.
 	isOutdated bool
 	// isRepeated: the command was proposed more than once.
@@ -38,13 +37,13 @@ type outcome struct {
 }
 
 type proposal struct {
-	command       *wire.Command
-	needsSnapshot bool
-	sentAt        time.Time // zero while in proposalTable.unsent
-	sendCount     int
+	command     *wire.Command
+	needsCommit bool
+	sentAt      time.Time // zero while in proposalTable.unsent
+	sendCount   int
 
 	// isSettled is set by whichever comes first, the loop with an outcome or
-	// the caller with an error, so that a snapshot always has one owner.
+	// the caller with an error.
 	isSettled atomic.Bool
 	outcome   outcome
 	done      chan struct{}
@@ -80,14 +79,13 @@ func (r *Replica) ProposeAndDetectRepetition(ctx context.Context, command []byte
 	return result.value, result.isRepeated, err
 }
 
-// ProposeAndSnapshot is Propose that also returns the state exactly after
-// command. The caller closes the Snapshot.
-func (r *Replica) ProposeAndSnapshot(ctx context.Context, command []byte) (any, Snapshot, error) {
+// ProposeAndCommit is Propose after which every replica calls StateMachine.Commit before it applies another command.
+func (r *Replica) ProposeAndCommit(ctx context.Context, command []byte) (any, error) {
 	result, err := r.submitProposal(ctx, &wire.Command{Data: command}, true)
-	return result.value, result.snapshot, err
+	return result.value, err
 }
 
-func (r *Replica) submitProposal(ctx context.Context, command *wire.Command, needsSnapshot bool) (outcome, error) {
+func (r *Replica) submitProposal(ctx context.Context, command *wire.Command, needsCommit bool) (outcome, error) {
 	if len(command.Data) > MaxCommandBytes {
 		return outcome{}, fmt.Errorf("%w: command has %d bytes, the limit is %d", ErrRejected, len(command.Data), MaxCommandBytes)
 	}
@@ -101,7 +99,7 @@ func (r *Replica) submitProposal(ctx context.Context, command *wire.Command, nee
 	}
 	defer s.proposals.budget.Release(cost)
 	startTime := time.Now()
-	p := &proposal{command: command, needsSnapshot: needsSnapshot, done: make(chan struct{})}
+	p := &proposal{command: command, needsCommit: needsCommit, done: make(chan struct{})}
 	select {
 	case s.proposals.submitted <- p:
 	case <-ctx.Done():
@@ -169,8 +167,6 @@ func (t *proposalTable) deliverOutcome(result outcome) {
 		result.isRepeated = p.sendCount > 1
 		p.outcome = result
 		close(p.done)
-	} else if result.snapshot != nil {
-		_ = result.snapshot.Close()
 	}
 }
 
@@ -181,12 +177,12 @@ func (t *proposalTable) takeEntries(proposer uint64) ([]*raftpb.Entry, error) {
 	t.forwarded, t.unsent = nil, nil
 	for len(unsent) > 0 {
 		batch := &wire.Batch{Version: batchVersion, Proposer: proposer}
-		// A snapshot is taken between entries, so its command ends the entry.
-		for byteCount := 0; len(unsent) > 0 && byteCount < targetEntryBytes && !batch.CaptureSnapshot; unsent = unsent[1:] {
+		// The state is committed between entries, so its command ends the entry.
+		for byteCount := 0; len(unsent) > 0 && byteCount < targetEntryBytes && !batch.NeedsCommit; unsent = unsent[1:] {
 			p := unsent[0]
 			p.sentAt = now
 			p.sendCount++
-			batch.Commands, batch.CaptureSnapshot = append(batch.Commands, p.command), p.needsSnapshot
+			batch.Commands, batch.NeedsCommit = append(batch.Commands, p.command), p.needsCommit
 			byteCount += len(p.command.Data)
 		}
 		data, err := proto.Marshal(batch)

@@ -163,24 +163,34 @@ func TestOnlyLeaderOffersLeadership(t *testing.T) {
 	})
 }
 
-func TestProposeAndSnapshotExcludesLaterCommands(t *testing.T) {
+func TestEveryReplicaCommitsAfterEachCommandOfProposeAndCommit(t *testing.T) {
+	const commandCount = 50
 	runClusterTest(t, 3, 5, nil, func(t *testing.T, c *testCluster) {
+		var committed sync.Map
+		for id, node := range c.nodes {
+			node.options.StateMachine.(*testMachine).onCommit.Store(new(func() {
+				value, _ := node.Get([]byte("shared"))
+				committed.Store(fmt.Sprint(id, "/", string(value)), nil)
+			}))
+		}
 		var proposers sync.WaitGroup
-		for index := range 50 {
+		for index := range commandCount {
 			ctx := c.newContext(time.Second)
 			proposers.Go(func() {
-				_, snapshot, err := c.nodes[1].ProposeAndSnapshot(ctx, fmt.Append(nil, "shared=", index))
-				if err != nil {
+				if _, err := c.nodes[1].ProposeAndCommit(ctx, fmt.Append(nil, "shared=", index)); err != nil {
 					t.Error(err)
-					return
-				}
-				defer snapshot.Close()
-				if value, err := snapshot.Get([]byte("shared")); string(value) != fmt.Sprint(index) {
-					t.Errorf("the snapshot after command %d has %q (error %v)", index, value, err)
 				}
 			})
 		}
 		proposers.Wait()
+		time.Sleep(time.Second)
+		for id := range c.nodes {
+			for index := range commandCount {
+				if _, isCommitted := committed.Load(fmt.Sprint(id, "/", index)); !isCommitted {
+					t.Errorf("node %d did not commit the state after command %d", id, index)
+				}
+			}
+		}
 	})
 }
 

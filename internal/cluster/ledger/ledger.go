@@ -64,7 +64,7 @@ func (l *Ledger) Load(reader kv.Reader) error {
 	if version := l.view.Control.FormatVersion; version > FormatVersion {
 		return newFormatError("stored ledger", version)
 	}
-	if err := errors.Join(l.loadLineage(reader), l.loadSealedReports(reader)); err != nil {
+	if err := errors.Join(l.loadLineage(reader), l.loadSealedReports(reader), l.loadFormerCatalogs(reader)); err != nil {
 		return err
 	}
 	return scanRecords(reader, []byte{updateBatchPrefix}, nil, func(key []byte, batch *ledgerpb.UpdateBatch) bool {
@@ -119,8 +119,16 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		writeRecord(store, buildPartKey(kind.Part.Index), kind.Part)
 	case *ledgerpb.Command_Import:
 		err = l.importRecords(store, kind.Import)
-	case *ledgerpb.Command_AbortImport:
-		err = l.abortImport(store, kind.AbortImport.Namespace)
+	case *ledgerpb.Command_AddRetention:
+		err = l.addRetention(store, kind.AddRetention)
+	case *ledgerpb.Command_DeleteRetention:
+		l.deleteRetention(store, kind.DeleteRetention.Id)
+	case *ledgerpb.Command_RestartEpoch:
+		err = l.restartEpoch(store, kind.RestartEpoch)
+	case *ledgerpb.Command_RequestSeal:
+		l.requestSeal(store, kind.RequestSeal)
+	case *ledgerpb.Command_SubmitAdvance:
+		err = l.submitAdvance(store, kind.SubmitAdvance)
 	case *ledgerpb.Command_SubmitOperation:
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:

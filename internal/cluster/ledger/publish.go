@@ -15,20 +15,6 @@ func HashUpdate(attempt, bodyDigest []byte) uint64 {
 	return xxh3.HashSeed(bodyDigest, xxh3.Hash(attempt))
 }
 
-func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
-	if !l.view.HasTask() || l.view.Control.Sealed != nil || seal.Epoch != l.view.GetOpenEpoch() {
-		return newRejection("epoch %d cannot be sealed at version %d", seal.Epoch, l.view.Catalog.Version)
-	}
-	l.updateControl(store, func(control *ledgerpb.Control) {
-		if control.Sealed = seal; seal.CountedUnixMilliseconds != 0 {
-			control.Task.Windows.CountedUnixMilliseconds = seal.CountedUnixMilliseconds
-		}
-	})
-	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
-	l.sealedKeys, l.openKeys = l.openKeys, nil
-	return l.loadSealedReports(store)
-}
-
 func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	if err := l.checkPublish(publish); err != nil {
 		return err
@@ -60,6 +46,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	previous := l.GetView()
 	l.assignReleaseCounts(publish)
 	l.installCatalog(store, catalog, publish.Events)
+	l.retainCatalog(store, previous.Catalog)
 	l.recordHistory(store, previous, publish.Samples)
 	for _, outcome := range publish.Outcomes {
 		writeRecord(store, buildOutcomeKey(outcome.OperationId), outcome)
@@ -101,6 +88,9 @@ func (l *Ledger) checkPublish(publish *ledgerpb.Publish) error {
 	}
 	if err := l.checkGeneration(publish.Generation); err != nil {
 		return err
+	}
+	if publish.RestartCount != control.Sealed.RestartCount {
+		return newRejection("epoch %d has %d restarts, not %d", publish.Epoch, control.Sealed.RestartCount, publish.RestartCount)
 	}
 	for index, outcome := range publish.Outcomes {
 		if index >= len(control.PendingOperations) || !bytes.Equal(outcome.OperationId, control.PendingOperations[index].Id) {

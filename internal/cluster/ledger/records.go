@@ -16,6 +16,7 @@ import (
 //
 //	"K"                                    Control
 //	"G"                                    Catalog
+//	"g" | version (8)                      Catalog, a former one
 //	"N"                                    Counters
 //	"u" | index of the last update (8)     UpdateBatch
 //	"r" | epoch (8) | client key (16)      Report
@@ -34,14 +35,15 @@ var (
 )
 
 const (
-	updateBatchPrefix = 'u'
-	reportPrefix      = 'r'
-	outcomePrefix     = 'o'
-	partPrefix        = 'p'
-	clientPrefix      = 'c'
-	eventPrefix       = 'e'
-	historyPrefix     = 'h'
-	taskPrefix        = 't'
+	updateBatchPrefix   = 'u'
+	reportPrefix        = 'r'
+	outcomePrefix       = 'o'
+	partPrefix          = 'p'
+	clientPrefix        = 'c'
+	eventPrefix         = 'e'
+	historyPrefix       = 'h'
+	formerCatalogPrefix = 'g'
+	taskPrefix          = 't'
 )
 
 // Getter is the part of kv.Reader that point reads need.
@@ -106,7 +108,7 @@ func scanRecords[Record any, Pointer interface {
 func ReadCounters(reader Getter) (Counters, error) {
 	var record ledgerpb.Counters
 	err := readRecord(reader, countersKey, &record)
-	return decodeCounters(&record), err
+	return DecodeCounters(&record), err
 }
 
 // ReadOutcome returns the outcome of an operation. Its OperationId is empty if it was never submitted.

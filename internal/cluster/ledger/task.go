@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -10,11 +10,6 @@ import (
 
 // namespacedPrefixes are the prefixes of the records that an Import writes.
 var namespacedPrefixes = []byte{clientPrefix, eventPrefix, historyPrefix}
-
-// formatAbortID returns the operation ID that records the abort of namespace. No random ID has its length.
-func formatAbortID(namespace uint32) []byte {
-	return fmt.Appendf(nil, "abort %08x", namespace)
-}
 
 // getNamespaceRange returns the range [start, end) of the keys with prefix and namespace.
 func getNamespaceRange(prefix byte, namespace uint32) (start, end []byte) {
@@ -24,40 +19,39 @@ func getNamespaceRange(prefix byte, namespace uint32) (start, end []byte) {
 	return buildKey(prefix, namespace, nil), buildKey(prefix, namespace+1, nil)
 }
 
-// checkNamespaceOpen returns a rejection unless namespace can still become the task's.
-func (l *Ledger) checkNamespaceOpen(store kv.Store, namespace uint32) error {
+// errCreationAborted rejects a command whose retention record is gone, and with it the blobs and the imports.
+var errCreationAborted = newRejection("the creation was aborted, since the leader did not reach its node; repeat the command")
+
+func (l *Ledger) checkNoTask() error {
 	if l.view.HasTask() {
 		return newRejection("task %s already exists", l.view.Control.Task.Id)
 	}
-	isAborted, err := isOperationKnown(store, formatAbortID(namespace))
-	if isAborted {
-		return newRejection("the restore into namespace %d was aborted", namespace)
-	}
-	return err
+	return nil
 }
 
 func (l *Ledger) createTask(store kv.Store, create *ledgerpb.CreateTask, taskNumber uint64) error {
 	namespace := create.Task.GetNamespace()
-	if err := l.checkNamespaceOpen(store, namespace); err != nil {
+	if err := l.checkNoTask(); err != nil {
 		return err
 	}
 	if err := l.checkGeneration(create.Generation); err != nil {
 		return err
 	}
-	if create.AbortCount != l.view.Control.AbortCount {
-		return newRejection("another restore of this task failed meanwhile, which deleted the blobs of both; repeat the command")
+	hasStamp := func(retention *ledgerpb.Retention) bool { return retention.Stamp == create.Stamp }
+	if create.Stamp != 0 && !slices.ContainsFunc(l.view.Control.Retentions, hasStamp) {
+		return errCreationAborted
 	}
 	if err := l.copyBlocks(store, taskNumber, namespace); err != nil {
 		return err
 	}
-	// The other namespaces hold the records of restores that neither finished nor were aborted.
+	// The other namespaces hold the records of concurrent restores.
 	for _, prefix := range namespacedPrefixes {
 		start, end := getNamespaceRange(prefix, namespace)
 		store.DeleteRange([]byte{prefix}, start)
 		store.DeleteRange(end, []byte{prefix + 1})
 	}
-	l.updateControl(store, func(control *ledgerpb.Control) { control.Task = create.Task })
-	l.view.Counters = decodeCounters(create.Counters)
+	l.updateControl(store, func(control *ledgerpb.Control) { control.Task, control.Retentions = create.Task, nil })
+	l.view.Counters = DecodeCounters(create.Counters)
 	l.invalidateObservations()
 	l.installCatalog(store, create.Catalog, create.Events)
 	return l.loadLineage(store)
@@ -87,8 +81,11 @@ func IsBlockLifted(imported, current *ledgerpb.Client) bool {
 }
 
 func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
-	if err := l.checkNamespaceOpen(store, records.Namespace); err != nil {
+	if err := l.checkNoTask(); err != nil {
 		return err
+	}
+	if l.view.FindRetention(records.Namespace) == nil {
+		return errCreationAborted
 	}
 	for _, entry := range records.Clients {
 		writeClient(store, records.Namespace, entry.Key, entry.Client)
@@ -98,18 +95,6 @@ func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {
 	}
 	for _, sample := range records.Samples {
 		writeSample(store, records.Namespace, sample)
-	}
-	return nil
-}
-
-func (l *Ledger) abortImport(store kv.Store, namespace uint32) error {
-	if err := l.checkNamespaceOpen(store, namespace); err != nil {
-		return err
-	}
-	recordOperation(store, formatAbortID(namespace))
-	l.updateControl(store, func(control *ledgerpb.Control) { control.AbortCount++ })
-	for _, prefix := range namespacedPrefixes {
-		store.DeleteRange(getNamespaceRange(prefix, namespace))
 	}
 	return nil
 }

@@ -15,8 +15,11 @@ func buildImport(namespace uint32) *ledgerpb.Command {
 	}}}
 }
 
-func buildAbort(namespace uint32) *ledgerpb.Command {
-	return &ledgerpb.Command{Kind: &ledgerpb.Command_AbortImport{AbortImport: &ledgerpb.AbortImport{Namespace: namespace}}}
+// beginImport returns the stamp of a new creation, which has imported its records.
+func (h *harness) beginImport(namespace uint32) (stamp uint64) {
+	h.expectApplied(buildAddRetention(namespace, false))
+	h.expectApplied(buildImport(namespace))
+	return h.GetView().FindRetention(namespace).Stamp
 }
 
 func buildCreateTask(namespace uint32) *ledgerpb.Command {
@@ -36,7 +39,7 @@ func (h *harness) expectImported(namespace uint32, isExpected bool) {
 
 func TestImportOfAbortedRestoreIsInvisible(t *testing.T) {
 	h := newEmptyHarness(t)
-	h.expectApplied(buildImport(7))
+	h.beginImport(7)
 	h.applyEncoded(newHarness(t).log[0])
 	h.expectDecision(h.buildAccept("a", 1, "body", 1), Accepted)
 	h.expectRejected(buildImport(7))
@@ -45,25 +48,18 @@ func TestImportOfAbortedRestoreIsInvisible(t *testing.T) {
 // The delayed commands of a restore can be applied after its abort.
 func TestAbortDeletesAndClosesOnlyItsNamespace(t *testing.T) {
 	h := newEmptyHarness(t)
+	creations := map[uint32]*ledgerpb.Command{}
 	for _, namespace := range []uint32{6, 7, 8} {
-		h.expectApplied(buildImport(namespace))
+		creations[namespace] = buildCreateTask(namespace)
+		creations[namespace].GetCreateTask().Stamp = h.beginImport(namespace)
 	}
-	h.expectApplied(buildAbort(7))
-	for _, command := range []*ledgerpb.Command{buildAbort(7), buildImport(7), buildCreateTask(7)} {
-		h.expectRejected(command)
-	}
+	h.expectApplied(buildDeleteRetention(7))
+	h.expectRejected(buildImport(7))
+	h.expectRejected(creations[7])
 	for _, namespace := range []uint32{6, 7, 8} {
 		h.expectImported(namespace, namespace != 7)
 	}
-}
-
-// The nodes delete the blobs of every restore that began before an abort.
-func TestAbortRejectsConcurrentCreation(t *testing.T) {
-	h, create := newEmptyHarness(t), buildCreateTask(6)
-	h.expectApplied(buildAbort(7))
-	h.expectRejected(create)
-	create.GetCreateTask().AbortCount = h.GetView().Control.AbortCount
-	h.expectApplied(create)
+	h.expectApplied(creations[8])
 }
 
 func TestCreateTaskKeepsOnlyItsNamespace(t *testing.T) {
@@ -71,10 +67,10 @@ func TestCreateTaskKeepsOnlyItsNamespace(t *testing.T) {
 	for _, created := range namespaces {
 		h := newEmptyHarness(t)
 		for _, namespace := range namespaces {
-			h.expectApplied(buildImport(namespace))
+			h.beginImport(namespace)
 		}
 		h.expectApplied(buildCreateTask(created))
-		h.expectRejected(buildAbort(created))
+		h.expectApplied(buildDeleteRetention(created))
 		for _, namespace := range namespaces {
 			h.expectImported(namespace, namespace == created)
 		}

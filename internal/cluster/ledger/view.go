@@ -13,6 +13,8 @@ type View struct {
 	Control  *ledgerpb.Control
 	Catalog  *ledgerpb.Catalog
 	Counters Counters
+	// FormerCatalogs are those of the recent versions and of the backups in progress, oldest first.
+	FormerCatalogs []*ledgerpb.Catalog
 	// SealedUpdates are the updates of Control.Sealed, in the order of acceptance.
 	SealedUpdates []*ledgerpb.Update
 	// SealedReports are its reports, in order of client key.
@@ -30,7 +32,8 @@ type Counters struct {
 // CountActiveClients returns the number of known clients that have not departed.
 func (c Counters) CountActiveClients() uint64 { return c.Clients - c.Activity.DepartedCount }
 
-func decodeCounters(record *ledgerpb.Counters) Counters {
+// DecodeCounters is the inverse of Counters.Encode.
+func DecodeCounters(record *ledgerpb.Counters) Counters {
 	return Counters{
 		Accepted:  record.GetAcceptedUpdateCount(),
 		Applied:   record.GetAppliedUpdateCount(),

@@ -86,7 +86,7 @@ func TestCapacityIsThatOfAMajority(t *testing.T) {
 	reports := map[uint64]*capacitypb.Report{}
 	for index, step := range []struct{ reported, expected float64 }{{50, math.Inf(1)}, {0, math.Inf(1)}, {70, 0}, {60, 50}, {90, 60}} {
 		reports[uint64(index+1)] = &capacitypb.Report{UpdateCapacity: step.reported}
-		if actual := selectMajorityCapacity([]uint64{1, 2, 3, 4, 5}, reports); actual != step.expected {
+		if actual := selectMajorityValue([]uint64{1, 2, 3, 4, 5}, reports, (*capacitypb.Report).GetUpdateCapacity, math.Inf(1)); actual != step.expected {
 			t.Errorf("the capacity is %v after %d reports, expected %v", actual, index+1, step.expected)
 		}
 	}

@@ -4,10 +4,12 @@
 // So each leaves free what the later ones need (reserve.go), and an acknowledged update can always be published.
 // That limit alone would stop all uploads at the end of each epoch. So the nodes exchange their capacities (monitor.go),
 // and each limits the cluster's rate of accepted updates to what stays within them (limiter.go).
-// A node whose disk has filled up nevertheless learns from its peers what is garbage (reclaim.go).
+// No task or group is created unless the disks can carry it (plan.go).
+// A node whose ledger cannot follow the leader learns from its peers what is garbage (reclaim.go).
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -56,20 +58,23 @@ type Monitor struct {
 	mutex sync.Mutex
 	// reports lacks the voters that did not answer the last poll.
 	reports map[uint64]*capacitypb.Report
-	limiter limiter
-	quota   quotaBucket
+	// diskBytes is the last value of Plan.DiskBytes that a majority has reported, or unknownDiskBytes.
+	diskBytes int64
+	limiter   limiter
+	quota     quotaBucket
 	// lastAttempt may be nil. It is replaced, never modified.
 	lastAttempt *capacitypb.SuccessfulAttempt
 }
 
 // NewMonitor registers the peer handlers. The caller runs Run.
 func NewMonitor(options Options) *Monitor {
-	m := &Monitor{Options: options, reports: map[uint64]*capacitypb.Report{}, limiter: newLimiter(time.Now())}
+	m := &Monitor{Options: options, reports: map[uint64]*capacitypb.Report{}, diskBytes: unknownDiskBytes, limiter: newLimiter(time.Now())}
 	transport.HandleProto(options.Transport, methodGetReport, m.handleGetReport)
-	transport.HandleProto(options.Transport, methodListLiveBlobs, m.handleListLiveBlobs)
+	transport.HandleProto(options.Transport, methodGetLiveSet, m.handleGetLiveSet)
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "acfl_admission_limit_updates_per_second", Help: "The rate of updates that the cluster has the disk space and the time to publish.",
 	}, func() float64 { return m.GetLimit().UpdatesPerSecond })
+	options.Reserve.monitor.Store(m)
 	return m
 }
 
@@ -81,9 +86,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, pollInterval) {
 		m.Reserve.disk.logBytes.Store(m.Ledger.Replica.CountLogBytes())
 		m.Reserve.update(m.Ledger.GetView(), m.Catalog.GetLoaded(), m.Payloads.GetSpace())
-		m.reclaimFullDisk(ctx)
+		m.collectByPeers(ctx)
 		m.pollVoters(ctx)
-		m.reclaimPayloads()
 	}
 }
 
@@ -116,23 +120,25 @@ func (m *Monitor) pollVoters(ctx context.Context) {
 	calls.Wait()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.limiter.observeCapacity(selectMajorityCapacity(voters, m.reports))
+	// Each disk's reserve still applies if too few have reported.
+	m.limiter.observeCapacity(selectMajorityValue(voters, m.reports, (*capacitypb.Report).GetUpdateCapacity, math.Inf(1)))
+	m.diskBytes = selectMajorityValue(voters, m.reports, (*capacitypb.Report).GetDiskBytes, m.diskBytes)
 }
 
-// selectMajorityCapacity returns the capacity that a majority of voters has, since a write can do without the others.
-// It is infinite if too few have reported. Each disk's reserve still applies then.
-func selectMajorityCapacity(voters []uint64, reports map[uint64]*capacitypb.Report) float64 {
-	var capacities []float64
+// selectMajorityValue returns the value that a majority of voters has, since a write can do without the others.
+// It returns fallback if too few have reported.
+func selectMajorityValue[Value cmp.Ordered](voters []uint64, reports map[uint64]*capacitypb.Report, getValue func(*capacitypb.Report) Value, fallback Value) Value {
+	var values []Value
 	for _, voter := range voters {
 		if report := reports[voter]; report != nil {
-			capacities = append(capacities, report.UpdateCapacity)
+			values = append(values, getValue(report))
 		}
 	}
-	slices.Sort(capacities)
-	if index := len(capacities) - len(voters)/2 - 1; index >= 0 {
-		return capacities[index]
+	slices.Sort(values)
+	if index := len(values) - len(voters)/2 - 1; index >= 0 {
+		return values[index]
 	}
-	return math.Inf(1)
+	return fallback
 }
 
 func (m *Monitor) handleGetReport(_ context.Context, _ uint64, _ *emptypb.Empty) (*capacitypb.Report, error) {
@@ -142,9 +148,7 @@ func (m *Monitor) handleGetReport(_ context.Context, _ uint64, _ *emptypb.Empty)
 		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
 		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
 		LastAttempt:    m.GetLastAttempt(),
-	}
-	if report.IsCurrent {
-		report.Version = m.Ledger.GetView().Catalog.Version
+		DiskBytes:      m.countFileBytes() + m.Reserve.countUnclaimedBytes(m.Payloads.GetSpace().AvailableBytes),
 	}
 	return report, nil
 }
@@ -156,6 +160,18 @@ func countFreeFragments(space segment.Space) float64 {
 		return 0
 	}
 	return float64(freeBytes) / space.MeanRecordBytes
+}
+
+// IsAnyBlobStoreFailing reports whether a voter has reported that it cannot store blobs.
+func (m *Monitor) IsAnyBlobStoreFailing() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, report := range m.reports {
+		if !report.CanStoreBlobs {
+			return true
+		}
+	}
+	return false
 }
 
 // SelectWorkers returns the candidates that can sum the updates of an epoch.

@@ -2,11 +2,11 @@ package capacity
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -15,61 +15,55 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-var methodListLiveBlobs = transport.Method{Name: "capacity.v1.ListLiveBlobs", Bulk: true}
+// The request is the caller's settled stamp. The reply is empty unless the node's is higher.
+var methodGetLiveSet = transport.Method{Name: "capacity.v1.GetLiveSet", Bulk: true}
 
-// reclaimFullDisk collects garbage by a peer's ledger. The local one has to write before it can learn what was published
-// since the disk filled up. A version that any replica has applied is committed, so it is as safe a fence as a local one.
-func (m *Monitor) reclaimFullDisk(ctx context.Context) {
-	if m.Ledger.Replica.GetHealth().State == consensus.StateServing || m.Payloads.CheckWritable() == nil {
+// collectByPeers collects garbage by the peers' ledgers while this node's cannot follow the leader, because a link is cut or the
+// disk is full. It may still receive payloads and blobs then. A view that any replica has applied is as safe a fence as a local one.
+func (m *Monitor) collectByPeers(ctx context.Context) {
+	if health := m.Ledger.Replica.GetHealth(); health.State == consensus.StateServing && health.LeaderID != 0 {
 		return
 	}
-	for _, peer := range slices.Concat(m.Ledger.GetView().Control.Voters, m.ConfiguredPeers) {
-		if m.collectByPeer(ctx, peer) == nil {
-			return
-		}
-	}
-}
-
-func (m *Monitor) collectByPeer(ctx context.Context, peer uint64) error {
+	view := m.Ledger.GetView()
+	peers := slices.Concat(view.Control.Voters, m.ConfiguredPeers)
+	slices.Sort(peers)
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	var reply capacitypb.LiveBlobs
-	if err := transport.CallProto(ctx, m.Transport, peer, methodListLiveBlobs, &emptypb.Empty{}, &reply); err != nil {
-		return err
+	var calls sync.WaitGroup
+	for _, peer := range slices.Compact(peers) {
+		calls.Go(func() {
+			if live, err := m.fetchLiveSet(ctx, peer, view.GetSettledStamp()); err == nil && live.SettledStamp > 0 {
+				m.Catalog.CollectGarbage(live)
+			}
+		})
 	}
-	digests := make([]blob.Digest, len(reply.Digests))
-	for index, digest := range reply.Digests {
-		if len(digest) != len(blob.Digest{}) {
-			return fmt.Errorf("node %d sent a digest of %d bytes", peer, len(digest))
-		}
-		digests[index] = blob.Digest(digest)
-	}
-	m.Catalog.CollectGarbage(reply.Version, digests)
-	return nil
+	calls.Wait()
 }
 
-func (m *Monitor) handleListLiveBlobs(context.Context, uint64, *emptypb.Empty) (*capacitypb.LiveBlobs, error) {
-	view := m.Ledger.GetView()
-	if !view.HasTask() || m.Ledger.Replica.GetHealth().State != consensus.StateServing {
-		return nil, errors.New("the node has no current catalog")
+func (m *Monitor) fetchLiveSet(ctx context.Context, peer, settledStamp uint64) (catalog.LiveSet, error) {
+	var reply capacitypb.LiveSet
+	if err := transport.CallProto(ctx, m.Transport, peer, methodGetLiveSet, wrapperspb.UInt64(settledStamp), &reply); err != nil {
+		return catalog.LiveSet{}, err
 	}
-	reply := &capacitypb.LiveBlobs{Version: view.Catalog.Version}
-	for _, digest := range catalog.ListDigests(view) {
+	live := catalog.LiveSet{Version: reply.Version, SettledStamp: reply.SettledStamp}
+	for _, digest := range reply.Digests {
+		if len(digest) != len(blob.Digest{}) {
+			return catalog.LiveSet{}, fmt.Errorf("node %d sent a digest of %d bytes", peer, len(digest))
+		}
+		live.Digests = append(live.Digests, blob.Digest(digest))
+	}
+	return live, nil
+}
+
+func (m *Monitor) handleGetLiveSet(_ context.Context, _ uint64, callerStamp *wrapperspb.UInt64Value) (*capacitypb.LiveSet, error) {
+	view, reply := m.Ledger.GetView(), &capacitypb.LiveSet{}
+	if view.GetSettledStamp() <= callerStamp.Value || m.Ledger.Replica.GetHealth().State != consensus.StateServing {
+		return reply, nil
+	}
+	live := catalog.ComputeLiveSet(view)
+	reply.Version, reply.SettledStamp = live.Version, live.SettledStamp
+	for _, digest := range live.Digests {
 		reply.Digests = append(reply.Digests, digest[:])
 	}
 	return reply, nil
-}
-
-// reclaimPayloads collects payloads by the peers' versions while this node has no leader. It may still receive fragments then.
-func (m *Monitor) reclaimPayloads() {
-	if m.Ledger.Replica.GetHealth().LeaderID != 0 {
-		return
-	}
-	var version uint64
-	m.mutex.Lock()
-	for _, report := range m.reports {
-		version = max(version, report.Version)
-	}
-	m.mutex.Unlock()
-	m.Catalog.CollectPayloads(version)
 }

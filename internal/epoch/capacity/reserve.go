@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
@@ -55,9 +56,37 @@ func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
 
 // Reserve is the free space that each store of one task leaves on the disk. A Monitor keeps it current.
 type Reserve struct {
-	disk                                      *Disk
-	clientTableBytes, blobBytes, payloadBytes atomic.Int64
-	isSuspended                               atomic.Bool
+	disk                           *Disk
+	clientTableBytes, payloadBytes atomic.Int64
+	// payloadCount includes the next payload.
+	payloadCount atomic.Int64
+	// demand is nil until the node has decoded a catalog.
+	demand      atomic.Pointer[epochDemand]
+	isSuspended atomic.Bool
+	// monitor is nil until the task's stores are open.
+	monitor atomic.Pointer[Monitor]
+}
+
+// epochDemand bounds the blobs of the two epochs that can hold acknowledged updates.
+type epochDemand struct {
+	footprint                    engine.Footprint
+	groupCount, unpublishedCount int
+	// freedBytes are the payloads of the first epoch, whose space the second may use.
+	freedBytes int64
+}
+
+// getBlobBytes grows with the unpublished updates until every group can have one in both epochs.
+// So a task with more groups than its Plan allows accepts a lower rate, instead of none.
+func (r *Reserve) getBlobBytes() int64 {
+	demand := r.demand.Load()
+	if demand == nil {
+		return 0
+	}
+	updateCount := max(int(r.payloadCount.Load()), demand.unpublishedCount)
+	return max(
+		demand.footprint.BoundEpochBytes(demand.groupCount, updateCount),
+		2*demand.footprint.BoundEpochBytes(demand.groupCount, (updateCount+1)/2)-demand.freedBytes,
+	)
 }
 
 // Release returns the task's space to the other tasks.
@@ -76,13 +105,19 @@ func (r *Reserve) GetLedgerBytes() int64 {
 	return r.disk.sumLedgerBytes() + r.disk.sumActiveBlobBytes(nil)
 }
 
+// ReserveForPayloads returns what payloadCount payloads leave free, and has the other tasks leave that free too.
+func (r *Reserve) ReserveForPayloads(payloadCount int) int64 {
+	r.payloadCount.Store(int64(payloadCount))
+	return r.GetPublicationBytes()
+}
+
 // GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
 func (r *Reserve) GetPublicationBytes() int64 {
 	return r.disk.sumLedgerBytes() + r.sumUnusedShares() + r.disk.sumTasks(func(task *Reserve) int64 {
 		if task != r && !task.isActive() {
 			return 0
 		}
-		return task.blobBytes.Load()
+		return task.getBlobBytes()
 	})
 }
 
@@ -90,7 +125,7 @@ func (r *Reserve) GetPublicationBytes() int64 {
 func (r *Reserve) IsSuspended() bool { return r.isSuspended.Load() }
 
 // isActive reports whether the task has a model and is not suspended.
-func (r *Reserve) isActive() bool { return r.blobBytes.Load() > 0 && !r.isSuspended.Load() }
+func (r *Reserve) isActive() bool { return r.demand.Load() != nil && !r.isSuspended.Load() }
 
 // sumUnusedShares covers the other active tasks. It counts a share for r even before its Monitor has seen a model.
 func (r *Reserve) sumUnusedShares() (byteCount int64) {
@@ -112,8 +147,7 @@ func (d *Disk) sumLedgerBytes() int64 {
 	return baseReserveBytes - d.logBytes.Load() + d.sumTasks(func(task *Reserve) int64 { return task.clientTableBytes.Load() })
 }
 
-// update reserves the blobs of the two epochs that can hold acknowledged updates. The second may use the space of the first one's payloads.
-// state is nil until the node has decoded a catalog.
+// update takes a state that is nil until the node has decoded a catalog.
 func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segment.Space) {
 	r.clientTableBytes.Store(int64(view.Counters.Clients) * clientRecordBytes)
 	if state == nil {
@@ -123,13 +157,11 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 	if view.Control.Sealed != nil {
 		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, countUnpublishedUpdates(view)))
 	}
-	epochBytes := int64(state.BoundEpochBytes(targetEpochDuration.Seconds()))
-	blobBytes := epochBytes + max(0, epochBytes-payloadBytes)
+	r.demand.Store(&epochDemand{state.GetFootprint(), len(state.Groups), int(countUnpublishedUpdates(view)), payloadBytes})
 	r.payloadBytes.Store(payloads.FileBytes)
 	usableBytes := payloads.AvailableBytes - r.disk.sumLedgerBytes() + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
 	isIdle := countUnpublishedUpdates(view) == 0 && payloads.LiveBytes == 0
-	r.isSuspended.Store(isIdle && r.disk.sumActiveBlobBytes(r)+blobBytes > usableBytes)
-	r.blobBytes.Store(blobBytes)
+	r.isSuspended.Store(isIdle && r.disk.sumActiveBlobBytes(r)+r.getBlobBytes() > usableBytes)
 	r.disk.poolBytes.Store(usableBytes - r.disk.sumActiveBlobBytes(nil))
 }
 
@@ -142,10 +174,23 @@ func (d *Disk) sumActiveBlobBytes(end *Reserve) (byteCount int64) {
 			break
 		}
 		if task.isActive() {
-			byteCount += task.blobBytes.Load()
+			byteCount += task.getBlobBytes()
 		}
 	}
 	return byteCount
+}
+
+// countUnclaimedBytes returns the part of availableBytes that neither the ledger needs, nor the other tasks as their groups age.
+func (r *Reserve) countUnclaimedBytes(availableBytes int64) int64 {
+	r.disk.mutex.RLock()
+	tasks := slices.Clone(r.disk.reserves)
+	r.disk.mutex.RUnlock()
+	for _, task := range tasks {
+		if monitor := task.monitor.Load(); task != r && monitor != nil {
+			availableBytes -= max(0, monitor.countPlannedBytes()-monitor.countFileBytes())
+		}
+	}
+	return availableBytes - r.disk.sumLedgerBytes()
 }
 
 func countUnpublishedUpdates(view *ledger.View) uint64 {

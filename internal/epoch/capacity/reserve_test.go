@@ -12,11 +12,9 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The release budget grows with an epoch's duration, and the reserve does not. The test compares the reserve
-// with the engine's bound, because an epoch that exceeds the reserve computes hundreds of megabytes.
+// The test compares the reserve with the engine's budget, because an epoch that exceeds the reserve computes hundreds of megabytes.
 func TestReserveCoversLongEpoch(t *testing.T) {
 	const parameterCount, groupCount, longEpochDuration = 1_400_000, 50, 3 * time.Minute
 	config, model := grouping.DefaultConfig(), make(engine.Values, parameterCount)
@@ -28,10 +26,9 @@ func TestReserveCoversLongEpoch(t *testing.T) {
 	defer reserve.Release()
 	// The payloads that the first epoch frees cover the second.
 	reserve.update(&ledger.View{Control: &ledgerpb.Control{}}, state, segment.Space{LiveBytes: 1 << 30, FileBytes: 1 << 30})
-	reservedBytes := int(reserve.GetPublicationBytes() - reserve.GetLedgerBytes())
-
-	epochBytes := state.BoundEpochBytes(targetEpochDuration.Seconds())
-	require.True(t, epochBytes <= reservedBytes, "an epoch of %v can write %d bytes, and %d are reserved", targetEpochDuration, epochBytes, reservedBytes)
-	epochBytes = state.BoundEpochBytes(longEpochDuration.Seconds())
-	require.True(xfail.Mark(t), epochBytes <= reservedBytes, "an epoch of %v can write %d bytes, and %d are reserved", longEpochDuration, epochBytes, reservedBytes)
+	reservedBytes := reserve.ReserveForPayloads(groupCount) - reserve.GetLedgerBytes()
+	epochBytes := state.GetFootprint().BoundEpochBytes(groupCount, groupCount)
+	require.True(t, epochBytes <= reservedBytes, "an epoch can write %d bytes, and %d are reserved", epochBytes, reservedBytes)
+	releaseCount, reservedCount := state.CountMaxReleases(longEpochDuration.Seconds()), state.CountMaxReleases(targetEpochDuration.Seconds())
+	require.True(t, releaseCount <= reservedCount, "an epoch of %v can release %d models, and %d are reserved", longEpochDuration, releaseCount, reservedCount)
 }

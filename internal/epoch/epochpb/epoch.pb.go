@@ -231,8 +231,10 @@ type AdvanceSeedsRequest struct {
 	DefersAnyFailure bool `protobuf:"varint,5,opt,name=defers_any_failure,json=defersAnyFailure,proto3" json:"defers_any_failure,omitempty"`
 	// Set if the leader has applied a discard of this epoch. An owner's ledger can lag.
 	IsDiscardAllowed bool `protobuf:"varint,6,opt,name=is_discard_allowed,json=isDiscardAllowed,proto3" json:"is_discard_allowed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stamp of the blobs. It changes when the epoch is restarted, which turns the earlier ones into garbage.
+	Stamp         uint64 `protobuf:"varint,10,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceSeedsRequest) Reset() {
@@ -305,6 +307,13 @@ func (x *AdvanceSeedsRequest) GetIsDiscardAllowed() bool {
 		return x.IsDiscardAllowed
 	}
 	return false
+}
+
+func (x *AdvanceSeedsRequest) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 type AdvanceSeedsReply struct {
@@ -709,14 +718,16 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb9\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcf\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12,\n" +
 	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x12,\n" +
-	"\x12is_discard_allowed\x18\x06 \x01(\bR\x10isDiscardAllowed\x1a:\n" +
+	"\x12is_discard_allowed\x18\x06 \x01(\bR\x10isDiscardAllowed\x12\x14\n" +
+	"\x05stamp\x18\n" +
+	" \x01(\x04R\x05stamp\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +

@@ -12,11 +12,13 @@ import (
 const (
 	minReleaseBytes       = 32 << 20
 	releaseBytesPerSecond = 2 << 20
+	// A longer epoch has no larger budget, so that the disk reserve covers every epoch.
+	maxBudgetSeconds = 20
 )
 
 // CountMaxReleases returns the number of models that an epoch of that duration may release.
 func (s *State) CountMaxReleases(durationSeconds float64) int {
-	return int(math.Ceil(max(minReleaseBytes, releaseBytesPerSecond*durationSeconds) / float64(4*s.Layout.ParameterCount)))
+	return int(math.Ceil(max(minReleaseBytes, releaseBytesPerSecond*min(durationSeconds, maxBudgetSeconds)) / float64(4*s.Layout.ParameterCount)))
 }
 
 // planReleases selects the releasable groups that have waited longest. The others stay due.

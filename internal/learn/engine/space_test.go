@@ -31,7 +31,7 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 		for address, size := range c.listStoredVectors() {
 			computedBytes += size - before[address]
 		}
-		if bound := c.BoundEpochBytes(0); computedBytes > bound {
+		if bound := c.GetFootprint().BoundEpochBytes(1, updateCount); int64(computedBytes) > bound {
 			t.Errorf("epoch %d computed %d bytes, and the bound is %d", epoch, computedBytes, bound)
 		}
 		// The bound counts the sketches apart from the model-sized vectors, since their length is limited.
@@ -47,7 +47,7 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 
 func TestBoundCountsTheCoverageOfALargeSignature(t *testing.T) {
 	c := newTrainedGroups(t, append([]float32{10}, make([]float32, 16*trainingParameterCount)...))
-	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, ServedModel+regionSuffix))); byteCount > c.BoundEpochBytes(0) {
-		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, c.BoundEpochBytes(0))
+	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, ServedModel+regionSuffix))); byteCount > int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)) {
+		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)))
 	}
 }

@@ -7,8 +7,9 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/storage/backup"
-	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // WriteBackup writes a backup that holds every update acknowledged before the call.
@@ -16,9 +17,9 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 	if _, err := c.readTaskView(ctx); err != nil {
 		return err
 	}
-	err := backup.Write(ctx, c.Ledger, c.Catalog, output)
-	if errors.Is(err, blob.ErrTooManyReaders) {
-		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, blob.MaxReaderCount)
+	err := c.attemptBackup(ctx, output)
+	for errors.Is(err, replicated.ErrSealMissed) {
+		err = c.attemptBackup(ctx, output)
 	}
 	if errors.Is(err, backup.ErrCaptureTimeout) {
 		return api.NewProblem(api.CodeUnavailable, "%v; the node's alarms are %q", err, c.GetStatus().Alarms)
@@ -26,10 +27,28 @@ func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
 	return err
 }
 
+func (c *Coordinator) attemptBackup(ctx context.Context, output io.Writer) error {
+	retention, err := c.addRetention(ctx, true)
+	if errors.Is(err, ledger.ErrRejected) && c.Epochs.EvictRetentions(ctx) == nil {
+		retention, err = c.addRetention(ctx, true)
+	}
+	if errors.Is(err, ledger.ErrRejected) {
+		return api.NewProblem(api.CodeOverloaded, "task %q already has %d backups in progress", c.TaskName, ledger.MaxBackupCount)
+	} else if err != nil {
+		return err
+	}
+	defer retention.Close(ctx)
+	return backup.Write(ctx, c.Ledger, retention, c.Catalog, output)
+}
+
+func (c *Coordinator) addRetention(ctx context.Context, isBackup bool) (*replicated.Retention, error) {
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	return c.Ledger.AddRetention(ctx, c.NodeID, isBackup)
+}
+
 // Restore loads a backup into a task that has no model, and returns the restore event.
 func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, error) {
-	c.creationCount.Add(1)
-	defer c.creationCount.Add(-1)
 	view, err := c.readView(ctx)
 	if err != nil {
 		return api.Event{}, err
@@ -37,7 +56,18 @@ func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, 
 	if view.HasTask() {
 		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "task %q exists with ID %s; a restore needs an unused task name", c.TaskName, view.Control.Task.Id)
 	}
-	switch sequence, err := backup.Restore(ctx, c.Ledger, c.DefaultLedger, c.Catalog, c.TaskName, input, c.Now()); {
+	var sequence uint64
+	err = c.attemptCreation(ctx, view, func(attempt creationAttempt) (err error) {
+		sequence, err = backup.Restore(ctx, backup.Target{
+			Name: c.TaskName, Ledger: c.Ledger, DefaultLedger: c.DefaultLedger, Store: c.Catalog, Retention: attempt.retention,
+			CheckState: func(state *catalog.State) error {
+				_, err := attempt.requireDiskSpace(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task), len(state.Groups))
+				return err
+			},
+		}, input, c.Now())
+		return err
+	})
+	switch {
 	case errors.Is(err, backup.ErrInvalid):
 		return api.Event{}, api.NewProblem(api.CodeMalformedBody, "%v", err)
 	case errors.Is(err, ledger.ErrRejected):

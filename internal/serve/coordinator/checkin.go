@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -163,14 +162,7 @@ func (c *Coordinator) GetNamedModel(ctx context.Context, name, baseName string) 
 	if err != nil {
 		return api.Model{}, err
 	}
-	model, err := c.Catalog.GetNamedModel(ctx, state, name, baseName)
-	if isModelNotFound(err) && !state.KnowsRecentModels() {
-		if body := c.fetchRecentModel(ctx, name); body != nil {
-			return catalog.DescribeWholeModel(name, body), nil
-		}
-		return model, cmp.Or(ctx.Err(), err)
-	}
-	return model, err
+	return c.Catalog.GetNamedModel(ctx, state, name, baseName)
 }
 
 // GetWorkingModel is GetGroupModel for the model that holds every applied update.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
@@ -82,10 +81,6 @@ type Coordinator struct {
 
 	// references maps an api.ReferenceForm to the func() api.Model that encodes it once.
 	references sync.Map
-	// modelFetches is keyed by the model's name.
-	modelFetches singleflight.Group
-	// creationCount counts the creations and restores of the task that are in progress on this node.
-	creationCount atomic.Int64
 }
 
 // New returns a coordinator. The caller runs Run.
@@ -100,8 +95,6 @@ func New(options Options) *Coordinator {
 		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
 	}, []string{"source"})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
-	options.Transport.Handle(methodGetRecentModel, coordinator.handleGetRecentModel)
-	options.Transport.Handle(methodIsCreatingTask, coordinator.handleIsCreatingTask)
 	return coordinator
 }
 
@@ -114,7 +107,6 @@ func (c *Coordinator) Run(ctx context.Context) {
 		running.Go(func() { c.proposeBatches(ctx) })
 	}
 	running.Go(func() { c.prepareReference(ctx) })
-	running.Go(func() { c.abortAbandonedCreations(ctx) })
 	running.Go(func() { c.Capacity.ConfirmQuotaCounts(ctx) })
 	c.watchQuorum(ctx)
 	running.Wait()

@@ -18,8 +18,8 @@ import (
 
 const (
 	maxFlushAdvance = 365 * 24 * time.Hour
-	// erasureSealDelay keeps a batch of erasures from shortening the epochs: an upload fails if it outlasts two of them.
-	erasureSealDelay = requestTimeout / 2
+	// erasureEpochDuration keeps a batch of erasures from shortening the epochs: an upload fails if it outlasts two of them.
+	erasureEpochDuration = requestTimeout / 2
 )
 
 // Operate queues an operation for the next publication, and returns the first event that it caused.
@@ -142,7 +142,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
 	for range 1 + ledger.StampWindow {
-		if _, err := c.Ledger.PublishOpenEpoch(ctx, erasureSealDelay); err != nil {
+		if _, err := c.Ledger.Flush(ctx, erasureEpochDuration); err != nil {
 			return err
 		}
 	}

@@ -195,6 +195,11 @@ func (c *Coordinator) GetStatus() api.Status {
 			status.GroupCount++
 		}
 	}
+	if state := c.Catalog.GetLoaded(); state != nil {
+		if maxCount := c.Capacity.GetPlan(state).CountMaxGroups(); maxCount < state.Settings.Grouping.MaxGroups {
+			status.DiskGroupLimit = &maxCount
+		}
+	}
 	for _, member := range replica.Members {
 		status.Members = append(status.Members, api.Member{
 			NodeID: member.NodeID, PeerAddress: member.PeerAddress, Voter: member.Voter, Reachable: c.isReachable(member.NodeID),

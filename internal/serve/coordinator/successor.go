@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -18,8 +17,8 @@ import (
 // CreateSuccessor is CreateTask for a task that inherits the groups, events and settings of predecessor.
 // It copies them, so the two tasks are independent afterwards. It does not inherit audit.
 func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predecessor *Coordinator, options ...api.CreateOption) (_ api.Task, isCreated bool, _ error) {
-	description, isCreated, err := c.ensureTask(ctx, body, options, func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error {
-		return c.proposeSuccessor(ctx, view, definition, body, hasAudit, predecessor)
+	description, isCreated, err := c.ensureTask(ctx, body, options, func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error {
+		return c.proposeSuccessor(ctx, attempt, definition, body, hasAudit, predecessor)
 	})
 	if err != nil {
 		return api.Task{}, false, err
@@ -31,7 +30,7 @@ func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predeces
 	return description, isCreated, markOutcomeUnknown(c.repeatErasures(ctx, predecessor, record.GetPredecessorVersion()))
 }
 
-func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool, predecessor *Coordinator) error {
+func (c *Coordinator) proposeSuccessor(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool, predecessor *Coordinator) error {
 	former, err := predecessor.readState(ctx)
 	if err != nil {
 		return err
@@ -43,7 +42,8 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 	settings := former.Settings
 	// The clients' hyperparameters belong to a model.
 	settings.ClientConfig, settings.Ended = definition.ClientConfig, false
-	return backup.Inherit(ctx, c.Ledger, predecessor.Ledger, former, func(namespace uint32, clientCounts map[uint64]uint64) error {
+	namespace := attempt.retention.ID
+	return backup.Inherit(ctx, c.Ledger, predecessor.Ledger, former, namespace, func(clientCounts map[uint64]uint64) error {
 		// A predecessor that was deleted before the copy has no clients either.
 		if len(clientCounts) == 0 {
 			return api.NewProblem(api.CodeOperationRejected, "task %q has no clients, and so no groups to inherit", predecessor.TaskName)
@@ -60,9 +60,12 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 		if hasAudit {
 			state.StartAudit()
 		}
+		if _, err := attempt.requireDiskSpace(state, catalog.RoundDefinitionBytes(len(body)), len(state.Groups)); err != nil {
+			return err
+		}
 		settings.Grouping = state.Pool.GetConfig()
 		evidence := fmt.Appendf(nil, `{"predecessor":%q,"group_count":%d}`, predecessor.TaskName, len(clientCounts))
-		create, batch, err := c.buildCreateTask(view, definition, body, settings, state)
+		create, batch, err := c.buildCreateTask(definition, body, settings, state)
 		if err != nil {
 			return err
 		}
@@ -73,7 +76,7 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, view *ledger.View, d
 				Type: string(event.Type), ByOperator: true, Group: event.Group, Successor: event.Successor, Evidence: event.Evidence, UnixMilliseconds: c.Now().UnixMilli(),
 			})
 		}
-		return c.commitCreateTask(ctx, view, create, batch)
+		return c.commitCreateTask(ctx, attempt, create, batch)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -98,12 +99,10 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte, options ...ap
 	return c.ensureTask(ctx, body, options, c.proposeTask)
 }
 
-// taskProposer makes one attempt to create a task in the membership generation of view.
-type taskProposer func(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error
+// taskProposer makes one attempt to create a task.
+type taskProposer func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error
 
 func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api.CreateOption, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
-	c.creationCount.Add(1)
-	defer c.creationCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout+time.Duration(len(body)/minReplicatedBytesPerSecond)*time.Second)
 	defer cancel()
 	definition, body, err := task.ParseNew(body)
@@ -126,7 +125,8 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api
 			description, err := c.GetTask(ctx)
 			return description, false, err
 		}
-		if err = proposeTask(ctx, view, definition, body, hasAudit); err == nil {
+		err = c.attemptCreation(ctx, view, func(attempt creationAttempt) error { return proposeTask(ctx, attempt, definition, body, hasAudit) })
+		if err == nil {
 			description, err := c.GetTask(ctx)
 			return description, true, markOutcomeUnknown(err)
 		}
@@ -136,21 +136,37 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api
 	}
 }
 
-func (c *Coordinator) proposeTask(ctx context.Context, view *ledger.View, definition *task.Task, body []byte, hasAudit bool) error {
+func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error {
 	settings := catalog.Settings{ClientConfig: definition.ClientConfig, Grouping: c.Grouping}
-	state := engine.NewState(c.Grouping, engine.GetLayout(definition), engine.Values(definition.InitialParameters), rand.Uint64())
-	if hasAudit {
-		state.StartAudit()
+	newState := func(config grouping.Config) *engine.State {
+		state := engine.NewState(config, engine.GetLayout(definition), engine.Values(definition.InitialParameters), rand.Uint64())
+		if definition.Privacy != nil {
+			state.Privacy = privacy.NewMechanism(*definition.Privacy)
+		}
+		return state
 	}
-	create, batch, err := c.buildCreateTask(view, definition, body, settings, state)
+	state := newState(c.Grouping)
+	plan, err := attempt.requireDiskSpace(state, catalog.RoundDefinitionBytes(len(body)), 1)
 	if err != nil {
 		return err
 	}
-	return c.commitCreateTask(ctx, view, create, batch)
+	// The seeds need not outnumber the communities, so a task starts with as many as fit.
+	if maxCount := plan.CountMaxGroups(); maxCount < len(state.Groups) {
+		settings.Grouping.InitialSeeds = maxCount
+		state = newState(settings.Grouping)
+	}
+	if hasAudit {
+		state.StartAudit()
+	}
+	create, batch, err := c.buildCreateTask(definition, body, settings, state)
+	if err != nil {
+		return err
+	}
+	return c.commitCreateTask(ctx, attempt, create, batch)
 }
 
 // buildCreateTask returns the command that installs state, and its blobs.
-func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
+func (c *Coordinator) buildCreateTask(definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
 	encodedSettings, err := settings.Encode()
 	if err != nil {
 		return nil, nil, api.NewProblem(api.CodeInvalidSettings, "%v", err)
@@ -164,12 +180,7 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 		}
 		initial.Seeds = append(initial.Seeds, record)
 	}
-	create := &ledgerpb.CreateTask{
-		Generation: view.Control.Generation,
-		AbortCount: view.Control.AbortCount,
-		Task:       batch.AddTask(definition.ID, body),
-		Catalog:    initial,
-	}
+	create := &ledgerpb.CreateTask{Task: batch.AddTask(definition.ID, body), Catalog: initial}
 	if definition.Privacy != nil {
 		create.Task.Windows = &ledgerpb.Windows{DurationMilliseconds: privacy.NewMechanism(*definition.Privacy).DurationMilliseconds, CountedUnixMilliseconds: c.Now().UnixMilli()}
 	}
@@ -177,10 +188,11 @@ func (c *Coordinator) buildCreateTask(view *ledger.View, definition *task.Task, 
 	return create, batch, nil
 }
 
-func (c *Coordinator) commitCreateTask(ctx context.Context, view *ledger.View, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
+func (c *Coordinator) commitCreateTask(ctx context.Context, attempt creationAttempt, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
 	// A node that rejoins before the task exists does not fetch its blobs.
 	membershipIndex := c.Ledger.Replica.GetMembershipIndex()
-	if err := c.Catalog.Replicate(ctx, batch, max(create.Catalog.Version, create.AbortCount), view.Control.Voters); err != nil {
+	create.Generation, create.Stamp = attempt.view.Control.Generation, attempt.retention.Stamp
+	if err := c.Catalog.Replicate(ctx, batch, create.Stamp, attempt.view.Control.Voters); err != nil {
 		return err
 	}
 	_, err := c.Ledger.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}}, membershipIndex)

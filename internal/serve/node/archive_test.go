@@ -47,7 +47,7 @@ func (c *largeModelCluster) releaseModel() uint64 {
 	request := c.prepareUpload(1, c.community, c.releaseCount)
 	request.Body, c.releaseCount = builder.Encode(), c.releaseCount+1
 	group := c.sendUpload(1, request).Group
-	require.Value(c.getCoordinator(1).Ledger.Flush(c.ctx, time.Hour))
+	require.Value(c.getCoordinator(1).Ledger.AdvanceTime(c.ctx, time.Hour))
 	return group
 }
 

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"io"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -48,35 +45,16 @@ func TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs(t *testing.T
 	})
 }
 
-// slowLeaseNetwork delays each request for a lease of blobs by several epochs.
-type slowLeaseNetwork struct{ transport.Network }
-
-type slowLeaseConnection struct{ net.Conn }
-
-func (n slowLeaseNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := n.Network.Dial(ctx, address)
-	return slowLeaseConnection{connection}, err
-}
-
-func (c slowLeaseConnection) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("blob.lease")) {
-		time.Sleep(700 * time.Millisecond)
-	}
-	return c.Conn.Write(data)
-}
-
-func TestBackupFinishesIfItsLeaseOutlastsSeveralEpochs(t *testing.T) {
+func TestBackupFinishesIfItsFirstWriteOutlastsSeveralEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		for id, options := range c.options {
-			options.EpochInterval, options.Network = 100*time.Millisecond, slowLeaseNetwork{options.Network}
+			options.EpochInterval = 100 * time.Millisecond
 			c.options[id] = options
 		}
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")
-		// After a start, the nodes wait for the renewal of leases before they collect a blob.
-		time.Sleep(15 * time.Second)
 		ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
 		var load sync.WaitGroup
 		defer load.Wait()
@@ -87,6 +65,10 @@ func TestBackupFinishesIfItsLeaseOutlastsSeveralEpochs(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Second)
-		require.NoError(t, c.getCoordinator(2).WriteBackup(ctx, io.Discard))
+		delayFirstWrite := sync.OnceFunc(func() { time.Sleep(2 * time.Second) })
+		require.NoError(t, c.getCoordinator(2).WriteBackup(ctx, writerFunc(func(data []byte) (int, error) {
+			delayFirstWrite()
+			return len(data), nil
+		})))
 	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -95,5 +97,38 @@ func TestThirdConcurrentBackupIsRefused(t *testing.T) {
 		require.NoError(c, writer.Close())
 		time.Sleep(time.Second)
 		require.NoError(c, c.getCoordinator(3).WriteBackup(c.ctx, io.Discard))
+	})
+}
+
+func TestBackupsOfCrashedNodeDoNotRefuseNewBackup(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runWithCluster(t, func(c *testCluster) {
+			leaderID := c.getCoordinator(1).GetStatus().LeaderID
+			crashedID, otherID := leaderID%testNodeCount+1, (leaderID+1)%testNodeCount+1
+			for range ledger.MaxBackupCount {
+				require.Value(c.getCoordinator(crashedID).Ledger.AddRetention(c.ctx, crashedID, true))
+			}
+			c.expectCode(c.getCoordinator(otherID).WriteBackup(c.ctx, io.Discard), api.CodeOverloaded)
+			if c.stopNode(crashedID); isRestarted {
+				c.startNode(crashedID)
+			}
+			require.NoError(c, c.getCoordinator(otherID).WriteBackup(c.ctx, io.Discard))
+		})
+	}
+}
+
+func TestBackupOfUnreachableNodeRetainsItsBlobsForAMinute(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		leader := c.getCoordinator(c.getCoordinator(1).GetStatus().LeaderID)
+		isolatedID := leader.NodeID%testNodeCount + 1
+		retention := require.Value(c.getCoordinator(isolatedID).Ledger.AddRetention(c.ctx, isolatedID, true))
+		defer retention.Close(c.ctx)
+		time.Sleep(5 * time.Minute)
+		c.network.Isolate(fmt.Sprint("host", isolatedID))
+		for _, isExpected := range []bool{true, false} {
+			time.Sleep(45 * time.Second)
+			isRetained := leader.Ledger.GetView().FindRetention(retention.ID) != nil
+			require.True(c, isRetained == isExpected, "the presence of the record is %v, expected %v", isRetained, isExpected)
+		}
 	})
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const concurrentFlushDuration = 10 * time.Second
@@ -52,9 +50,7 @@ func runWithConcurrentFlushes(t *testing.T, test func(ctx context.Context, c *te
 
 func TestFollowerFinishesBackupUnderConcurrentFlushes(t *testing.T) {
 	runWithConcurrentFlushes(t, func(ctx context.Context, c *testCluster, leaderID uint64) {
-		err := c.getCoordinator(leaderID%testNodeCount+1).WriteBackup(ctx, io.Discard)
-		require.True(c, err == nil || errors.Is(err, context.DeadlineExceeded), "the backup failed: %v", err)
-		require.NoError(xfail.Mark(c.T), err)
+		require.NoError(c, c.getCoordinator(leaderID%testNodeCount+1).WriteBackup(ctx, io.Discard))
 	})
 }
 
@@ -66,6 +62,6 @@ func TestTaskTimeAdvancesUnderConcurrentFlushes(t *testing.T) {
 		startTime := getTaskTime()
 		<-ctx.Done()
 		elapsed := getTaskTime() - startTime
-		require.True(xfail.Mark(c.T), elapsed >= concurrentFlushDuration/2, "the task time advanced by %v in %v", elapsed, concurrentFlushDuration)
+		require.True(c, elapsed >= concurrentFlushDuration/2, "the task time advanced by %v in %v", elapsed, concurrentFlushDuration)
 	})
 }

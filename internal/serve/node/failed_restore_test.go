@@ -10,7 +10,6 @@ import (
 
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/tensor"
-	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
@@ -97,19 +96,14 @@ func TestSecondAbandonedRestoreLeavesNoBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		leaderID := c.getCoordinator(1).GetStatus().LeaderID
-		store := c.getCoordinator(leaderID).Catalog
+		followerID := leaderID%testNodeCount + 1
 		for index := range 2 {
-			// A restore stores its blobs in this way before its node stops.
-			var batch catalog.Batch
-			batch.AddArchived([]byte{byte(index)})
-			control := c.getCoordinator(leaderID).Ledger.GetView().Control
-			require.NoError(t, store.Replicate(c.ctx, &batch, control.AbortCount, control.Voters))
-			synctest.Wait() // A majority can precede the local write.
-			require.True(t, store.HasBlobs(), "restore %d left no blobs to collect", index)
-			for deadline := time.Now().Add(3 * time.Minute); store.HasBlobs() && time.Now().Before(deadline); {
-				time.Sleep(100 * time.Millisecond)
-			}
-			require.True(t, !store.HasBlobs(), "the leader keeps the blobs of restore %d", index)
+			c.beginRestore(followerID, []byte{byte(index)}, []uint64{1, 2, 3})
+			require.True(t, c.hasBlobs(leaderID), "restore %d left no blobs to collect", index)
+			c.stopNode(followerID)
+			require.WaitUntil(t, 3*time.Minute, "the leader collects the blobs of the restore", func() bool { return !c.hasBlobs(leaderID) })
+			c.startNode(followerID)
+			time.Sleep(startupDuration)
 		}
 	})
 }

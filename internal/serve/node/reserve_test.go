@@ -15,7 +15,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // The older task's reserve exceeds the free space, so the younger one cannot store a release of a few kilobytes.
@@ -59,10 +58,10 @@ func (c *testCluster) contributeDenseUpdate(marker, parameterCount int) {
 	c.sendUpload(1, request)
 }
 
-// Each attempt after a restart draws new noise and writes another set of blobs, and none is collected before the publication.
+// Each attempt after a restart draws new noise and writes another set of blobs.
 func TestReserveCoversEpochWhoseOwnerRestarts(t *testing.T) {
 	require.True(t, countUnpublishedAfterRestarts(t, 1) == 0, "the acknowledged update is unpublished after one restart")
-	require.True(xfail.Mark(t), countUnpublishedAfterRestarts(t, 20) == 0, "the acknowledged update is unpublished 5 minutes after the last restart")
+	require.True(t, countUnpublishedAfterRestarts(t, 20) == 0, "the acknowledged update is unpublished 5 minutes after the last restart")
 }
 
 // countUnpublishedAfterRestarts acknowledges an update on a disk with little more than the reserve,
@@ -104,9 +103,7 @@ func countUnpublishedAfterRestarts(t *testing.T, restartCount int) (unpublishedC
 		time.Sleep(3 * time.Second)
 		c.contributeDenseUpdate(clientCount, parameterCount)
 
-		_, snapshot, err := c.getCoordinator(1).Ledger.SealEpoch(c.ctx, 0, nil)
-		require.NoError(c, err)
-		require.NoError(c, snapshot.Close())
+		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0))
 		// A write before the election is a compaction.
 		isStoringEpoch := func() bool { return activeWriteCount.Load() > 0 && c.nodes[1].ledger.Replica.GetHealth().LeaderID != 0 }
 		for range restartCount {

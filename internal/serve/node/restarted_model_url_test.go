@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) releaseModel(firstMarker int) api.Model {
@@ -53,6 +52,6 @@ func TestRecentModelURLSurvivesRestartOfAllNodes(t *testing.T) {
 		require.True(c, version == expectedVersion, "the version is %d after the restart, expected %d", version, expectedVersion)
 		require.Value(c.getCoordinator(1).GetNamedModel(c.ctx, currentName, ""))
 		_, err := c.getCoordinator(1).GetNamedModel(c.ctx, name, "")
-		require.NoError(xfail.Mark(c.T), err)
+		require.NoError(c, err)
 	})
 }

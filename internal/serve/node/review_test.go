@@ -27,22 +27,27 @@ func runWithSample(t *testing.T, test func(*testCluster)) {
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")
-		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
-		random := rand.New(rand.NewPCG(1, 2))
-		for index := range sampledClientCount {
-			signature := tensor.DrawNormal(random, testSignatureSize, 0.1)
-			signature[index%2] += 2
-			var builder tensor.Builder
-			builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, signature, tensor.F32)
-			builder.AddFloats("w", []int{testParameterCount}, signature[:testParameterCount], tensor.F32)
-			nodeID, clientID := uint64(1+index%testNodeCount), fmt.Sprint("client", index)
-			reply, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1)})
-			require.NoError(c, err)
-			c.sendUpload(nodeID, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
-		}
-		c.flushEpoch(1)
+		c.contributeSample("client")
 		test(c)
 	})
+}
+
+// contributeSample pauses the reviewer, and publishes the updates of two communities.
+func (c *testCluster) contributeSample(clientPrefix string) {
+	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range sampledClientCount {
+		signature := tensor.DrawNormal(random, testSignatureSize, 0.1)
+		signature[index%2] += 2
+		var builder tensor.Builder
+		builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, signature, tensor.F32)
+		builder.AddFloats("w", []int{testParameterCount}, signature[:testParameterCount], tensor.F32)
+		nodeID, clientID := uint64(1+index%testNodeCount), fmt.Sprint(clientPrefix, index)
+		reply, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1)})
+		require.NoError(c, err)
+		c.sendUpload(nodeID, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+	}
+	c.flushEpoch(1)
 }
 
 // requireSplitOf resumes the reviewer, and fails unless it splits the group on the evidence of clientCount clients.

@@ -160,16 +160,14 @@ func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
 		c.areBlobsFailing[first].Store(true)
 		c.areBlobsFailing[second].Store(true)
 		coordinator := c.getCoordinator(leader)
-		epoch, snapshot, err := coordinator.Ledger.SealEpoch(c.ctx, 0, nil)
-		require.NoError(c, err)
-		require.NoError(c, snapshot.Close())
+		epoch := require.Value(coordinator.Ledger.RequestSeal(c.ctx, 0))
 		for _, expected := range []uint64{0, epoch} {
 			time.Sleep(capacity.StallTimeout - time.Second)
 			if actual := c.getCoordinator(first).GetStatus().StalledEpoch; actual != expected {
 				c.Errorf("the stalled epoch is %d, expected %d", actual, expected)
 			}
 		}
-		_, err = coordinator.AdmitUpload(c.ctx, "new client", 1)
+		_, err := coordinator.AdmitUpload(c.ctx, "new client", 1)
 		c.expectCode(err, api.CodeOverloaded)
 
 		// The many attempts that failed at once must not have raised the timeout of one that gets no reply.

@@ -57,7 +57,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	payloads, err := payload.Open(payload.Options{
 		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
-		GetReservedBytes: reserve.GetPublicationBytes,
+		GetReservedBytes: reserve.ReserveForPayloads,
 		GetLeader:        func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
 	})
 	if err != nil {
@@ -66,7 +66,8 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	t.closers = append(t.closers, payloads.Close)
 	isServing := func() bool { return n.ledger.Replica.GetHealth().State == consensus.StateServing }
 	blobs, err := blob.Open(blob.Options{
-		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID, GetReservedBytes: reserve.GetLedgerBytes,
+		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID,
+		GetReservedBytes: func(int) int64 { return reserve.GetLedgerBytes() },
 		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
 		// A suspended task lacks that space anyway, and must not keep a node from voting or the members from changing.
 		// Its blobs still leave free what the other tasks need to publish.
@@ -97,7 +98,6 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
 		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
-	t.ledger.GetMinEpochDuration, t.ledger.SendSealRequest = epochs.GetMinEpochDuration, epochs.RequestSeal
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,

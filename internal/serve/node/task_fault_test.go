@@ -11,7 +11,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/consensus"
-	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -25,7 +24,8 @@ func TestTaskWhoseReserveDoesNotFitStopsNoOlderTask(t *testing.T) {
 		require.NoError(c, err)
 		time.Sleep(2 * time.Second)
 		reserve := c.getCoordinator(1).Capacity.Reserve
-		ledgerBytes, epochBytes := reserve.GetLedgerBytes(), int64(large.getCoordinator(1).Catalog.GetLoaded().BoundEpochBytes(capacity.StallTimeout.Seconds()))
+		state := large.getCoordinator(1).Catalog.GetLoaded()
+		ledgerBytes, epochBytes := reserve.GetLedgerBytes(), state.GetFootprint().BoundEpochBytes(len(state.Groups), 1)
 		setFreeEpochs := func(epochCount int64) {
 			for id := range c.nodes {
 				c.setFreeBytes(id, ledgerBytes+epochCount*epochBytes)

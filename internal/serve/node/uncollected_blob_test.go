@@ -9,21 +9,33 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
+
+// beginRestore stores a blob on storageNodes as a restore on nodeID does.
+func (c *testCluster) beginRestore(nodeID uint64, data []byte, storageNodes []uint64) {
+	coordinator := c.getCoordinator(nodeID)
+	retention := require.Value(coordinator.Ledger.AddRetention(c.ctx, nodeID, false))
+	var batch catalog.Batch
+	batch.AddArchived(data)
+	require.NoError(c, coordinator.Catalog.Replicate(c.ctx, &batch, retention.Stamp, storageNodes))
+	synctest.Wait() // A majority can precede the local write.
+}
+
+func (c *testCluster) hasBlobs(nodeID uint64) bool {
+	return c.getCoordinator(nodeID).Capacity.Blobs.GetSpace().LiveBytes > 0
+}
 
 func TestAbandonedRestoreWithoutBlobsOnLeaderLeavesNoBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		followerID := c.getCoordinator(1).GetStatus().LeaderID%testNodeCount + 1
-		follower := c.getCoordinator(followerID)
 		// A restore has stored its first blob on only this node when it stops.
-		var batch catalog.Batch
-		batch.AddArchived([]byte{1})
-		require.NoError(t, follower.Catalog.Replicate(c.ctx, &batch, follower.Ledger.GetView().Control.AbortCount, []uint64{followerID}))
-		require.True(t, follower.Catalog.HasBlobs(), "node %d has no blob to collect", followerID)
-		time.Sleep(3 * time.Minute)
-		require.True(xfail.Mark(t), !follower.Catalog.HasBlobs(), "node %d keeps the blobs of the restore", followerID)
+		c.beginRestore(followerID, []byte{1}, []uint64{followerID})
+		c.stopNode(followerID)
+		c.startNode(followerID)
+		require.True(t, c.hasBlobs(followerID), "node %d has no blob to collect", followerID)
+		time.Sleep(startupDuration)
+		require.True(t, !c.hasBlobs(followerID), "node %d keeps the blobs of the restore", followerID)
 	})
 }
 
@@ -35,8 +47,8 @@ func TestFollowerThatIsCutFromTheLeaderCollectsReplacedBlobs(t *testing.T) {
 		// An owner stores a blob in this way, which no later catalog refers to.
 		var batch catalog.Batch
 		batch.AddArchived(make([]byte, blobBytes))
-		version := c.getCoordinator(owner).Ledger.GetView().Catalog.Version
-		require.NoError(c, c.getCoordinator(owner).Catalog.Replicate(c.ctx, &batch, version+1, []uint64{owner, cut}))
+		stamp := c.getCoordinator(owner).Ledger.GetView().GetNextStamp()
+		require.NoError(c, c.getCoordinator(owner).Catalog.Replicate(c.ctx, &batch, stamp, []uint64{owner, cut}))
 		synctest.Wait()
 		hasBlob := func(nodeID uint64) bool {
 			options := c.options[nodeID]
@@ -48,6 +60,6 @@ func TestFollowerThatIsCutFromTheLeaderCollectsReplacedBlobs(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.True(c, !hasBlob(owner), "node %d keeps the blob, although it follows the leader", owner)
-		require.True(xfail.Mark(c.T), !hasBlob(cut), "node %d keeps the blob", cut)
+		require.True(c, !hasBlob(cut), "node %d keeps the blob", cut)
 	})
 }

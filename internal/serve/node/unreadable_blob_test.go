@@ -21,11 +21,11 @@ func (c *testCluster) deleteLiveBlob(digest []byte) (restoreBlob func()) {
 	batch.Add(require.Value(store.ReadBlob(c.ctx, digest)))
 	otherDigests := slices.DeleteFunc(catalog.ListDigests(view), func(other blob.Digest) bool { return other == blob.Digest(digest) })
 	for id := range c.nodes {
-		c.getCoordinator(id).Catalog.CollectGarbage(view.Catalog.Version, otherDigests)
+		c.getCoordinator(id).Catalog.CollectGarbage(catalog.LiveSet{Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp(), Digests: otherDigests})
 	}
 	_, err := store.ReadBlob(c.ctx, digest)
 	require.ErrorIs(c, err, blob.ErrNotFound)
-	return func() { require.NoError(c, store.Replicate(c.ctx, batch, view.Catalog.Version, view.Control.Voters)) }
+	return func() { require.NoError(c, store.Replicate(c.ctx, batch, view.GetSettledStamp(), view.Control.Voters)) }
 }
 
 func TestUnreadableBlobOfOneGroupStopsNoEpoch(t *testing.T) {

@@ -15,14 +15,13 @@ import (
 )
 
 // Inherit is a partial restore from a running task. It copies the events of state, which is a state of source, and each
-// client's group and block, into target, which has no task. It then calls createTask with the namespace of those records
-// and the number of active clients of each group that has any. If anything fails, it deletes the records.
-func Inherit(ctx context.Context, target, source *replicated.Ledger, state *catalog.State, createTask func(namespace uint32, clientCounts map[uint64]uint64) error) error {
+// client's group and block, into namespace of target, which has no task.
+// It then calls createTask with the number of active clients of each group that has any.
+func Inherit(ctx context.Context, target, source *replicated.Ledger, state *catalog.State, namespace uint32, createTask func(clientCounts map[uint64]uint64) error) error {
 	snapshot, err := source.ReadSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	namespace := generateNamespace()
 	imports, importContext := errgroup.WithContext(ctx)
 	imports.SetLimit(parallelRecordCount)
 	importEntries := func(entries *ledgerpb.Import) bool {
@@ -31,13 +30,10 @@ func Inherit(ctx context.Context, target, source *replicated.Ledger, state *cata
 	}
 	clientCounts, err := inheritClients(state, snapshot, importEntries)
 	err = errors.Join(err, inheritEvents(state, snapshot, importEntries), snapshot.Close(), imports.Wait())
-	if err == nil {
-		err = createTask(namespace, clientCounts)
-	}
 	if err != nil {
-		abortImport(ctx, target, namespace)
+		return err
 	}
-	return err
+	return createTask(clientCounts)
 }
 
 func inheritEvents(state *catalog.State, snapshot kv.Reader, importEntries func(*ledgerpb.Import) bool) error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,16 +26,26 @@ const (
 	parallelRecordCount = 8
 	// maxRestoreCount bounds the restores that a task remembers.
 	maxRestoreCount = 64
-	// abortTimeout bounds the deletion of a failed restore's records. It outlasts an election.
-	abortTimeout = 5 * time.Second
 )
 
+// Target is the task that a restore creates.
+type Target struct {
+	Name string
+	// DefaultLedger is that of the default task, which records the unblocks that precede this one.
+	Ledger, DefaultLedger *replicated.Ledger
+	Store                 *catalog.Store
+	// Retention covers the restore's blobs and imports.
+	Retention *replicated.Retention
+	// CheckState can refuse the task before the last step.
+	CheckState func(*catalog.State) error
+}
+
 // Restore loads a backup into a ledger that has no task. Until its last step it has no visible effect.
-// After a failure it deletes the imported records and blobs. If it cannot, the creation of the next task does.
 //
 // The original cluster may have issued versions and seed IDs after the backup, and the same backup may be
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
-func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, store *catalog.Store, taskName string, input io.Reader, now time.Time) (eventSequence uint64, err error) {
+func Restore(ctx context.Context, target Target, input io.Reader, now time.Time) (eventSequence uint64, _ error) {
+	replica, store, namespace, stamp := target.Ledger, target.Store, target.Retention.ID, target.Retention.Stamp
 	reader, err := newFrameReader(input)
 	if err != nil {
 		return 0, err
@@ -45,15 +53,9 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	// A node that rejoins before the task exists does not fetch its blobs.
 	membershipIndex := replica.Replica.GetMembershipIndex()
 	control := replica.GetView().Control
-	namespace := generateNamespace()
-	defer func() {
-		if err != nil {
-			abortImport(ctx, replica, namespace)
-		}
-	}()
 	converter := &migration.Backup{FormatVersion: reader.frames.GetVersion()}
 	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
-		if err := clearLiftedBlocks(defaultLedger, entries.Clients); err != nil {
+		if err := clearLiftedBlocks(target.DefaultLedger, entries.Clients); err != nil {
 			return err
 		}
 		return proposeImport(ctx, replica, namespace, entries)
@@ -62,11 +64,10 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 		if entries := record.GetEntries(); entries != nil {
 			return importEntries(ctx, converter.ConvertEntries(entries))
 		}
-		// No node collects these blobs before an abort or a task, and from then on they are in the catalog.
-		// Each node then fetches those that it needs whole.
+		// Once the task exists, each node fetches those blobs that it needs whole.
 		var batch catalog.Batch
 		batch.AddArchived(record.GetBlob())
-		return store.Replicate(ctx, &batch, control.AbortCount, control.Voters)
+		return store.Replicate(ctx, &batch, stamp, control.Voters)
 	})
 	if err != nil {
 		return 0, err
@@ -79,7 +80,7 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 			return 0, err
 		}
 	}
-	if err := converter.ConvertState(ctx, state, store, control.AbortCount, control.Voters); err != nil {
+	if err := converter.ConvertState(ctx, state, store, stamp, control.Voters); err != nil {
 		return 0, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
 	}
 	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
@@ -87,7 +88,7 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	evidence := fmt.Appendf(nil, `{"backup_version":%d}`, restored.Version)
 	list, _ := replica.GetTaskList()
 	if state.Task.Windows != nil {
-		removedCount, err := skipLostWindows(state, taskName, now)
+		removedCount, err := skipLostWindows(state, target.Name, now)
 		if err != nil {
 			return 0, err
 		}
@@ -102,8 +103,15 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	restored.SettingsVersion = restored.Version
 	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
-	state.Generation, state.AbortCount, state.Task.Namespace = control.Generation, control.AbortCount, namespace
-	catalog.BindTask(state.Task, taskName)
+	state.Generation, state.Stamp, state.Task.Namespace = control.Generation, stamp, namespace
+	catalog.BindTask(state.Task, target.Name)
+	decoded, err := store.DecodeCreation(ctx, state)
+	if err == nil {
+		err = target.CheckState(decoded)
+	}
+	if err != nil {
+		return 0, err
+	}
 	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
 	_, err = replica.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}}, membershipIndex)
 	// If a snapshot has brought the command's commit, this node has seen only the rejection of a second copy.
@@ -113,25 +121,10 @@ func Restore(ctx context.Context, replica, defaultLedger *replicated.Ledger, sto
 	return restored.EventCount + 1, err
 }
 
-// generateNamespace never returns 0, which belongs to a task without imported records.
-func generateNamespace() uint32 { return 1 + rand.Uint32N(math.MaxUint32) }
-
 func proposeImport(ctx context.Context, replica *replicated.Ledger, namespace uint32, entries *ledgerpb.Import) error {
 	entries.Namespace = namespace
 	_, err := replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Import{Import: entries}})
 	return err
-}
-
-// AbortCreations makes the ledger reject each creation or restore that has begun, and turns their blobs into garbage.
-func AbortCreations(ctx context.Context, replica *replicated.Ledger) {
-	abortImport(ctx, replica, generateNamespace())
-}
-
-// abortImport also runs after ctx has ended. The ledger rejects it if the restore's last step took effect.
-func abortImport(ctx context.Context, replica *replicated.Ledger, namespace uint32) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-	defer cancel()
-	_, _ = replica.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AbortImport{AbortImport: &ledgerpb.AbortImport{Namespace: namespace}}})
 }
 
 // importRecords passes each record but the last to importRecord, several at a time, and returns the last.

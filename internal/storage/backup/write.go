@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,7 +17,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -40,17 +40,6 @@ const captureTimeout = 4 * time.Minute
 // ErrCaptureTimeout is returned by Write, before the first byte of output, after captureTimeout.
 var ErrCaptureTimeout = fmt.Errorf("the backup needs a new epoch, but none was published for %v", captureTimeout)
 
-// Write writes a backup of the cluster, which must have a task. It starts again only if the captured version
-// is superseded in the round trip that leases its blobs, which is before the first byte of output.
-func Write(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) error {
-	for {
-		if err := attemptWrite(ctx, replica, store, output); !errors.Is(err, blob.ErrCollected) {
-			return err
-		}
-		replica.RequestSeal(ctx)
-	}
-}
-
 // waitForStall returns ErrCaptureTimeout once no epoch has been published for captureTimeout, or the cause of ctx.
 func waitForStall(ctx context.Context, replica *replicated.Ledger) error {
 	for {
@@ -63,23 +52,19 @@ func waitForStall(ctx context.Context, replica *replicated.Ledger) error {
 	}
 }
 
-func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalog.Store, output io.Writer) (err error) {
-	startTime := getCountedTime(replica.GetView(), time.Now())
+// Write writes the backup of retention. It can fail with replicated.ErrSealMissed before the first byte of output.
+func Write(ctx context.Context, replica *replicated.Ledger, retention *replicated.Retention, store *catalog.Store, output io.Writer) (err error) {
+	startTime := getCountedTime(retention.PreviousView, time.Now())
 	captureContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(waitForStall(captureContext, replica)) }()
-	atSeal, view, err := capturePublication(captureContext, replica)
+	atSeal, view, err := retention.WaitForBackup(captureContext)
 	if err != nil {
 		return cmp.Or(context.Cause(captureContext), err)
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
 	view = omitSketches(view)
-	blobs, blobCount, err := store.OpenBlobs(ctx, view)
-	if err != nil {
-		return err
-	}
-	defer blobs.Close()
 	counters, err := ledger.ReadCounters(atSeal)
 	if err != nil {
 		return err
@@ -97,7 +82,7 @@ func attemptWrite(ctx context.Context, replica *replicated.Ledger, store *catalo
 	if err := writeHistory(ctx, writer, view, replica); err != nil {
 		return err
 	}
-	if err := writeBlobs(ctx, writer, blobs, blobCount); err != nil {
+	if err := writeBlobs(ctx, writer, store, view); err != nil {
 		return err
 	}
 	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
@@ -117,24 +102,6 @@ func omitSketches(view *ledger.View) *ledger.View {
 		record.Vectors = slices.DeleteFunc(record.Vectors, func(vector *ledgerpb.NamedVector) bool { return vector.Name == aggregator.SlotSketches })
 	}
 	return &next
-}
-
-// capturePublication returns the stored state at the seal of an epoch, and the view at its publication.
-func capturePublication(ctx context.Context, replica *replicated.Ledger) (consensus.Snapshot, *ledger.View, error) {
-	for {
-		epoch, atSeal, err := replica.SealBackupEpoch(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		view, err := replica.WaitForVersion(ctx, epoch)
-		if err == nil && view.Catalog.Version == epoch {
-			return atSeal, view, nil
-		}
-		// Without an error, a later epoch was published before this goroutine saw the expected one.
-		if err := errors.Join(err, atSeal.Close()); err != nil {
-			return nil, nil, err
-		}
-	}
 }
 
 // entryWriter groups clients and events into records.
@@ -191,9 +158,11 @@ func writeHistory(ctx context.Context, writer *frameWriter, view *ledger.View, r
 	return errors.Join(err, samplesErr, w.flushEntries(), snapshot.Close())
 }
 
-func writeBlobs(ctx context.Context, writer *frameWriter, blobs *blob.Reader, blobCount int) error {
-	for range blobCount {
-		data, err := blobs.ReadBlob(ctx)
+func writeBlobs(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View) error {
+	digests := catalog.ListDigests(view)
+	slices.SortFunc(digests, func(left, right blob.Digest) int { return bytes.Compare(left[:], right[:]) })
+	for _, digest := range slices.Compact(digests) {
+		data, err := store.ReadUncachedBlob(ctx, digest)
 		if err != nil {
 			// The status of the reply is already sent, so only the stream can name the cause.
 			return errors.Join(err, writer.frames.WriteFailure(err))

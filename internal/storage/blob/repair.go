@@ -129,7 +129,7 @@ func (r repair) listMissingCodes(d Digest) (codes []int, needsCopy bool) {
 	return codes, false
 }
 
-// paceFetch delays a repair or a Reader that has fetched byteCount bytes.
+// paceFetch delays a repair or a backup that has fetched byteCount bytes.
 func (s *Store) paceFetch(ctx context.Context, byteCount int) {
 	syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
 }

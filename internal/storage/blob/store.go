@@ -68,7 +68,7 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// GetReservedBytes is segment.Options.GetReservedBytes.
-	GetReservedBytes func() int64
+	GetReservedBytes func(recordCount int) int64
 	// CheckRepairSpace, if set, keeps Ensure from storing a blob while it returns an error.
 	CheckRepairSpace func() error
 	// IsServing, if set, returns false while this node may lack blobs that a write has counted on it.
@@ -84,8 +84,6 @@ type Store struct {
 	copySources, fragmentSources, storageNodes *placement.Selector
 	writer                                     *quorum.Writer
 	loads                                      singleflight.Group
-	leases                                     leaseTable
-	leaseRecoveryTime                          time.Time
 	// backgroundBytes accounts for the blobs still being sent after Replicate returned.
 	backgroundBytes  *semaphore.Weighted
 	repairLimiter    *rate.Limiter
@@ -115,11 +113,7 @@ func Open(options Options) (*Store, error) {
 		repairLimiter:    rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 		checkRepairSpace: options.CheckRepairSpace,
 		isServing:        options.IsServing,
-		leases:           leaseTable{leases: map[uint64]lease{}},
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),
-	}
-	if len(records.ListKeys()) > 0 {
-		s.leaseRecoveryTime = time.Now().Add(leaseRenewInterval + broadcastTimeout + time.Second)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.writer = quorum.NewWriter(s.ctx.Done(), s.storageNodes, func() time.Duration { return hedgeDelay })
@@ -128,7 +122,6 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Handle(storeFragmentsMethod, s.handleStoreFragments)
 	options.Transport.Handle(fetchFragmentsMethod, adaptFetchHandler(s.handleFetchFragments))
 	options.Transport.Handle(fetchReadableMethod, adaptFetchHandler(s.handleFetchReadable))
-	options.Transport.Handle(leaseMethod, s.handleLease)
 	options.Transport.Handle(inventoryMethod, s.handleInventory)
 	return s, nil
 }
@@ -141,6 +134,9 @@ func (s *Store) Close() error {
 
 // CheckWritable returns an error while the disk is nearly full or writes fail.
 func (s *Store) CheckWritable() error { return s.records.CheckWritable() }
+
+// GetSpace is segment.Store.GetSpace.
+func (s *Store) GetSpace() segment.Space { return s.records.GetSpace() }
 
 // Get returns the verified blob d from memory, the local disk or voters. The
 // caller must not modify it. Concurrent calls for one digest share one load.
@@ -237,31 +233,14 @@ func (s *Store) handleFetch(d Digest) ([]byte, error) {
 	return data, err
 }
 
-// Collect deletes, with their fragments, the blobs that are neither in live nor leased to a Reader,
-// and whose stamp is at most throughStamp. It does no I/O.
+// Collect deletes, with their fragments, the blobs that are not in live and whose stamp is at most throughStamp. It does no I/O.
 func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	isLive := map[digestPrefix]bool{}
-	for d := range s.leases.beginCollection(throughStamp, live) {
+	for _, d := range live {
 		isLive[digestPrefix(d[:])] = true
 	}
 	s.records.CollectFunc(throughStamp, func(key segment.Key) bool { return !isLive[digestPrefix(key[:])] })
 	s.cache.DeleteFunc(func(d Digest) bool { return !isLive[digestPrefix(d[:])] && !s.records.Retain(segment.Key(d), 0) })
-}
-
-// HasBlobs reports whether this node stores any blob or fragment.
-func (s *Store) HasBlobs() bool { return len(s.records.ListKeys()) > 0 }
-
-// CollectConfirmed deletes the blobs that were stored before the call and whose stamp is at most
-// throughStamp, if isGarbage then returns true. It does not call isGarbage if the store is empty.
-func (s *Store) CollectConfirmed(throughStamp uint64, isGarbage func() bool) {
-	wasStored := map[segment.Key]bool{}
-	for _, key := range s.records.ListKeys() {
-		wasStored[key] = true
-	}
-	if len(wasStored) > 0 && isGarbage() {
-		s.records.CollectFunc(throughStamp, func(key segment.Key) bool { return wasStored[key] })
-		s.cache.DeleteFunc(func(d Digest) bool { return !s.records.Retain(segment.Key(d), 0) })
-	}
 }
 
 // Scrub reads every stored blob. Ensure later repairs those that are corrupt or unreadable.

@@ -21,7 +21,7 @@ const (
 // that no longer have to be on every node. A group keeps about twenty of them, each whole on every node otherwise.
 // The copy has another digest, so the whole ones are collected by the usual rule, and only after the fragments are durable.
 func (b *Batch) ArchiveFormerModels(ctx context.Context, state *State, id uint64, group *engine.Group) (*engine.Group, error) {
-	if group == nil || 4*state.Layout.ParameterCount < minArchivedModelBytes || len(state.View.Control.Voters) < minArchivingVoterCount {
+	if group == nil || !CanArchiveModels(state.Layout, len(state.View.Control.Voters)) {
 		return group, nil
 	}
 	archived := *group

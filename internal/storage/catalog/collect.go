@@ -2,79 +2,82 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/payload"
 )
 
-const (
-	// retainedVersionCount keeps the common blobs and the checkpoints of the last versions, for clients and peers that still read them.
-	retainedVersionCount = 3
-	// The dispersed blobs that a version replaces are most of what an epoch writes, and only a request in progress
-	// can still read them. They are kept for dispersedRetention, or until the next version if that is sooner.
-	dispersedRetention = 5 * time.Second
-	// abortedBlobInterval is the time between two collections while a restore has failed and there is no task.
-	abortedBlobInterval = 5 * time.Second
-)
+// collectionInterval bounds the time between two collections, since a write can arrive after its stamp is settled.
+const collectionInterval = 5 * time.Second
 
 // GetPayloadKey returns the key under which the body of update is stored.
 func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 	return payload.Key{Stamp: update.Stamp, Attempt: [16]byte(update.Attempt)}
 }
 
-// HasBlobs is blob.Store.HasBlobs.
-func (s *Store) HasBlobs() bool { return s.blobs.HasBlobs() }
-
-// collectAbortedBlobs deletes the blobs of failed restores until there is a task. It repeats, since a write can outlast its restore.
-func (s *Store) collectAbortedBlobs(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, abortedBlobInterval) {
-		view, err := s.ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() || view.Control.AbortCount > 0 })
-		if err != nil || view.HasTask() {
-			return
-		}
-		// The first epochs of a task also have low stamps, and this node's view may lag behind them.
-		s.blobs.CollectConfirmed(view.Control.AbortCount-1, func() bool {
-			current, err := s.ledger.ReadView(ctx)
-			return err == nil && !current.HasTask()
-		})
-	}
+// LiveSet is what one view of the ledger, of any node and however outdated, does not allow to be collected.
+type LiveSet struct {
+	// Version is the last published epoch, which fences the payloads.
+	Version uint64
+	// A blob is live if its stamp exceeds SettledStamp, or it is among Digests.
+	SettledStamp uint64
+	Digests      []blob.Digest
 }
 
-// collectAfterPublications runs until ctx ends. It does no I/O, so that no slow disk or peer delays the freeing of space.
-func (s *Store) collectAfterPublications(ctx context.Context) {
-	previous, retentionEnd := &ledger.View{}, time.Time{}
-	// recent has one view of each retained version. The newest is last.
-	var recent []*ledger.View
-	for ctx.Err() == nil {
-		view, err := s.waitForControlChange(ctx, previous, retentionEnd)
-		if err != nil {
-			if retentionEnd = (time.Time{}); ctx.Err() == nil {
-				s.collectRecentGarbage(recent, 1)
+// ComputeLiveSet keeps the whole catalogs of the current version and of the backups, and of the others what clients can download.
+func ComputeLiveSet(view *ledger.View) LiveSet {
+	live := LiveSet{Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp()}
+	for _, retained := range append(slices.Clip(view.FormerCatalogs), view.Catalog) {
+		common, dispersed := listDigests(&ledger.View{Control: view.Control, Catalog: retained})
+		if live.Digests = append(live.Digests, common...); retained == view.Catalog || view.IsInBackup(retained.Version) {
+			live.Digests = append(live.Digests, dispersed...)
+		}
+		for _, seed := range retained.Seeds {
+			for _, checkpoint := range seed.Checkpoints {
+				live.Digests = appendDigests(live.Digests, checkpoint.ServedModel)
 			}
-			continue
 		}
-		if previous.Catalog == nil || view.Catalog.Version > previous.Catalog.Version {
-			s.deletePayloads(previous.SealedUpdates)
-			recent = append(recent[max(0, len(recent)+1-retainedVersionCount):], &ledger.View{Control: view.Control, Catalog: view.Catalog})
-			s.collectRecentGarbage(recent, 2)
-			retentionEnd = time.Now().Add(max(dispersedRetention, time.Until(s.blobs.GetLeaseRecoveryTime())))
-		}
-		previous = view
+	}
+	return live
+}
+
+// CollectGarbage deletes the payloads and blobs that are not in live. It does no I/O, so no slow disk or peer delays it.
+func (s *Store) CollectGarbage(live LiveSet) {
+	if live.Version > ledger.StampWindow {
+		s.payloads.Collect(live.Version - ledger.StampWindow)
+	}
+	// The view of a replica that has applied nothing settles no stamp.
+	if live.SettledStamp > 0 {
+		s.blobs.Collect(live.SettledStamp, live.Digests)
 	}
 }
 
-// waitForControlChange fails at deadline, unless that is zero.
-func (s *Store) waitForControlChange(ctx context.Context, previous *ledger.View, deadline time.Time) (*ledger.View, error) {
-	if !deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline)
-		defer cancel()
+// collectByLedger follows this node's ledger until ctx ends.
+func (s *Store) collectByLedger(ctx context.Context) {
+	for previous := s.ledger.GetView(); ctx.Err() == nil; {
+		view := s.ledger.GetView()
+		live := ComputeLiveSet(view)
+		if view.Catalog.Version > previous.Catalog.Version {
+			s.deletePayloads(previous.SealedUpdates)
+			// A request in progress can still read what the version has replaced, so that is left to the next collection.
+			live.Digests = append(live.Digests, ListDigests(previous)...)
+		}
+		s.CollectGarbage(live)
+		previous = view
+		waitContext, cancel := context.WithTimeout(ctx, collectionInterval)
+		_, _ = s.ledger.WaitForView(waitContext, func(next *ledger.View) bool {
+			if next.GetSettledStamp() != view.GetSettledStamp() || len(next.FormerCatalogs) != len(view.FormerCatalogs) {
+				return true
+			}
+			previous = next // It has the updates of a seal.
+			return false
+		})
+		cancel()
 	}
-	return s.ledger.WaitForView(ctx, func(view *ledger.View) bool { return view.HasTask() && view.Control != previous.Control })
 }
 
 func (s *Store) deletePayloads(published []*ledgerpb.Update) {
@@ -83,40 +86,4 @@ func (s *Store) deletePayloads(published []*ledgerpb.Update) {
 		keys[index] = GetPayloadKey(update)
 	}
 	s.payloads.Delete(keys)
-}
-
-// collectRecentGarbage keeps the common blobs and the checkpoints of recent, and the other dispersed blobs of its last dispersedVersionCount views.
-func (s *Store) collectRecentGarbage(recent []*ledger.View, dispersedVersionCount int) {
-	version := recent[len(recent)-1].Catalog.Version
-	if time.Now().Before(s.blobs.GetLeaseRecoveryTime()) {
-		s.CollectPayloads(version)
-		return
-	}
-	var live []blob.Digest
-	for index, view := range recent {
-		common, dispersed := listDigests(view)
-		if live = append(live, common...); index >= len(recent)-dispersedVersionCount {
-			live = append(live, dispersed...)
-		}
-		for _, seed := range view.Catalog.Seeds {
-			for _, checkpoint := range seed.Checkpoints {
-				live = appendDigests(live, checkpoint.ServedModel)
-			}
-		}
-	}
-	s.CollectGarbage(version, live)
-}
-
-// CollectGarbage deletes the payloads and blobs that are not needed once version is published. live must have every blob of
-// that version. A blob of a later one is either among them or stamped with a later version.
-func (s *Store) CollectGarbage(version uint64, live []blob.Digest) {
-	s.CollectPayloads(version)
-	s.blobs.Collect(version, live)
-}
-
-// CollectPayloads deletes the payloads that are not needed once version is published.
-func (s *Store) CollectPayloads(version uint64) {
-	if version > ledger.StampWindow {
-		s.payloads.Collect(version - ledger.StampWindow)
-	}
 }

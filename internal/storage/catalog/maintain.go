@@ -35,7 +35,7 @@ const (
 // fetches missing blobs and collects garbage.
 func (s *Store) Maintain(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.collectAbortedBlobs, s.collectAfterPublications, s.prepareVersions, s.repairBlobs, s.resumePayloadRepairs, s.scrubPeriodically} {
+	for _, loop := range []func(context.Context){s.collectByLedger, s.prepareVersions, s.repairBlobs, s.resumePayloadRepairs, s.scrubPeriodically} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -84,7 +84,7 @@ func (s *Store) repairBatch(ctx context.Context, view *ledger.View, digests []bl
 		}
 		failure = err
 	}
-	if err := errors.Join(failure, s.blobs.Ensure(ctx, view.Catalog.Version, fetched, view.Control.Voters, blob.GoalOwnShare)); err != nil {
+	if err := errors.Join(failure, s.blobs.Ensure(ctx, view.GetSettledStamp(), fetched, view.Control.Voters, blob.GoalOwnShare)); err != nil {
 		s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
 	}
 	return digests
@@ -112,7 +112,7 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	packErr := s.packServedModels(ctx, state)
 	common, _ := listDigests(view)
 	// A full disk has its own alarm, and the node can serve the blobs of its peers.
-	if err = s.blobs.Ensure(ctx, view.Catalog.Version, common, view.Control.Voters, blob.GoalCopy); errors.Is(err, segment.ErrNoSpace) {
+	if err = s.blobs.Ensure(ctx, view.GetSettledStamp(), common, view.Control.Voters, blob.GoalCopy); errors.Is(err, segment.ErrNoSpace) {
 		err = nil
 	}
 	return cmp.Or(packErr, err)
@@ -159,10 +159,10 @@ func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 		return slices.DeleteFunc(ListDigests(latest), func(digest blob.Digest) bool { return slices.Contains(discarded, digest) }), nil
 	}
 	common, dispersed := listDigests(view)
-	if err := s.blobs.EnsureLive(ctx, view.Catalog.Version, dispersed, view.Control.Voters, goal, listLive); err != nil {
+	if err := s.blobs.EnsureLive(ctx, view.GetSettledStamp(), dispersed, view.Control.Voters, goal, listLive); err != nil {
 		return err
 	}
-	return s.blobs.EnsureLive(ctx, view.Catalog.Version, common, view.Control.Voters, blob.GoalCopy, listLive)
+	return s.blobs.EnsureLive(ctx, view.GetSettledStamp(), common, view.Control.Voters, blob.GoalCopy, listLive)
 }
 
 func (s *Store) scrubPeriodically(ctx context.Context) {

@@ -83,16 +83,6 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	return model, err
 }
 
-// KnowsRecentModels is false after a restart or a gap, while a model of a version that this node never decoded can still be downloaded.
-func (s *State) KnowsRecentModels() bool {
-	return s.firstDecodedVersion == 0 || s.GetVersion()+1-s.firstDecodedVersion >= retainedVersionCount
-}
-
-// DescribeWholeModel returns the result of GetNamedModel for a body without a base.
-func DescribeWholeModel(name string, body []byte) api.Model {
-	return bodyKey{name: name}.describeBody(body)
-}
-
 // GetWorkingModel returns the trainable tensors of group that hold every applied update. They have no URL.
 func (s *Store) GetWorkingModel(ctx context.Context, state *State, group *ledgerpb.Seed) (api.Model, error) {
 	parameters, err := state.Groups[group.Id].ReadWorkingModel(ctx)
@@ -184,7 +174,7 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 	models, version := map[string]releasedModel{}, state.GetVersion()
 	if previous != nil {
 		for stem, model := range previous.releasedModels {
-			if version-model.lastVersion < retainedVersionCount {
+			if version-model.lastVersion < ledger.RetainedVersionCount {
 				models[stem] = releasedModel{model.vector, model.lastVersion, false}
 			}
 		}

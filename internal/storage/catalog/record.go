@@ -47,16 +47,11 @@ type DecodedSeeds struct {
 
 // DecodeSeeds returns the seeds and the groups of records. It reads no blob but their centroids.
 func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signatureSize int) (*DecodedSeeds, error) {
-	seeds, groups := make([]*grouping.Seed, len(records)), map[uint64]*engine.Group{}
-	for _, record := range records {
-		if !record.Spare {
-			checkState, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
-			if err != nil {
-				return nil, fmt.Errorf("decode group %d: %w", record.Id, err)
-			}
-			groups[record.Id] = s.decodeGroup(record, checkState)
-		}
+	groups, err := s.decodeGroups(records)
+	if err != nil {
+		return nil, err
 	}
+	seeds := make([]*grouping.Seed, len(records))
 	resetSeedIDs := make([]uint64, len(records))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReadCount)
@@ -77,6 +72,20 @@ func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signa
 		return nil, err
 	}
 	return &DecodedSeeds{Seeds: seeds, Groups: groups, ResetSeedIDs: slices.DeleteFunc(resetSeedIDs, func(id uint64) bool { return id == 0 })}, nil
+}
+
+func (s *Store) decodeGroups(records []*ledgerpb.Seed) (map[uint64]*engine.Group, error) {
+	groups := map[uint64]*engine.Group{}
+	for _, record := range records {
+		if !record.Spare {
+			checkState, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+			if err != nil {
+				return nil, fmt.Errorf("decode group %d: %w", record.Id, err)
+			}
+			groups[record.Id] = s.decodeGroup(record, checkState)
+		}
+	}
+	return groups, nil
 }
 
 func (s *Store) decodeSavedSeed(record *ledgerpb.Seed) engine.SavedSeed {

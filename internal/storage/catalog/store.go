@@ -68,8 +68,6 @@ type State struct {
 	ResetSeedIDs []uint64
 
 	releasedModels map[string]releasedModel
-	// firstDecodedVersion begins the run of versions up to this one that the node has all decoded.
-	firstDecodedVersion uint64
 }
 
 // GetVersion returns the catalog version.
@@ -153,9 +151,8 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	if state.Router, err = s.buildRouter(ctx, state.State); err != nil {
 		return nil, err
 	}
-	state.releasedModels, state.firstDecodedVersion = listReleasedModels(state, previous), state.GetVersion()
-	if previous != nil && previous.GetVersion()+1 == state.GetVersion() {
-		state.firstDecodedVersion = previous.firstDecodedVersion
+	if state.releasedModels, err = s.listRetainedModels(state, previous); err != nil {
+		return nil, err
 	}
 	return state, nil
 }
@@ -170,24 +167,9 @@ func (s *Store) ConfirmBlobLoss(ctx context.Context, readError error, nodes []ui
 	return s.blobs.ConfirmLoss(ctx, readError, nodes)
 }
 
-// OpenBlobs returns a reader of the distinct blobs of view, and their number. The caller closes the reader.
-// The checkpoints come last: they stay live for hours, so they seldom hold disk space for a slow caller.
-func (s *Store) OpenBlobs(ctx context.Context, view *ledger.View) (*blob.Reader, int, error) {
-	isCheckpoint := map[blob.Digest]bool{}
-	for _, digest := range ListDigests(view) {
-		isCheckpoint[digest] = false
-	}
-	for _, seed := range view.Catalog.Seeds {
-		for _, checkpoint := range seed.Checkpoints {
-			isCheckpoint[blob.Digest(checkpoint.ServedModel)] = true
-		}
-	}
-	digests := map[bool][]blob.Digest{}
-	for digest, kind := range isCheckpoint {
-		digests[kind] = append(digests[kind], digest)
-	}
-	reader, err := s.blobs.NewReader(ctx, view.Catalog.Version, append(digests[false], digests[true]...), view.Control.Voters)
-	return reader, len(isCheckpoint), err
+// ReadUncachedBlob is blob.Store.ReadUncached.
+func (s *Store) ReadUncachedBlob(ctx context.Context, digest blob.Digest) ([]byte, error) {
+	return s.blobs.ReadUncached(ctx, digest, func() []uint64 { return s.ledger.GetView().Control.Voters })
 }
 
 // ReadVector returns a copy of the values of a vector blob.
@@ -207,17 +189,17 @@ func (s *Store) ReadVector(ctx context.Context, digest []byte) ([]float32, error
 	return decodeRoundedModel(blocks, state.Task.InitialParameters)
 }
 
-// Replicate makes the blobs of batch survive the loss of any minority of voters, for the catalog of that version.
-func (s *Store) Replicate(ctx context.Context, batch *Batch, version uint64, voters []uint64) error {
+// Replicate makes the blobs of batch survive the loss of any minority of voters. stamp is from the ledger (see ledger.View.GetSettledStamp).
+func (s *Store) Replicate(ctx context.Context, batch *Batch, stamp uint64, voters []uint64) error {
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(parallelReplicationCount)
 	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementLocalCopy, blob.PlacementFragments} {
 		for _, part := range batch.split(placement, maxReplicationBytes) {
-			transfers.Go(func() error { return s.blobs.WriteDerived(ctx, version, part, batch.derivations, voters, placement) })
+			transfers.Go(func() error { return s.blobs.WriteDerived(ctx, stamp, part, batch.derivations, voters, placement) })
 		}
 	}
 	if err := transfers.Wait(); err != nil {
-		return fmt.Errorf("replicate blobs of version %d: %w", version, err)
+		return fmt.Errorf("replicate blobs with stamp %d: %w", stamp, err)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPayloadsRegainThirdCopyAfterShortAbsence(t *testing.T) {
@@ -128,7 +127,8 @@ func TestResumeRepairsRetriesWhileAllHoldersAreDown(t *testing.T) {
 	})
 }
 
-func TestPayloadSurvivesLostDiskAndFlippedBitWhileThirdNodeIsDown(t *testing.T) {
+// Faults on all three nodes exceed the redundancy. The payload must then be reported as lost, and only once every node has answered.
+func TestPayloadIsReportedLostAfterFaultsOnAllThreeNodes(t *testing.T) {
 	runWithOptions(t, 3, Options{}, func(t *testing.T, c *testCluster) {
 		c.CrashNodes(3)
 		c.replicatePayloads(1, 1)
@@ -136,9 +136,13 @@ func TestPayloadSurvivesLostDiskAndFlippedBitWhileThirdNodeIsDown(t *testing.T) 
 		c.CrashNodes(1, 2)
 		c.Nodes[1].Disk = storetest.NewDisk()
 		c.Nodes[2].Disk.FlipBit(t, generatePayload(0), 0)
-		c.StartNodes(c.Voters...)
+		c.StartNodes(1, 2)
+		time.Sleep(time.Second)
+		require.ErrorContains(t, c.Nodes[1].Store.ConfirmLoss(t.Context(), c.keys, c.Voters), "node 3 may hold a missing payload")
+		c.StartNodes(3)
 		time.Sleep(time.Second)
 		missing := c.readPayloads(3)
-		require.True(xfail.Mark(t), len(missing) == 0, "the acknowledged payloads %v are unreadable", missing)
+		require.True(t, len(missing) == 1, "the payloads %v are unreadable, expected one", missing)
+		require.NoError(t, c.Nodes[3].Store.ConfirmLoss(t.Context(), c.keys, c.Voters))
 	})
 }

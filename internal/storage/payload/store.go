@@ -59,7 +59,7 @@ type Options struct {
 	// the leader, so it is the last choice as a storage node. See journal/leader-load.md.
 	GetLeader func() uint64
 	// GetReservedBytes is segment.Options.GetReservedBytes.
-	GetReservedBytes func() int64
+	GetReservedBytes func(recordCount int) int64
 }
 
 // Store is safe for concurrent use.

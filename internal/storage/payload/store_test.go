@@ -457,7 +457,7 @@ func TestCollectDeletesThroughItsStampAndDeleteOnlyItsKeys(t *testing.T) {
 }
 
 func TestNearlyFullDiskRefusesUntilSpaceReturns(t *testing.T) {
-	runWithOptions(t, 1, Options{GetReservedBytes: func() int64 { return 100 << 20 }}, func(t *testing.T, c *testCluster) {
+	runWithOptions(t, 1, Options{GetReservedBytes: func(int) int64 { return 100 << 20 }}, func(t *testing.T, c *testCluster) {
 		for _, freeBytes := range []uint64{99 << 20, 101 << 20} {
 			c.Nodes[1].Disk.Memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1000 << 20})
 			time.Sleep(time.Second)

@@ -31,9 +31,9 @@ type Space struct {
 
 // GetSpace does no I/O.
 func (s *Store) GetSpace() Space {
-	space := Space{ReservedBytes: s.options.GetReservedBytes()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	space := Space{ReservedBytes: s.options.GetReservedBytes(len(s.index) + 1)}
 	space.AvailableBytes, space.MeanRecordBytes = s.availableBytes, s.meanRecordBytes
 	for g := range s.segments {
 		space.FileBytes += g.fileBytes
@@ -50,7 +50,7 @@ func (s *Store) CheckWritable() error {
 	if s.writeError != nil {
 		return s.writeError
 	}
-	return s.checkSpace(s.refusedBytes)
+	return s.checkSpace(s.refusedBytes, 1)
 }
 
 // isShortOfSpace also reports true once garbage takes more than half of the space that is left for new records.
@@ -60,8 +60,8 @@ func (s *Store) isShortOfSpace() bool {
 }
 
 // checkSpace requires mutex.
-func (s *Store) checkSpace(size int64) error {
-	if reservedBytes := s.options.GetReservedBytes(); s.availableBytes-size < reservedBytes {
+func (s *Store) checkSpace(size int64, addedCount int) error {
+	if reservedBytes := s.options.GetReservedBytes(len(s.index) + addedCount); s.availableBytes-size < reservedBytes {
 		return fmt.Errorf("%w: %d MiB are free, and the %s store must leave %d MiB free", ErrNoSpace, s.availableBytes>>20, s.options.Name, reservedBytes>>20)
 	}
 	return nil
@@ -80,7 +80,7 @@ func (s *Store) refreshAvailableBytes() {
 	} else if err != nil || usage.TotalBytes == 0 {
 		s.availableBytes = unknownAvailableBytes
 	}
-	if s.checkSpace(s.refusedBytes) == nil {
+	if s.checkSpace(s.refusedBytes, 1) == nil {
 		s.refusedBytes = 0
 	}
 }
@@ -92,15 +92,17 @@ func (s *Store) admitRequests(batch []*writeRequest) (admitted []*writeRequest) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var admittedBytes int64
+	var admittedCount int
 	for _, request := range batch {
 		if len(request.records) > 0 {
-			if err := s.checkSpace(admittedBytes + request.size); err != nil {
+			if err := s.checkSpace(admittedBytes+request.size, admittedCount+len(request.records)); err != nil {
 				s.refusedBytes = request.size
 				syncutil.Notify(s.hasReclaimable)
 				request.done <- err
 				continue
 			}
 			s.observeRecordSizes(request.records)
+			admittedCount += len(request.records)
 		}
 		admitted, admittedBytes = append(admitted, request), admittedBytes+request.size
 	}

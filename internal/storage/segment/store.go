@@ -63,8 +63,9 @@ type Options struct {
 	// MaxGarbageFraction of a segment may stay on disk indefinitely. With zero,
 	// every collected record is erased soon after CompactionDelay.
 	MaxGarbageFraction float64
-	// GetReservedBytes returns the free space that puts leave on the file system. It must not block. Nil means 0.
-	GetReservedBytes func() int64
+	// GetReservedBytes returns the free space that puts leave on the file system, if the store then has recordCount records.
+	// It must not block. Nil means 0.
+	GetReservedBytes func(recordCount int) int64
 	Logger           *slog.Logger
 	Registerer       prometheus.Registerer
 }
@@ -151,7 +152,7 @@ func Open(options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("store", options.Name)
 	if options.GetReservedBytes == nil {
-		options.GetReservedBytes = func() int64 { return 0 }
+		options.GetReservedBytes = func(int) int64 { return 0 }
 	}
 	s := &Store{
 		options:        options,

@@ -451,10 +451,10 @@ type Batch struct {
 	// Incarnation nonce of the replica that waits for the results.
 	Proposer uint64     `protobuf:"fixed64,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	Commands []*Command `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
-	// The proposer needs a snapshot of the state after the last command.
-	CaptureSnapshot bool `protobuf:"varint,4,opt,name=capture_snapshot,json=captureSnapshot,proto3" json:"capture_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Every replica commits its state exactly after the last command.
+	NeedsCommit   bool `protobuf:"varint,4,opt,name=needs_commit,json=needsCommit,proto3" json:"needs_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -508,9 +508,9 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
-func (x *Batch) GetCaptureSnapshot() bool {
+func (x *Batch) GetNeedsCommit() bool {
 	if x != nil {
-		return x.CaptureSnapshot
+		return x.NeedsCommit
 	}
 	return false
 }
@@ -1371,12 +1371,12 @@ const file_wire_proto_rawDesc = "" +
 	"\aApplied\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.acfl.consensus.PositionR\bposition\x12\x1d\n" +
 	"\n" +
-	"state_hash\x18\x02 \x01(\x06R\tstateHash\"\x9d\x01\n" +
+	"state_hash\x18\x02 \x01(\x06R\tstateHash\"\x95\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\x123\n" +
-	"\bcommands\x18\x03 \x03(\v2\x17.acfl.consensus.CommandR\bcommands\x12)\n" +
-	"\x10capture_snapshot\x18\x04 \x01(\bR\x0fcaptureSnapshot\"\x83\x01\n" +
+	"\bcommands\x18\x03 \x03(\v2\x17.acfl.consensus.CommandR\bcommands\x12!\n" +
+	"\fneeds_commit\x18\x04 \x01(\bR\vneedsCommit\"\x83\x01\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +

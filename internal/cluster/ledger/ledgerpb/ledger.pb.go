@@ -86,13 +86,17 @@ type Command struct {
 	//	*Command_SubmitOperation
 	//	*Command_ChangeClient
 	//	*Command_Import
-	//	*Command_AbortImport
 	//	*Command_Report
 	//	*Command_Part
 	//	*Command_EndGeneration
 	//	*Command_AddTask
 	//	*Command_DeleteTask
 	//	*Command_MigrationPart
+	//	*Command_RequestSeal
+	//	*Command_SubmitAdvance
+	//	*Command_RestartEpoch
+	//	*Command_AddRetention
+	//	*Command_DeleteRetention
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -207,15 +211,6 @@ func (x *Command) GetImport() *Import {
 	return nil
 }
 
-func (x *Command) GetAbortImport() *AbortImport {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_AbortImport); ok {
-			return x.AbortImport
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetReport() *Report {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Report); ok {
@@ -270,6 +265,51 @@ func (x *Command) GetMigrationPart() *Part {
 	return nil
 }
 
+func (x *Command) GetRequestSeal() *SealRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RequestSeal); ok {
+			return x.RequestSeal
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSubmitAdvance() *Advance {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SubmitAdvance); ok {
+			return x.SubmitAdvance
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestartEpoch() *RestartEpoch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RestartEpoch); ok {
+			return x.RestartEpoch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddRetention() *Retention {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddRetention); ok {
+			return x.AddRetention
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteRetention() *Retention {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteRetention); ok {
+			return x.DeleteRetention
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -309,10 +349,6 @@ type Command_Import struct {
 	Import *Import `protobuf:"bytes,8,opt,name=import,proto3,oneof"`
 }
 
-type Command_AbortImport struct {
-	AbortImport *AbortImport `protobuf:"bytes,20,opt,name=abort_import,json=abortImport,proto3,oneof"`
-}
-
 type Command_Report struct {
 	Report *Report `protobuf:"bytes,70,opt,name=report,proto3,oneof"`
 }
@@ -339,6 +375,27 @@ type Command_MigrationPart struct {
 	MigrationPart *Part `protobuf:"bytes,100,opt,name=migration_part,json=migrationPart,proto3,oneof"`
 }
 
+type Command_RequestSeal struct {
+	RequestSeal *SealRequest `protobuf:"bytes,110,opt,name=request_seal,json=requestSeal,proto3,oneof"`
+}
+
+type Command_SubmitAdvance struct {
+	SubmitAdvance *Advance `protobuf:"bytes,111,opt,name=submit_advance,json=submitAdvance,proto3,oneof"`
+}
+
+type Command_RestartEpoch struct {
+	RestartEpoch *RestartEpoch `protobuf:"bytes,112,opt,name=restart_epoch,json=restartEpoch,proto3,oneof"`
+}
+
+type Command_AddRetention struct {
+	AddRetention *Retention `protobuf:"bytes,113,opt,name=add_retention,json=addRetention,proto3,oneof"`
+}
+
+type Command_DeleteRetention struct {
+	// Only the ID is set.
+	DeleteRetention *Retention `protobuf:"bytes,114,opt,name=delete_retention,json=deleteRetention,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -353,8 +410,6 @@ func (*Command_ChangeClient) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
 
-func (*Command_AbortImport) isCommand_Kind() {}
-
 func (*Command_Report) isCommand_Kind() {}
 
 func (*Command_Part) isCommand_Kind() {}
@@ -366,6 +421,16 @@ func (*Command_AddTask) isCommand_Kind() {}
 func (*Command_DeleteTask) isCommand_Kind() {}
 
 func (*Command_MigrationPart) isCommand_Kind() {}
+
+func (*Command_RequestSeal) isCommand_Kind() {}
+
+func (*Command_SubmitAdvance) isCommand_Kind() {}
+
+func (*Command_RestartEpoch) isCommand_Kind() {}
+
+func (*Command_AddRetention) isCommand_Kind() {}
+
+func (*Command_DeleteRetention) isCommand_Kind() {}
 
 // Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
@@ -801,8 +866,8 @@ type CreateTask struct {
 	// The remaining fields are set by a restore only.
 	Counters *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
 	Events   []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	// Control.abort_count before the first blob was stored. No other one accepts the command.
-	AbortCount    uint64 `protobuf:"varint,6,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	// If not 0, the stamp of the blobs. The command is rejected unless a retention record still has it.
+	Stamp         uint64 `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,9 +937,9 @@ func (x *CreateTask) GetEvents() []*Event {
 	return nil
 }
 
-func (x *CreateTask) GetAbortCount() uint64 {
+func (x *CreateTask) GetStamp() uint64 {
 	if x != nil {
-		return x.AbortCount
+		return x.Stamp
 	}
 	return 0
 }
@@ -1683,8 +1748,12 @@ type Seal struct {
 	ElapsedMilliseconds uint64                 `protobuf:"varint,2,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
 	// Only a private task has the remaining fields. The leader sets the next value of Windows.counted_unix_milliseconds.
 	CountedUnixMilliseconds int64 `protobuf:"varint,3,opt,name=counted_unix_milliseconds,json=countedUnixMilliseconds,proto3" json:"counted_unix_milliseconds,omitempty"`
-	// Set if the epoch's catalog may be written to a backup.
-	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Set by the ledger if the epoch's catalog may be written to a backup.
+	Backup bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The outcome of one pending Advance, in any task. Unless it has a rejection, elapsed_milliseconds includes that.
+	Advance *Outcome `protobuf:"bytes,5,opt,name=advance,proto3" json:"advance,omitempty"`
+	// Set by the ledger: the number of RestartEpoch commands.
+	RestartCount  uint64 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1816,20 @@ func (x *Seal) GetBackup() bool {
 	return false
 }
 
+func (x *Seal) GetAdvance() *Outcome {
+	if x != nil {
+		return x.Advance
+	}
+	return nil
+}
+
+func (x *Seal) GetRestartCount() uint64 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
 // Publish replaces the catalog with the result of the sealed epoch.
 type Publish struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1760,6 +1843,8 @@ type Publish struct {
 	Events   []*Event `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	// The outcomes of a prefix of the pending operations.
 	Outcomes []*Outcome `protobuf:"bytes,8,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Seal.restart_count before the first blob was written. No other one accepts the command.
+	RestartCount uint64 `protobuf:"varint,9,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// One for each group of seeds.
 	Samples       []*GroupSample `protobuf:"bytes,60,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1850,6 +1935,13 @@ func (x *Publish) GetOutcomes() []*Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *Publish) GetRestartCount() uint64 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
 }
 
 func (x *Publish) GetSamples() []*GroupSample {
@@ -2007,6 +2099,8 @@ type Outcome struct {
 	OperationId   []byte                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Rejection     string                 `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	EventSequence uint64                 `protobuf:"varint,3,opt,name=event_sequence,json=eventSequence,proto3" json:"event_sequence,omitempty"`
+	// For an Advance: the epoch whose seal decided it.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2152,13 @@ func (x *Outcome) GetRejection() string {
 func (x *Outcome) GetEventSequence() uint64 {
 	if x != nil {
 		return x.EventSequence
+	}
+	return 0
+}
+
+func (x *Outcome) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2200,28 +2301,36 @@ func (x *Import) GetSamples() []*GroupSample {
 	return nil
 }
 
-// AbortImport deletes the records of a namespace. A later Import or CreateTask that names it is rejected.
-type AbortImport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     uint32                 `protobuf:"fixed32,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+// Retention keeps the blobs of a backup or of a task's creation, while a process holds it.
+type Retention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0. It is also the namespace of a creation's imports.
+	Id     uint32 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
+	Node   uint64 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Backup bool   `protobuf:"varint,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Set by the ledger: the stamp of a creation's blobs.
+	Stamp uint64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Set by the ledger: the epoch of a backup from its seal, and the counters from its publication.
+	Epoch         uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Counters      *Counters `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AbortImport) Reset() {
-	*x = AbortImport{}
+func (x *Retention) Reset() {
+	*x = Retention{}
 	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AbortImport) String() string {
+func (x *Retention) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AbortImport) ProtoMessage() {}
+func (*Retention) ProtoMessage() {}
 
-func (x *AbortImport) ProtoReflect() protoreflect.Message {
+func (x *Retention) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2233,14 +2342,200 @@ func (x *AbortImport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AbortImport.ProtoReflect.Descriptor instead.
-func (*AbortImport) Descriptor() ([]byte, []int) {
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *AbortImport) GetNamespace() uint32 {
+func (x *Retention) GetId() uint32 {
 	if x != nil {
-		return x.Namespace
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Retention) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Retention) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
+func (x *Retention) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Retention) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Retention) GetCounters() *Counters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+// SealRequest asks the leader to seal an open epoch once that has lasted for a duration.
+type SealRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	DurationMilliseconds uint64                 `protobuf:"varint,2,opt,name=duration_milliseconds,json=durationMilliseconds,proto3" json:"duration_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SealRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SealRequest) GetDurationMilliseconds() uint64 {
+	if x != nil {
+		return x.DurationMilliseconds
+	}
+	return 0
+}
+
+// Advance asks the leader to add to the task time with a seal.
+type Advance struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ElapsedMilliseconds uint64                 `protobuf:"varint,2,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Advance) Reset() {
+	*x = Advance{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advance) ProtoMessage() {}
+
+func (x *Advance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advance.ProtoReflect.Descriptor instead.
+func (*Advance) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Advance) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Advance) GetElapsedMilliseconds() uint64 {
+	if x != nil {
+		return x.ElapsedMilliseconds
+	}
+	return 0
+}
+
+// RestartEpoch abandons the blobs that were written for the sealed epoch, with stamp.
+type RestartEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartEpoch) Reset() {
+	*x = RestartEpoch{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartEpoch) ProtoMessage() {}
+
+func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
+func (*RestartEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RestartEpoch) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -2255,7 +2550,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2562,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2575,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -2325,7 +2620,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2632,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2645,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -2455,7 +2750,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2762,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2775,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -2513,15 +2808,20 @@ type Control struct {
 	DeferredOperations []*Operation `protobuf:"bytes,40,rep,name=deferred_operations,json=deferredOperations,proto3" json:"deferred_operations,omitempty"`
 	// The last version that changed the settings or had an exclusive operation.
 	MinValidatedVersion uint64 `protobuf:"varint,41,opt,name=min_validated_version,json=minValidatedVersion,proto3" json:"min_validated_version,omitempty"`
-	// The number of aborted imports. While there is no task, the blobs with a lower stamp are garbage.
-	AbortCount    uint64 `protobuf:"varint,20,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of blob stamps that creations and restarted epochs have used. See retention.go.
+	StampOffset uint64 `protobuf:"varint,20,opt,name=stamp_offset,json=stampOffset,proto3" json:"stamp_offset,omitempty"`
+	// Oldest first. Without a task they are creations, and with one backups.
+	Retentions []*Retention `protobuf:"bytes,50,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	// The request with the shortest duration for the open epoch, if any.
+	SealRequest     *SealRequest `protobuf:"bytes,51,opt,name=seal_request,json=sealRequest,proto3" json:"seal_request,omitempty"`
+	PendingAdvances []*Advance   `protobuf:"bytes,52,rep,name=pending_advances,json=pendingAdvances,proto3" json:"pending_advances,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2833,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2846,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -2612,11 +2912,32 @@ func (x *Control) GetMinValidatedVersion() uint64 {
 	return 0
 }
 
-func (x *Control) GetAbortCount() uint64 {
+func (x *Control) GetStampOffset() uint64 {
 	if x != nil {
-		return x.AbortCount
+		return x.StampOffset
 	}
 	return 0
+}
+
+func (x *Control) GetRetentions() []*Retention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+func (x *Control) GetSealRequest() *SealRequest {
+	if x != nil {
+		return x.SealRequest
+	}
+	return nil
+}
+
+func (x *Control) GetPendingAdvances() []*Advance {
+	if x != nil {
+		return x.PendingAdvances
+	}
+	return nil
 }
 
 type Counters struct {
@@ -2637,7 +2958,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2970,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2983,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -2746,7 +3067,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +3079,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +3092,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -2859,7 +3180,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3192,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3205,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -3036,7 +3357,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3369,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3382,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -3117,7 +3438,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3450,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3463,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -3176,7 +3497,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3509,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3522,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -3228,7 +3549,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3561,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3574,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -3281,7 +3602,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3614,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3627,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NamedVector) GetName() string {
@@ -3344,7 +3665,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3677,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3690,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -3452,7 +3773,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3785,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3798,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3579,7 +3900,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3912,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3925,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -3693,7 +4014,7 @@ type EndGeneration struct {
 
 func (x *EndGeneration) Reset() {
 	*x = EndGeneration{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +4026,7 @@ func (x *EndGeneration) String() string {
 func (*EndGeneration) ProtoMessage() {}
 
 func (x *EndGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,14 +4039,14 @@ func (x *EndGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndGeneration.ProtoReflect.Descriptor instead.
 func (*EndGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xee\x06\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xf9\b\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -3735,18 +4056,22 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\apublish\x18\x05 \x01(\v2\x14.acfl.ledger.PublishH\x00R\apublish\x12C\n" +
 	"\x10submit_operation\x18\x06 \x01(\v2\x16.acfl.ledger.OperationH\x00R\x0fsubmitOperation\x12@\n" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
-	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12=\n" +
-	"\fabort_import\x18\x14 \x01(\v2\x18.acfl.ledger.AbortImportH\x00R\vabortImport\x12-\n" +
+	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12-\n" +
 	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x12'\n" +
 	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x12C\n" +
 	"\x0eend_generation\x18\x16 \x01(\v2\x1a.acfl.ledger.EndGenerationH\x00R\rendGeneration\x123\n" +
 	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
 	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
 	"deleteTask\x12:\n" +
-	"\x0emigration_part\x18d \x01(\v2\x11.acfl.ledger.PartH\x00R\rmigrationPart\x12\x1f\n" +
+	"\x0emigration_part\x18d \x01(\v2\x11.acfl.ledger.PartH\x00R\rmigrationPart\x12=\n" +
+	"\frequest_seal\x18n \x01(\v2\x18.acfl.ledger.SealRequestH\x00R\vrequestSeal\x12=\n" +
+	"\x0esubmit_advance\x18o \x01(\v2\x14.acfl.ledger.AdvanceH\x00R\rsubmitAdvance\x12@\n" +
+	"\rrestart_epoch\x18p \x01(\v2\x19.acfl.ledger.RestartEpochH\x00R\frestartEpoch\x12=\n" +
+	"\radd_retention\x18q \x01(\v2\x16.acfl.ledger.RetentionH\x00R\faddRetention\x12C\n" +
+	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
-	"\x04kind\"c\n" +
+	"\x04kindJ\x04\b\x14\x10\x15\"c\n" +
 	"\x04Part\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x14\n" +
@@ -3779,7 +4104,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DeleteTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\x83\x02\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xfe\x01\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
@@ -3788,9 +4113,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12.\n" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
-	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x1f\n" +
-	"\vabort_count\x18\x06 \x01(\x04R\n" +
-	"abortCount\"\xfc\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x14\n" +
+	"\x05stamp\x18\a \x01(\x04R\x05stampJ\x04\b\x06\x10\a\"\xfc\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -3865,12 +4189,14 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x18\n" +
 	"\aforeign\x18\r \x01(\bR\aforeign\x12\x1b\n" +
 	"\trunner_up\x18\x0e \x01(\x04R\brunnerUp\x12#\n" +
-	"\rincludes_head\x18\x0f \x01(\bR\fincludesHeadJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xa3\x01\n" +
+	"\rincludes_head\x18\x0f \x01(\bR\fincludesHeadJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xf8\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
 	"\x19counted_unix_milliseconds\x18\x03 \x01(\x03R\x17countedUnixMilliseconds\x12\x16\n" +
-	"\x06backup\x18\x04 \x01(\bR\x06backup\"\xe6\x02\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backup\x12.\n" +
+	"\aadvance\x18\x05 \x01(\v2\x14.acfl.ledger.OutcomeR\aadvance\x12#\n" +
+	"\rrestart_count\x18\x06 \x01(\x04R\frestartCount\"\x8b\x03\n" +
 	"\aPublish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
@@ -3882,7 +4208,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\fR\bsettings\x12,\n" +
 	"\atallies\x18\x06 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12*\n" +
 	"\x06events\x18\a \x03(\v2\x12.acfl.ledger.EventR\x06events\x120\n" +
-	"\boutcomes\x18\b \x03(\v2\x14.acfl.ledger.OutcomeR\boutcomes\x122\n" +
+	"\boutcomes\x18\b \x03(\v2\x14.acfl.ledger.OutcomeR\boutcomes\x12#\n" +
+	"\rrestart_count\x18\t \x01(\x04R\frestartCount\x122\n" +
 	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\x87\x01\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
@@ -3894,11 +4221,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12#\n" +
 	"\rdiscard_epoch\x18\x03 \x01(\x04R\fdiscardEpoch\x12\x1c\n" +
 	"\texclusive\x18\n" +
-	" \x01(\bR\texclusive\"q\n" +
+	" \x01(\bR\texclusive\"\x87\x01\n" +
 	"\aOutcome\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12%\n" +
-	"\x0eevent_sequence\x18\x03 \x01(\x04R\reventSequence\"\x8a\x02\n" +
+	"\x0eevent_sequence\x18\x03 \x01(\x04R\reventSequence\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x8a\x02\n" +
 	"\fChangeClient\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\fR\x06client\x128\n" +
@@ -3913,9 +4241,22 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\x122\n" +
 	"\aclients\x18\x02 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12*\n" +
 	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\x122\n" +
-	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"+\n" +
-	"\vAbortImport\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\aR\tnamespace\"L\n" +
+	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\xa6\x01\n" +
+	"\tRetention\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\bR\x06backup\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x121\n" +
+	"\bcounters\x18\x06 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\"X\n" +
+	"\vSealRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x04R\x14durationMilliseconds\"L\n" +
+	"\aAdvance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
+	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"$\n" +
+	"\fRestartEpoch\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa6\x03\n" +
@@ -3937,7 +4278,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe0\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\x05\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -3949,9 +4290,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12pending_operations\x18\x06 \x03(\v2\x16.acfl.ledger.OperationR\x11pendingOperations\x12?\n" +
 	"\x10pending_erasures\x18\x1e \x03(\v2\x14.acfl.ledger.ErasureR\x0fpendingErasures\x12G\n" +
 	"\x13deferred_operations\x18( \x03(\v2\x16.acfl.ledger.OperationR\x12deferredOperations\x122\n" +
-	"\x15min_validated_version\x18) \x01(\x04R\x13minValidatedVersion\x12\x1f\n" +
-	"\vabort_count\x18\x14 \x01(\x04R\n" +
-	"abortCount\"\xbd\x03\n" +
+	"\x15min_validated_version\x18) \x01(\x04R\x13minValidatedVersion\x12!\n" +
+	"\fstamp_offset\x18\x14 \x01(\x04R\vstampOffset\x126\n" +
+	"\n" +
+	"retentions\x182 \x03(\v2\x16.acfl.ledger.RetentionR\n" +
+	"retentions\x12;\n" +
+	"\fseal_request\x183 \x01(\v2\x18.acfl.ledger.SealRequestR\vsealRequest\x12?\n" +
+	"\x10pending_advances\x184 \x03(\v2\x14.acfl.ledger.AdvanceR\x0fpendingAdvances\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -4072,7 +4417,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -4100,23 +4445,26 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Outcome)(nil),          // 23: acfl.ledger.Outcome
 	(*ChangeClient)(nil),     // 24: acfl.ledger.ChangeClient
 	(*Import)(nil),           // 25: acfl.ledger.Import
-	(*AbortImport)(nil),      // 26: acfl.ledger.AbortImport
-	(*ClientEntry)(nil),      // 27: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 28: acfl.ledger.Client
-	(*Erasure)(nil),          // 29: acfl.ledger.Erasure
-	(*Control)(nil),          // 30: acfl.ledger.Control
-	(*Counters)(nil),         // 31: acfl.ledger.Counters
-	(*Catalog)(nil),          // 32: acfl.ledger.Catalog
-	(*Seed)(nil),             // 33: acfl.ledger.Seed
-	(*Entry)(nil),            // 34: acfl.ledger.Entry
-	(*EntryID)(nil),          // 35: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 36: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 37: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 38: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 39: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 40: acfl.ledger.Event
-	(*GroupSample)(nil),      // 41: acfl.ledger.GroupSample
-	(*EndGeneration)(nil),    // 42: acfl.ledger.EndGeneration
+	(*Retention)(nil),        // 26: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 27: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 28: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 29: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 30: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 31: acfl.ledger.Client
+	(*Erasure)(nil),          // 32: acfl.ledger.Erasure
+	(*Control)(nil),          // 33: acfl.ledger.Control
+	(*Counters)(nil),         // 34: acfl.ledger.Counters
+	(*Catalog)(nil),          // 35: acfl.ledger.Catalog
+	(*Seed)(nil),             // 36: acfl.ledger.Seed
+	(*Entry)(nil),            // 37: acfl.ledger.Entry
+	(*EntryID)(nil),          // 38: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 39: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 40: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 41: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 42: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 43: acfl.ledger.Event
+	(*GroupSample)(nil),      // 44: acfl.ledger.GroupSample
+	(*EndGeneration)(nil),    // 45: acfl.ledger.EndGeneration
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -4126,62 +4474,71 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	22, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
 	24, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
 	25, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	26, // 7: acfl.ledger.Command.abort_import:type_name -> acfl.ledger.AbortImport
-	18, // 8: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
-	2,  // 9: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	42, // 10: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
-	7,  // 11: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	8,  // 12: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
-	2,  // 13: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	4,  // 14: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	30, // 15: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	32, // 16: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
-	7,  // 17: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	6,  // 18: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	10, // 19: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	32, // 20: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	31, // 21: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	40, // 22: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	12, // 23: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	11, // 24: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	14, // 25: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	16, // 26: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	15, // 27: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	28, // 28: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	16, // 29: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	33, // 30: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	21, // 31: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	40, // 32: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	23, // 33: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	41, // 34: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 35: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	27, // 36: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	40, // 37: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	41, // 38: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	28, // 39: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	10, // 40: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	19, // 41: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	22, // 42: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	29, // 43: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	22, // 44: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	33, // 45: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	39, // 46: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	38, // 47: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	34, // 48: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	36, // 49: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	37, // 50: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	35, // 51: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	34, // 52: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	35, // 53: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	35, // 54: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	33, // 55: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	33, // 56: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	34, // 57: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	18, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
+	45, // 9: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
+	7,  // 10: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	8,  // 11: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	2,  // 12: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
+	27, // 13: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	28, // 14: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	29, // 15: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	26, // 16: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	26, // 17: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
+	33, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	35, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	10, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	35, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	34, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	43, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	12, // 27: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	11, // 28: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	14, // 29: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	16, // 30: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	15, // 31: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	31, // 32: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	16, // 33: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	23, // 34: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	36, // 35: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	21, // 36: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	43, // 37: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	23, // 38: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	44, // 39: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 40: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	30, // 41: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	43, // 42: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	44, // 43: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	34, // 44: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	31, // 45: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	10, // 46: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	19, // 47: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	22, // 48: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	32, // 49: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	22, // 50: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	26, // 51: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	27, // 52: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	28, // 53: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	36, // 54: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	42, // 55: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	41, // 56: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	37, // 57: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	39, // 58: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	40, // 59: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	38, // 60: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	37, // 61: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	38, // 62: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	38, // 63: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	36, // 64: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	36, // 65: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	37, // 66: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -4197,24 +4554,28 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_SubmitOperation)(nil),
 		(*Command_ChangeClient)(nil),
 		(*Command_Import)(nil),
-		(*Command_AbortImport)(nil),
 		(*Command_Report)(nil),
 		(*Command_Part)(nil),
 		(*Command_EndGeneration)(nil),
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 		(*Command_MigrationPart)(nil),
+		(*Command_RequestSeal)(nil),
+		(*Command_SubmitAdvance)(nil),
+		(*Command_RestartEpoch)(nil),
+		(*Command_AddRetention)(nil),
+		(*Command_DeleteRetention)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ type stateMachine struct {
 	latest    atomic.Pointer[committedState]
 	// loadCount changes before a view can go back in time: a replica that discards a damaged disk loads an older state.
 	loadCount atomic.Uint64
+	// retentions maps the ID of each retention record that this process holds to its *Retention.
+	retentions sync.Map
 }
 
 // committedState holds the views of all tasks at one commit, so that a reader never combines two commits.
@@ -96,6 +99,9 @@ func (m *stateMachine) Commit() {
 	next := m.buildMigratingState()
 	if next == nil {
 		next = m.buildState(previous)
+	}
+	if next.loadCount == previous.loadCount {
+		m.captureSeals(previous, next)
 	}
 	m.latest.Store(next)
 

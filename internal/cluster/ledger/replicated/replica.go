@@ -1,7 +1,6 @@
 package replicated
 
 import (
-	"context"
 	"errors"
 	"io"
 
@@ -32,17 +31,7 @@ func (r *Replica) Get(key []byte) ([]byte, error) {
 
 // NewSnapshot is consensus.Replica.NewSnapshot for the keys of the task. It fails if the task is deleted.
 func (r *Replica) NewSnapshot() (consensus.Snapshot, error) {
-	return r.wrapSnapshot(r.Replica.NewSnapshot())
-}
-
-// ProposeAndSnapshot is consensus.Replica.ProposeAndSnapshot for the keys of the task.
-func (r *Replica) ProposeAndSnapshot(ctx context.Context, command []byte) (any, consensus.Snapshot, error) {
-	result, snapshot, err := r.Replica.ProposeAndSnapshot(ctx, command)
-	snapshot, err = r.wrapSnapshot(snapshot, err)
-	return result, snapshot, err
-}
-
-func (r *Replica) wrapSnapshot(snapshot consensus.Snapshot, err error) (consensus.Snapshot, error) {
+	snapshot, err := r.Replica.NewSnapshot()
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -17,10 +16,6 @@ import (
 // Ledger is one node's access to the replicated ledger of one task.
 type Ledger struct {
 	Replica *Replica
-	// GetMinEpochDuration, if set before the first call, returns how long an epoch stays open although a caller asks for its seal.
-	GetMinEpochDuration func() time.Duration
-	// SendSealRequest, if set before the first call, implements RequestSeal.
-	SendSealRequest func(context.Context)
 
 	machine    *stateMachine
 	taskNumber uint64
@@ -194,111 +189,4 @@ func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipInd
 		}
 	}
 	return result, err
-}
-
-func canSeal(view *ledger.View) bool { return view.HasTask() && view.Control.Sealed == nil }
-
-// CountSealDelay returns the time until the open epoch has lasted GetMinEpochDuration. It is negative afterwards.
-func (l *Ledger) CountSealDelay() time.Duration {
-	if l.GetMinEpochDuration == nil {
-		return 0
-	}
-	return l.GetMinEpochDuration() - time.Since(l.getLatest().sealTime)
-}
-
-// SealEpoch seals the open epoch once the previous one is published, adding elapsed to the task time.
-// It returns the sealed epoch and the state exactly after the seal. The caller closes the snapshot. checkView is that of AdvanceTime.
-func (l *Ledger) SealEpoch(ctx context.Context, elapsed time.Duration, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
-	return l.proposeSeal(ctx, &ledgerpb.Seal{ElapsedMilliseconds: uint64(elapsed.Milliseconds())}, checkView)
-}
-
-// SealBackupEpoch is SealEpoch for an epoch whose catalog is written to a backup.
-func (l *Ledger) SealBackupEpoch(ctx context.Context) (uint64, consensus.Snapshot, error) {
-	return l.proposeSeal(ctx, &ledgerpb.Seal{Backup: l.GetView().IsPrivate()}, nil)
-}
-
-// RequestSeal asks the leader to leave the next seal to the caller, and to delay the one after it.
-func (l *Ledger) RequestSeal(ctx context.Context) {
-	if l.SendSealRequest != nil {
-		l.SendSealRequest(ctx)
-	}
-}
-
-// proposeSeal sets seal.Epoch. checkView may be nil.
-func (l *Ledger) proposeSeal(ctx context.Context, seal *ledgerpb.Seal, checkView func(*ledger.View) error) (uint64, consensus.Snapshot, error) {
-	if _, err := l.WaitForView(ctx, canSeal); err != nil {
-		return 0, nil, err
-	}
-	// Only the first attempt is delayed, because the leader's own seal can precede the end of every delay.
-	if delay := l.CountSealDelay(); delay > 0 && !syncutil.Sleep(ctx, delay) {
-		return 0, nil, ctx.Err()
-	}
-	for {
-		view, err := l.WaitForView(ctx, canSeal)
-		if err == nil && checkView != nil {
-			err = checkView(view)
-		}
-		if err != nil {
-			return 0, nil, err
-		}
-		seal.Epoch = view.GetOpenEpoch()
-		encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Seal{Seal: seal}})
-		if err != nil {
-			return 0, nil, err
-		}
-		applied, snapshot, err := l.Replica.ProposeAndSnapshot(ctx, encoded)
-		if err != nil {
-			return 0, nil, err
-		}
-		if applied.(ledger.Result).Rejection == nil {
-			return seal.Epoch, snapshot, nil
-		}
-		// Another node sealed this epoch first.
-		if err := snapshot.Close(); err != nil {
-			return 0, nil, err
-		}
-		l.RequestSeal(ctx)
-	}
-}
-
-// PublishOpenEpoch returns a view in which every update accepted before the call is published.
-// It seals their epoch only if no other caller does within sealDelay of the previous publication, so concurrent calls share an epoch.
-func (l *Ledger) PublishOpenEpoch(ctx context.Context, sealDelay time.Duration) (*ledger.View, error) {
-	view, err := l.ReadView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	epoch := view.GetOpenEpoch()
-	if _, err := l.WaitForVersion(ctx, epoch-1); err != nil {
-		return nil, err
-	}
-	delayContext, cancel := context.WithTimeout(ctx, max(sealDelay, l.CountSealDelay()))
-	defer cancel()
-	if _, err := l.WaitForView(delayContext, func(view *ledger.View) bool { return view.GetOpenEpoch() > epoch }); err != nil {
-		_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: epoch}}})
-		if err != nil && !errors.Is(err, ledger.ErrRejected) {
-			return nil, err
-		}
-	}
-	return l.WaitForVersion(ctx, epoch)
-}
-
-// Flush is PublishOpenEpoch without a delay. It also adds elapsed to the task time, which needs a seal of its own.
-func (l *Ledger) Flush(ctx context.Context, elapsed time.Duration) (*ledger.View, error) {
-	if elapsed == 0 {
-		return l.PublishOpenEpoch(ctx, 0)
-	}
-	return l.AdvanceTime(ctx, elapsed, nil)
-}
-
-// AdvanceTime publishes an epoch that adds elapsed to the task time. Unless checkView is nil, it gets
-// the view whose open epoch would be sealed. If it returns an error, AdvanceTime returns that and has no effect.
-func (l *Ledger) AdvanceTime(ctx context.Context, elapsed time.Duration, checkView func(*ledger.View) error) (*ledger.View, error) {
-	epoch, snapshot, err := l.SealEpoch(ctx, elapsed, checkView)
-	if err != nil {
-		return nil, err
-	}
-	closeErr := snapshot.Close()
-	view, err := l.WaitForVersion(ctx, epoch)
-	return view, errors.Join(closeErr, err)
 }

@@ -29,10 +29,10 @@ type Report struct {
 	CanStoreBlobs bool `protobuf:"varint,2,opt,name=can_store_blobs,json=canStoreBlobs,proto3" json:"can_store_blobs,omitempty"`
 	// The number of unpublished updates whose fragments its disk has room for, the stored ones included. It may be infinite.
 	UpdateCapacity float64 `protobuf:"fixed64,3,opt,name=update_capacity,json=updateCapacity,proto3" json:"update_capacity,omitempty"`
-	// The last published version of a node that is current, and otherwise 0.
-	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest that the node knows, from its own leadership or from a peer's report.
-	LastAttempt   *SuccessfulAttempt `protobuf:"bytes,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	LastAttempt *SuccessfulAttempt `protobuf:"bytes,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	// The size that the task's files may reach, beside the ledger and the plans of the other tasks.
+	DiskBytes     int64 `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,18 +88,18 @@ func (x *Report) GetUpdateCapacity() float64 {
 	return 0
 }
 
-func (x *Report) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 func (x *Report) GetLastAttempt() *SuccessfulAttempt {
 	if x != nil {
 		return x.LastAttempt
 	}
 	return nil
+}
+
+func (x *Report) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
 }
 
 // SuccessfulAttempt describes the attempt that published an epoch.
@@ -155,29 +155,30 @@ func (x *SuccessfulAttempt) GetDurationMilliseconds() int64 {
 	return 0
 }
 
-// LiveBlobs lists the blobs that the catalog of a published version refers to.
-type LiveBlobs struct {
+// LiveSet is catalog.LiveSet.
+type LiveSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Digests       [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	SettledStamp  uint64                 `protobuf:"varint,3,opt,name=settled_stamp,json=settledStamp,proto3" json:"settled_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LiveBlobs) Reset() {
-	*x = LiveBlobs{}
+func (x *LiveSet) Reset() {
+	*x = LiveSet{}
 	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LiveBlobs) String() string {
+func (x *LiveSet) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LiveBlobs) ProtoMessage() {}
+func (*LiveSet) ProtoMessage() {}
 
-func (x *LiveBlobs) ProtoReflect() protoreflect.Message {
+func (x *LiveSet) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -189,43 +190,52 @@ func (x *LiveBlobs) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LiveBlobs.ProtoReflect.Descriptor instead.
-func (*LiveBlobs) Descriptor() ([]byte, []int) {
+// Deprecated: Use LiveSet.ProtoReflect.Descriptor instead.
+func (*LiveSet) Descriptor() ([]byte, []int) {
 	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *LiveBlobs) GetVersion() uint64 {
+func (x *LiveSet) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *LiveBlobs) GetDigests() [][]byte {
+func (x *LiveSet) GetDigests() [][]byte {
 	if x != nil {
 		return x.Digests
 	}
 	return nil
 }
 
+func (x *LiveSet) GetSettledStamp() uint64 {
+	if x != nil {
+		return x.SettledStamp
+	}
+	return 0
+}
+
 var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDescriptor
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xd7\x01\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xe2\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
 	"\x0fcan_store_blobs\x18\x02 \x01(\bR\rcanStoreBlobs\x12'\n" +
-	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x12C\n" +
-	"\flast_attempt\x18\x05 \x01(\v2 .acfl.capacity.SuccessfulAttemptR\vlastAttempt\"^\n" +
+	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\x12C\n" +
+	"\flast_attempt\x18\x05 \x01(\v2 .acfl.capacity.SuccessfulAttemptR\vlastAttempt\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytesJ\x04\b\x04\x10\x05\"^\n" +
 	"\x11SuccessfulAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"?\n" +
-	"\tLiveBlobs\x12\x18\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"b\n" +
+	"\aLiveSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\fR\adigestsB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
+	"\adigests\x18\x02 \x03(\fR\adigests\x12#\n" +
+	"\rsettled_stamp\x18\x03 \x01(\x04R\fsettledStampB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
 
 var (
 	file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescOnce sync.Once
@@ -243,7 +253,7 @@ var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]pro
 var file_internal_epoch_capacity_capacitypb_capacity_proto_goTypes = []any{
 	(*Report)(nil),            // 0: acfl.capacity.Report
 	(*SuccessfulAttempt)(nil), // 1: acfl.capacity.SuccessfulAttempt
-	(*LiveBlobs)(nil),         // 2: acfl.capacity.LiveBlobs
+	(*LiveSet)(nil),           // 2: acfl.capacity.LiveSet
 }
 var file_internal_epoch_capacity_capacitypb_capacity_proto_depIdxs = []int32{
 	1, // 0: acfl.capacity.Report.last_attempt:type_name -> acfl.capacity.SuccessfulAttempt

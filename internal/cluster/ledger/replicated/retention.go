@@ -1,0 +1,122 @@
+package replicated
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
+
+// deletionTimeout outlasts an election. After it, the leader finds that the record is abandoned.
+const deletionTimeout = 5 * time.Second
+
+// ErrSealMissed is returned by WaitForBackup if this node has not applied the seal as a log entry, or the record was deleted.
+var ErrSealMissed = errors.New("the node missed the seal of the backup's epoch")
+
+// Retention is a retention record that this process holds, for a backup or for the creation of a task.
+type Retention struct {
+	// ID is also the namespace of a creation's imports, and Stamp is that of its blobs.
+	ID    uint32
+	Stamp uint64
+	// PreviousView precedes the record.
+	PreviousView *ledger.View
+
+	ledger *Ledger
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// atSeal is the state exactly after the seal of sealedEpoch, or nil.
+	atSeal      consensus.Snapshot
+	sealedEpoch uint64
+	isClosed    bool
+}
+
+// AddRetention commits a record in the name of nodeID, which is this node. The caller closes the result.
+func (l *Ledger) AddRetention(ctx context.Context, nodeID uint64, isBackup bool) (*Retention, error) {
+	// Namespace 0 belongs to a task without imported records.
+	r := &Retention{ID: 1 + rand.Uint32N(math.MaxUint32), PreviousView: l.GetView(), ledger: l}
+	l.machine.retentions.Store(r.ID, r)
+	record := &ledgerpb.Retention{Id: r.ID, Node: nodeID, Backup: isBackup}
+	_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: record}})
+	if record = l.GetView().FindRetention(r.ID); err == nil && record == nil {
+		err = errors.Join(ledger.ErrRejected, errors.New("the retention record was deleted at once"))
+	}
+	if err != nil {
+		r.Close(ctx)
+		return nil, err
+	}
+	r.Stamp = record.Stamp
+	return r, nil
+}
+
+// IsRetentionOpen reports whether this process holds the record with id.
+func (l *Ledger) IsRetentionOpen(id uint32) bool {
+	_, isOpen := l.machine.retentions.Load(id)
+	return isOpen
+}
+
+// DeleteRetention deletes the record with id, if there is one.
+func (l *Ledger) DeleteRetention(ctx context.Context, id uint32) error {
+	_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_DeleteRetention{DeleteRetention: &ledgerpb.Retention{Id: id}}})
+	return err
+}
+
+// Close deletes the record, even if ctx has ended. That aborts a creation, unless its last step took effect.
+func (r *Retention) Close(ctx context.Context) {
+	r.ledger.machine.retentions.Delete(r.ID)
+	r.mutex.Lock()
+	r.isClosed = true
+	if r.atSeal != nil {
+		_ = r.atSeal.Close()
+	}
+	r.mutex.Unlock()
+	if r.ledger.GetView().FindRetention(r.ID) != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deletionTimeout)
+		defer cancel()
+		_ = r.ledger.DeleteRetention(ctx, r.ID)
+	}
+}
+
+// WaitForBackup returns the stored state at the seal of the backup's epoch, and the view with the catalog and the counters
+// of its publication. The caller closes the snapshot.
+func (r *Retention) WaitForBackup(ctx context.Context) (consensus.Snapshot, *ledger.View, error) {
+	view, err := r.ledger.WaitForView(ctx, func(view *ledger.View) bool {
+		record := view.FindRetention(r.ID)
+		return record == nil || record.Counters != nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	record, atSeal := view.FindRetention(r.ID), r.atSeal
+	if record == nil || atSeal == nil || r.sealedEpoch != record.Epoch {
+		return nil, nil, ErrSealMissed
+	}
+	published := *view
+	published.Catalog, published.Counters = view.FindCatalog(record.Epoch), ledger.DecodeCounters(record.Counters)
+	r.atSeal = nil
+	return atSeal, &published, nil
+}
+
+// captureSeals takes a snapshot for each backup of this process whose epoch the last command has sealed. No command is applied meanwhile.
+func (m *stateMachine) captureSeals(previous, next *committedState) {
+	m.retentions.Range(func(_, value any) bool {
+		r := value.(*Retention)
+		before, after := previous.findTask(r.ledger.taskNumber).view, next.findTask(r.ledger.taskNumber).view
+		epoch := after.FindRetention(r.ID).GetEpoch()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if epoch != 0 && before.GetOpenEpoch() == epoch && r.sealedEpoch == 0 && !r.isClosed {
+			// After a failure, WaitForBackup finds no snapshot.
+			r.atSeal, _ = r.ledger.Replica.NewSnapshot()
+			r.sealedEpoch = epoch
+		}
+		return true
+	})
+}

@@ -1,0 +1,86 @@
+package replicated
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
+
+// ErrAdvanceRefused is wrapped by the error of AdvanceTime if the leader has published an epoch without the advance.
+var ErrAdvanceRefused = errors.New("the task time cannot advance yet")
+
+// GetOpenTime returns when this node first saw the open epoch.
+func (l *Ledger) GetOpenTime() time.Time { return l.getLatest().sealTime }
+
+// ProposeSeal is Propose for the leader's Seal. Every replica commits its state exactly after it, for the backups of that epoch.
+func (l *Ledger) ProposeSeal(ctx context.Context, seal *ledgerpb.Seal) error {
+	encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Seal{Seal: seal}})
+	if err != nil {
+		return err
+	}
+	applied, err := l.Replica.ProposeAndCommit(ctx, encoded)
+	if err != nil {
+		return err
+	}
+	return applied.(ledger.Result).Rejection
+}
+
+// RequestSeal has the leader seal the open epoch once that has lasted for duration, and returns its number.
+func (l *Ledger) RequestSeal(ctx context.Context, duration time.Duration) (epoch uint64, _ error) {
+	view, err := l.ReadView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	request := &ledgerpb.SealRequest{Epoch: view.GetOpenEpoch(), DurationMilliseconds: uint64(duration.Milliseconds())}
+	if earlier := view.Control.SealRequest; earlier == nil || earlier.DurationMilliseconds > request.DurationMilliseconds {
+		_, err = l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RequestSeal{RequestSeal: request}})
+	}
+	return request.Epoch, err
+}
+
+// Flush is RequestSeal that waits for the publication. Every update that was accepted before the call is then published.
+func (l *Ledger) Flush(ctx context.Context, duration time.Duration) (*ledger.View, error) {
+	epoch, err := l.RequestSeal(ctx, duration)
+	if err != nil {
+		return nil, err
+	}
+	return l.WaitForVersion(ctx, epoch)
+}
+
+// AdvanceTime is Flush that also adds elapsed to the task time. It returns the view with ErrAdvanceRefused too.
+func (l *Ledger) AdvanceTime(ctx context.Context, elapsed time.Duration) (*ledger.View, error) {
+	advance := &ledgerpb.Advance{Id: make([]byte, 16), ElapsedMilliseconds: uint64(elapsed.Milliseconds())}
+	rand.Read(advance.Id)
+	if _, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SubmitAdvance{SubmitAdvance: advance}}); err != nil {
+		return nil, err
+	}
+	isOwn := func(pending *ledgerpb.Advance) bool { return bytes.Equal(pending.Id, advance.Id) }
+	for {
+		if _, err := l.WaitForView(ctx, func(view *ledger.View) bool { return !slices.ContainsFunc(view.Control.PendingAdvances, isOwn) }); err != nil {
+			return nil, err
+		}
+		outcome, err := ledger.ReadOutcome(l.Replica, advance.Id)
+		if err != nil {
+			return nil, err
+		}
+		// A replica that has reopened its store can be older than the proposal.
+		if outcome.Epoch == 0 {
+			if _, err := l.ReadView(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		view, err := l.WaitForVersion(ctx, outcome.Epoch)
+		if err == nil && outcome.Rejection != "" {
+			err = fmt.Errorf("%w: %s", ErrAdvanceRefused, outcome.Rejection)
+		}
+		return view, err
+	}
+}

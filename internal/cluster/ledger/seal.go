@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
+
+// Only the leader proposes Seal. A flush, an operation or a backup leaves a request in the ledger, which outlasts a leader change.
+
+// GetRequestedDuration returns how long the open epoch should last at most, if anything waits for its seal.
+func (v *View) GetRequestedDuration() (_ time.Duration, isRequested bool) {
+	control := v.Control
+	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 || slices.ContainsFunc(control.Retentions, isAwaitingSeal) {
+		return 0, true
+	}
+	return time.Duration(control.SealRequest.GetDurationMilliseconds()) * time.Millisecond, control.SealRequest != nil
+}
+
+func isAwaitingSeal(retention *ledgerpb.Retention) bool {
+	return retention.Backup && retention.Epoch == 0
+}
+
+func (l *Ledger) requestSeal(store kv.Store, request *ledgerpb.SealRequest) {
+	earlier := l.view.Control.SealRequest
+	if request.Epoch == l.view.GetOpenEpoch() && (earlier == nil || request.DurationMilliseconds < earlier.DurationMilliseconds) {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.SealRequest = request })
+	}
+}
+
+func (l *Ledger) submitAdvance(store kv.Store, advance *ledgerpb.Advance) error {
+	if isKnown, err := isOperationKnown(store, advance.Id); isKnown || err != nil {
+		return err
+	}
+	if pendingCount := len(l.view.Control.PendingAdvances); pendingCount >= maxPendingOperations {
+		return newRejection("%d advances of the task time are already pending", pendingCount)
+	}
+	recordOperation(store, advance.Id)
+	l.updateControl(store, func(control *ledgerpb.Control) { control.PendingAdvances = append(control.PendingAdvances, advance) })
+	return nil
+}
+
+func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
+	if !l.view.HasTask() || l.view.Control.Sealed != nil || seal.Epoch != l.view.GetOpenEpoch() {
+		return newRejection("epoch %d cannot be sealed at version %d", seal.Epoch, l.view.Catalog.Version)
+	}
+	if seal.Advance != nil {
+		writeRecord(store, buildOutcomeKey(seal.Advance.OperationId), seal.Advance)
+	}
+	l.updateControl(store, func(control *ledgerpb.Control) {
+		if control.Sealed, control.SealRequest = seal, nil; seal.CountedUnixMilliseconds != 0 {
+			control.Task.Windows.CountedUnixMilliseconds = seal.CountedUnixMilliseconds
+		}
+		control.PendingAdvances = slices.DeleteFunc(control.PendingAdvances, func(advance *ledgerpb.Advance) bool {
+			return bytes.Equal(advance.Id, seal.Advance.GetOperationId())
+		})
+		for _, retention := range control.Retentions {
+			if isAwaitingSeal(retention) {
+				retention.Epoch, seal.Backup = seal.Epoch, l.view.IsPrivate()
+			}
+		}
+	})
+	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
+	l.sealedKeys, l.openKeys = l.openKeys, nil
+	return l.loadSealedReports(store)
+}

@@ -1,0 +1,99 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
+
+const (
+	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
+	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
+	intervalPerDuration  = 5
+	maxStretchedInterval = 8 * time.Second
+	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
+	minUploadBytesPerSecond = 4 << 20
+	maxUploadDuration       = 2500 * time.Millisecond
+)
+
+// sealEpoch seals the open epoch when the interval has passed or a request is due. No other function proposes Seal.
+// Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
+func (d *driver) sealEpoch(ctx context.Context) error {
+	intervalEnd := d.countedTime.Add(max(d.Interval, min(intervalPerDuration*d.lastTransferDuration, maxStretchedInterval)))
+	view := d.waitUntilSealIsDue(ctx, intervalEnd)
+	// An earlier leader's seal can have been committed meanwhile.
+	if view.Control.Sealed != nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	d.links.beginEpoch(d.getInitialTimeout())
+	// A flush within the interval leaves the measured time to a later epoch, so a replayed trace has exactly the time of its advances.
+	countedTime := d.countedTime
+	if now := time.Now(); !now.Before(intervalEnd) || len(view.Control.PendingOperations) > 0 {
+		countedTime = now
+	}
+	seal, err := d.buildSeal(ctx, view, countedTime)
+	if err != nil {
+		return err
+	}
+	if err = d.Ledger.ProposeSeal(ctx, seal); err == nil {
+		d.countedTime = countedTime
+	} else if errors.Is(err, ledger.ErrRejected) {
+		return nil
+	}
+	return err
+}
+
+func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) *ledger.View {
+	for {
+		view, dueTime := d.Ledger.GetView(), intervalEnd
+		if duration, isRequested := view.GetRequestedDuration(); isRequested {
+			if requestedTime := d.Ledger.GetOpenTime().Add(max(duration, d.getMinEpochDuration())); requestedTime.Before(dueTime) {
+				dueTime = requestedTime
+			}
+		}
+		if view.Control.Sealed != nil || ctx.Err() != nil || !time.Now().Before(dueTime) {
+			return view
+		}
+		waitContext, cancel := context.WithDeadline(ctx, dueTime)
+		_, _ = d.Ledger.WaitForView(waitContext, func(next *ledger.View) bool { return next.Control != view.Control })
+		cancel()
+	}
+}
+
+// getMinEpochDuration returns how long an epoch stays open although its seal is requested. An upload fails if it
+// outlasts the epoch after that of its stamp, and an empty epoch takes no time to publish, whatever the model's size.
+func (d *driver) getMinEpochDuration() time.Duration {
+	state := d.Catalog.GetLoaded()
+	if state == nil {
+		return 0
+	}
+	return min(time.Duration(4*state.Task.ParameterCount)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
+}
+
+// buildSeal counts the time up to countedTime, and the oldest pending advance.
+func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (*ledgerpb.Seal, error) {
+	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
+	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
+	if view.IsPrivate() {
+		state, err := d.Catalog.Load(ctx, view)
+		if err != nil {
+			return nil, err
+		}
+		if limitElapsed = state.LimitElapsedMilliseconds; !countedTime.Equal(d.countedTime) {
+			seal.CountedUnixMilliseconds = countedTime.UnixMilli()
+		}
+	}
+	if advances := view.Control.PendingAdvances; len(advances) > 0 {
+		seal.Advance = &ledgerpb.Outcome{OperationId: advances[0].Id, Epoch: seal.Epoch}
+		if elapsed := advances[0].ElapsedMilliseconds; limitElapsed(elapsed) == elapsed {
+			seal.ElapsedMilliseconds += elapsed
+		} else {
+			seal.Advance.Rejection = "a sum of the previous window awaits its release"
+		}
+	}
+	seal.ElapsedMilliseconds = limitElapsed(seal.ElapsedMilliseconds)
+	return seal, nil
+}

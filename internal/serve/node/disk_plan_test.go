@@ -1,0 +1,145 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// getPlan returns the plan of the selected task on node 1, and its number of groups.
+func (c *testCluster) getPlan() (_ capacity.Plan, groupCount int) {
+	coordinator := c.getCoordinator(1)
+	state := require.Value(coordinator.Catalog.Load(c.ctx, require.Value(coordinator.Ledger.ReadView(c.ctx))))
+	return coordinator.Capacity.LoadPlan(c.ctx, state), len(state.Groups)
+}
+
+// setPlannedBytes resizes the disks so that the selected task has diskBytes.
+func (c *smallDiskCluster) setPlannedBytes(task *testCluster, diskBytes int64) {
+	const probeBytes = 4 << 30
+	for id := range c.nodes {
+		c.setFreeBytes(id, probeBytes)
+	}
+	plan, _ := task.getPlan()
+	for id := range c.nodes {
+		c.setFreeBytes(id, probeBytes+diskBytes-plan.DiskBytes)
+	}
+}
+
+func (c *testCluster) tryCreateDenseTask(parameterCount int) (err error) {
+	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, require.Value(client.EncodeTask(spec)))
+	return err
+}
+
+// A creation or a restore is either refused with its cause, or gives a task within its plan. Every task keeps accepting updates.
+func TestClusterCreatesOnlyTasksThatItCanCarry(t *testing.T) {
+	runRandomSchedules(t, func(t *testing.T, random *rand.Rand) {
+		runWithSmallDisks(t, func(c *smallDiskCluster) {
+			for id := range c.nodes {
+				c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+30<<20+random.Int64N(30<<20))
+			}
+			var backup bytes.Buffer
+			tasks, parameterCounts := []*testCluster{c.testCluster}, []int{testParameterCount}
+			for index := 0; ; index++ {
+				task, parameterCount := c.selectTask(fmt.Sprint("task", index)), 10_000+random.IntN(20_000)
+				var err error
+				if index > 0 && random.IntN(2) == 0 {
+					parameterCount = parameterCounts[1]
+					if _, err = c.nodes[1].RestoreTask(c.ctx, task.taskName, bytes.NewReader(backup.Bytes())); err == nil {
+						task.task = require.Value(task.getCoordinator(1).GetTask(c.ctx))
+					}
+				} else if err = task.tryCreateDenseTask(parameterCount); index == 0 {
+					require.NoError(c, err)
+					require.NoError(c, task.getCoordinator(1).WriteBackup(c.ctx, &backup))
+				}
+				if err != nil {
+					c.expectCode(err, api.CodeOperationRejected)
+					require.ErrorContains(c, err, capacity.ErrDiskTooSmall.Error())
+					break
+				}
+				time.Sleep(2 * time.Second)
+				tasks, parameterCounts = append(tasks, task), append(parameterCounts, parameterCount)
+			}
+			time.Sleep(2 * time.Second)
+			for index, task := range tasks {
+				for marker := range 12 {
+					task.contributeDenseUpdate(marker, parameterCounts[index])
+				}
+				task.flushEpoch(1)
+			}
+		})
+	})
+}
+
+func TestNewTaskStartsWithTheSeedsThatFit(t *testing.T) {
+	const parameterCount = 100_000
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		// The reserve of the configured 8 seeds alone takes over 40 MiB, and their history more than that again.
+		for id := range c.nodes {
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+40<<20)
+		}
+		large := c.selectTask("large")
+		require.NoError(c, large.tryCreateDenseTask(parameterCount))
+		time.Sleep(2 * time.Second)
+		large.contributeDenseUpdate(0, parameterCount)
+		large.flushEpoch(1)
+		status, settings := large.getCoordinator(1).GetStatus(), require.Value(large.getCoordinator(1).GetSettings(c.ctx))
+		require.True(c, status.GroupCount < 8 && status.DiskGroupLimit != nil, "the task has %d groups and the limit %v", status.GroupCount, status.DiskGroupLimit)
+		require.True(c, bytes.Contains(settings.Grouping, fmt.Appendf(nil, `"initial_seeds":%d,`, status.GroupCount)), "the settings are %s", settings.Grouping)
+	})
+}
+
+func TestNoSplitExceedsTheDisks(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		c.nodes[1].options.Grouping.InitialSeeds = 1
+		task := c.selectTask("mixed")
+		task.createTask("w")
+		plan, _ := task.getPlan()
+		c.setPlannedBytes(task, plan.CountNodeBytes(1))
+		reviewSample := func(clientPrefix string) {
+			task.contributeSample(clientPrefix)
+			task.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
+			task.flushEpoch(1)
+		}
+		reviewSample("first")
+		_, err := task.getCoordinator(1).Operate(c.ctx, api.Operation{Type: api.EventSplit, Group: 1})
+		require.ErrorContains(c, err, capacity.ErrDiskTooSmall.Error())
+		_, groupCount := task.getPlan()
+		require.True(c, groupCount == 1, "the reviewer has made %d groups, expected 1", groupCount)
+
+		for id := range c.nodes {
+			c.setFreeBytes(id, 4<<30)
+		}
+		reviewSample("second")
+		_, groupCount = task.getPlan()
+		require.True(c, groupCount == 2, "the reviewer has made %d groups on larger disks, expected 2", groupCount)
+	})
+}
+
+// An earlier release let the groups grow until the reserve for an update in every one of them exceeded the free space.
+func TestTaskWithTooManyGroupsKeepsAcceptingUpdates(t *testing.T) {
+	const parameterCount, groupCount = 100_000, 400
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		c.nodes[1].options.Grouping.InitialSeeds = groupCount
+		large := c.selectTask("large")
+		require.NoError(c, large.tryCreateDenseTask(parameterCount))
+		time.Sleep(2 * time.Second)
+		fullBytes := 2 * large.getCoordinator(1).Catalog.GetLoaded().GetFootprint().BoundEpochBytes(groupCount, groupCount)
+		for id := range c.nodes {
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+fullBytes*9/10)
+		}
+		for marker := range 4 {
+			large.contributeDenseUpdate(marker, parameterCount)
+			large.flushEpoch(1)
+		}
+		status := large.getCoordinator(1).GetStatus()
+		require.True(c, status.DiskGroupLimit != nil && *status.DiskGroupLimit < status.GroupCount, "the status has the limit %v", status.DiskGroupLimit)
+	})
+}
