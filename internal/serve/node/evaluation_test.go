@@ -147,8 +147,10 @@ func TestUncoveredClientIsOfferedTheInitialModelAndTheHead(t *testing.T) {
 			t.Fatalf("the client got the model of group %d, expected the initial one", reply.ModelGroup)
 		}
 		reply := checkIn(true)
-		require.True(c, reply.Offer.Entry == api.InitialEntry && reply.Evaluation.TrainingURL == reply.Offer.HeadURL,
-			"the reply has %+v and %+v, expected the initial entry and training from the head", reply.Offer, reply.Evaluation)
+		require.True(c, reply.Offer.Entry == api.InitialEntry && reply.Evaluation.Ticket == "",
+			"the reply has %+v and %+v, expected the initial entry and no evaluation", reply.Offer, reply.Evaluation)
+		candidate := require.Value(c.getCoordinator(3).GetCandidateModel(c.ctx, group))
+		require.True(c, reply.Evaluation.TrainingURL == candidate.Location, "the client trains from %q, expected the candidate", reply.Evaluation.TrainingURL)
 		head := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Offer.HeadURL, api.ModelsPath), ""))
 		require.True(c, slices.Equal(c.decodeModel(head, nil), c.readServedModel(group)), "the head URL does not name the served model")
 		covered := c.checkInEvaluator(1)
