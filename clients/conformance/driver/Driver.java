@@ -32,6 +32,8 @@ final class Driver {
     private final float step;
     private final int size;
     private Map<String, float[]> parameters;
+    private double target = Double.NaN;
+    private double heldOutTarget = Double.NaN;
 
     ConstantLearner(float step, int size) {
       this.step = step;
@@ -60,6 +62,16 @@ final class Driver {
     public int trainModel(Object clientConfig) {
       parameters.get("w")[0] += step;
       return 1;
+    }
+
+    @Override
+    public double evaluateModel() {
+      return 1 + Math.abs(parameters.get("w")[0] - heldOutTarget);
+    }
+
+    @Override
+    public double computeLoss() {
+      return 1 + Math.abs(parameters.get("w")[0] - target);
     }
   }
 
@@ -144,6 +156,16 @@ final class Driver {
       RoundResult result = client.runRound(new ConstantLearner(step, size));
       long sequence = result.receipt().map(Receipt::sequence).orElse(0L);
       return "round " + sequence + " " + result.assignment().getNextUploadDelay().toSeconds();
+    }
+    if (words[0].equals("decide")) {
+      var learner = new ConstantLearner(Float.parseFloat(words[2]), 0);
+      learner.target = Double.parseDouble(words[1]);
+      learner.heldOutTarget = words.length > 3 ? Double.parseDouble(words[3]) : Double.NaN;
+      String source = client.runRound(learner).bestSource().name().toLowerCase(Locale.ROOT);
+      return "deployed " + source + " " + learner.parameters.get("w")[0];
+    }
+    if (words[0].equals("deployed")) {
+      return "deployed " + client.getDeployedModel().get("w")[0];
     }
     if (words[0].equals("resume")) {
       return client.resumeUpload().map(receipt -> "receipt " + receipt.sequence()).orElse("empty");

@@ -144,6 +144,12 @@ public final class NextWord {
       return computeLoss(heldOutText, new float[logits.length]);
     }
 
+    @Override
+    public double computeLoss() {
+      // Both texts have the same length.
+      return (evaluateModel() + computeLoss(trainingText, new float[logits.length])) / 2;
+    }
+
     /** Returns the mean cross-entropy of text, and adds its gradient to gradient. */
     private double computeLoss(int[] text, float[] gradient) {
       int pairCount = text.length - 1;

@@ -7,15 +7,21 @@ import java.util.function.ToDoubleFunction;
 
 /** The immutable result of a check-in: a group's model, and the permission to upload an update. */
 public final class Assignment {
-  /** The reply's headers. ticket is empty if the check-in had no signature. */
+  /** The reply's headers. An absent string is empty. headEntry defaults to entry. */
   record Headers(
       long group,
       long version,
       String ticket,
       long lastSequence,
       long settingsVersion,
-      long nextUploadSeconds) {
+      long nextUploadSeconds,
+      String entry,
+      String headEntry,
+      String receivedToken,
+      boolean isIncumbentWithdrawn) {
     static Headers parseReply(Exchange reply) throws InvalidDataException {
+      String entry = getOpaqueHeader(reply, "Acfl-Entry", 64);
+      String headEntry = getOpaqueHeader(reply, "Acfl-Head-Entry", 64);
       return new Headers(
           reply.parseIntegerHeader("Acfl-Group"),
           reply.parseIntegerHeader("Acfl-Version"),
@@ -24,7 +30,17 @@ public final class Assignment {
           reply.parseIntegerHeader("Acfl-Settings-Version"),
           reply.getHeader("Acfl-Next-Upload").isEmpty()
               ? 0
-              : reply.parseIntegerHeader("Acfl-Next-Upload"));
+              : reply.parseIntegerHeader("Acfl-Next-Upload"),
+          entry,
+          headEntry.isEmpty() ? entry : headEntry,
+          getOpaqueHeader(reply, "Acfl-Received", 1024),
+          reply.getHeader("Acfl-Withdrawn").equals("1"));
+    }
+
+    /** Treats a value as absent if the cluster would refuse its echo. */
+    private static String getOpaqueHeader(Exchange reply, String name, int maxLength) {
+      String value = reply.getHeader(name);
+      return value.length() <= maxLength && value.matches("[ -~]*") ? value : "";
     }
   }
 
@@ -36,6 +52,8 @@ public final class Assignment {
   private final Task task;
   // The served model's held-out loss. CheckIn sets it before it returns, if it has measured it.
   double servedLoss = Double.NaN;
+  // The head of the group. Null if that is the served model, or was not downloaded.
+  Map<String, float[]> headParameters;
   // The argument of the check-in, or null.
   ToDoubleFunction<Map<String, float[]>> evaluator;
 
@@ -78,7 +96,7 @@ public final class Assignment {
     return task;
   }
 
-  /** Returns a new copy of the served model's trainable tensors. This is the model to deploy. */
+  /** Returns a new copy of the served model's trainable tensors, which the cluster offers. */
   public Map<String, float[]> copyParameters() {
     return copyTensors(parameters);
   }

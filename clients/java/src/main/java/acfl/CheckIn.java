@@ -12,9 +12,12 @@ import java.util.function.ToDoubleFunction;
 
 /** One check-in: its request, the version floor, its downloads and its report of losses. */
 final class CheckIn {
-  /** trainingPaths has at most one element. evaluation is null if no report is requested. */
+  /** Each list has at most one element. evaluation is null if no report is requested. */
   private record Reply(
-      Assignment assignment, List<String> trainingPaths, EvaluationRequest evaluation) {}
+      Assignment assignment,
+      List<String> trainingPaths,
+      List<String> headPaths,
+      EvaluationRequest evaluation) {}
 
   private final Map<String, String> optionHeaders;
   private final Sender sender;
@@ -24,14 +27,14 @@ final class CheckIn {
   // Holds the last model's body under its ETag.
   private final StoredFile modelFile;
   private final StoredFile.Content lastModel;
-  // Holds the highest version that was received, as a little-endian u64, under the task ID.
-  private final StoredFile floorFile;
-  private final long versionFloor;
+  private final VersionFloor floorStore;
+  private final VersionFloor.Value floor;
 
   CheckIn(
       StateDirectory directory,
       Sender sender,
       TaskCache taskCache,
+      VersionFloor floorStore,
       Encoding encoding,
       Map<String, String> optionHeaders)
       throws IOException {
@@ -42,15 +45,8 @@ final class CheckIn {
     decoder = new ModelDecoder(directory, sender, task, taskCache.getReference(), encoding);
     modelFile = directory.getFile("model");
     lastModel = modelFile.readCachedContent();
-    floorFile = directory.getFile("version");
-    StoredFile.Content floor;
-    try {
-      floor = floorFile.readContent();
-    } catch (InvalidDataException error) {
-      throw new IOException(
-          error.getMessage() + "; delete it to continue without the version floor", error);
-    }
-    versionFloor = floor != null && floor.key().equals(task.id()) ? floor.body().getLong(0) : 0;
+    this.floorStore = floorStore;
+    floor = floorStore.loadValue(task.id());
   }
 
   static Map<String, String> buildOptionHeaders(Options options) {
@@ -69,7 +65,10 @@ final class CheckIn {
    * model. signature and evaluator may be null.
    */
   Optional<Assignment> requestAssignment(
-      String clientPath, float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
+      String clientPath,
+      float[] signature,
+      ToDoubleFunction<Map<String, float[]>> evaluator,
+      boolean isDeciding)
       throws IOException {
     Map<String, String> headers = new HashMap<>(optionHeaders);
     headers.put("Acfl-Task", task.id());
@@ -81,11 +80,17 @@ final class CheckIn {
     if (evaluator != null) {
       headers.put("Acfl-Evaluate", "1");
     }
+    if (isDeciding) {
+      headers.put("Acfl-Decide", "1");
+    }
+    if (!floor.receivedToken().isEmpty()) {
+      headers.put("Acfl-Received", floor.receivedToken());
+    }
+    boolean hasOffer = evaluator != null || isDeciding;
     var request = new Request("POST", clientPath + "/checkins", headers, encodeBody(signature));
     Reply reply;
     try {
-      reply =
-          sender.sendRequest(request, exchange -> readReply(exchange, signature, evaluator != null));
+      reply = sender.sendRequest(request, exchange -> readReply(exchange, signature, hasOffer));
     } catch (RefusedException refusal) {
       if (refusal.getCode().equals(Problem.TASK_MISMATCH)) {
         taskCache.invalidateTask();
@@ -97,9 +102,15 @@ final class CheckIn {
     }
     Assignment assignment = reply.assignment;
     assignment.evaluator = evaluator;
-    if (assignment.getVersion() > versionFloor) {
-      floorFile.writeContent(
-          task.id(), Bytes.allocateBuffer(Long.BYTES).putLong(assignment.getVersion()).array());
+    String token = assignment.headers.receivedToken();
+    var nextFloor =
+        new VersionFloor.Value(
+            task.id(), assignment.getVersion(), token.isEmpty() ? floor.receivedToken() : token);
+    if (!nextFloor.equals(floor)) {
+      floorStore.saveValue(nextFloor);
+    }
+    if (isDeciding && !reply.headPaths.isEmpty()) {
+      downloadHead(reply);
     }
     if (evaluator != null && reply.evaluation != null) {
       assignment.servedLoss = evaluator.applyAsDouble(assignment.copyParameters());
@@ -108,6 +119,17 @@ final class CheckIn {
       }
     }
     return Optional.of(assignment);
+  }
+
+  private void downloadHead(Reply reply) throws IOException {
+    try {
+      reply.assignment.headParameters =
+          reply.headPaths.equals(reply.trainingPaths)
+              ? reply.assignment.trainingParameters
+              : decoder.downloadModel(reply.headPaths.get(0));
+    } catch (RefusedException | UnavailableException failure) {
+      Client.LOGGER.info("omitting the group's head from the candidates: " + failure);
+    }
   }
 
   /** Evaluates one model at a time. A failed request only omits the report. */
@@ -145,11 +167,11 @@ final class CheckIn {
   private Reply readReply(Exchange reply, float[] signature, boolean hasOffer) throws IOException {
     taskCache.verifyReplyTask(task, reply);
     var headers = Assignment.Headers.parseReply(reply);
-    if (headers.version() < versionFloor) {
+    if (headers.version() < floor.version()) {
       throw new InvalidDataException(
           "model version %d is older than version %d, which this client has received;"
               + " delete %s if the cluster was created anew",
-          headers.version(), versionFloor, floorFile.path());
+          headers.version(), floor.version(), floorStore.getPath());
     }
     List<String> trainingPaths = ModelDecoder.parseModelPaths(reply, "Acfl-Training-Url", 1);
     Map<String, float[]> parameters = null;
@@ -172,6 +194,7 @@ final class CheckIn {
     return new Reply(
         new Assignment(headers, parameters, trainingParameters, signature, currentTask),
         trainingPaths,
+        ModelDecoder.parseModelPaths(reply, "Acfl-Head-Url", 1),
         EvaluationRequest.parseReply(reply));
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,7 +25,7 @@ public final class Client implements Closeable {
 
   private static final int MAX_CLIENT_ID_BYTES = 128;
   private static final int MIN_PACKED_PARAMETER_COUNT = 500_000;
-  // The number of check-ins of one call that offer to evaluate.
+  // The number of check-ins of one call that can receive a training URL.
   private static final int MAX_OFFER_COUNT = 2;
 
   private interface Call<T> {
@@ -38,6 +39,8 @@ public final class Client implements Closeable {
   private final StateDirectory directory;
   private final TaskCache taskCache;
   private final Outbox outbox;
+  private final VersionFloor versionFloor;
+  private final DeploymentStore deployments;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.
@@ -57,15 +60,30 @@ public final class Client implements Closeable {
     directory = new StateDirectory(stateDirectory);
     taskCache = new TaskCache(directory, sender, options.taskPath);
     outbox = new Outbox(directory, sender, clientId, clientPath, options.taskPath);
+    versionFloor = new VersionFloor(directory);
+    deployments = new DeploymentStore(directory);
   }
 
   /**
-   * Checks in, trains, uploads one update, and leaves the best model in learner. If the outbox
-   * holds the update of an interrupted round, that update is this round's upload. After an
-   * exception learner holds the model that it exported before the round.
+   * Checks in, trains, uploads one update, and leaves the model to deploy in learner. By {@link
+   * Learner#computeLoss} it is at most 1% worse than the previous round's and the initial model. If
+   * the outbox holds the update of an interrupted round, that update is this round's upload. After
+   * an exception learner holds the model of {@link Learner#exportFrozenTensors}.
    */
   public RoundResult runRound(Learner learner) throws IOException {
-    return runExclusively(() -> new Round(this, learner).runSteps());
+    return runExclusively(() -> new Round(this, deployments, learner).runSteps());
+  }
+
+  /**
+   * Returns a new copy of the trainable tensors that the last round deployed, or else those of the
+   * initial model. They belong to getReference, and need the network only if that does.
+   */
+  public Map<String, float[]> getDeployedModel() throws IOException {
+    return runExclusively(
+        () -> {
+          DeploymentStore.Deployment deployment = deployments.loadDeployment(taskCache.getTask());
+          return deployment == null ? getReference().copyParameters() : deployment.parameters();
+        });
   }
 
   /** Returns the task, with the clientConfig of the latest check-in. */
@@ -97,17 +115,36 @@ public final class Client implements Closeable {
    */
   public Assignment checkIn(float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
       throws IOException {
+    return checkIn(signature, evaluator, false, "");
+  }
+
+  /** incumbentEntry is empty if the deployed model is of no entry. */
+  Assignment checkIn(
+      float[] signature,
+      ToDoubleFunction<Map<String, float[]>> evaluator,
+      boolean isDeciding,
+      String incumbentEntry)
+      throws IOException {
     float[] signatureCopy = signature == null ? null : signature.clone();
+    Map<String, String> headers = new HashMap<>(checkInHeaders);
+    if (!incumbentEntry.isEmpty()) {
+      headers.put("Acfl-Incumbent", incumbentEntry);
+    }
     return runExclusively(
         () -> {
+          taskCache.verifyReference();
           Encoding encoding = selectEncoding(taskCache.getTask());
           // After an expired training URL the next check-in names the served model in Acfl-Have, so
           // it is fast unless that model was replaced too. One without an offer has no such URL.
           for (int index = 0; ; index++) {
             boolean hasOffer = signature != null && index < MAX_OFFER_COUNT;
             Optional<Assignment> assignment =
-                new CheckIn(directory, sender, taskCache, encoding, checkInHeaders)
-                    .requestAssignment(clientPath, signatureCopy, hasOffer ? evaluator : null);
+                new CheckIn(directory, sender, taskCache, versionFloor, encoding, headers)
+                    .requestAssignment(
+                        clientPath,
+                        signatureCopy,
+                        hasOffer ? evaluator : null,
+                        hasOffer && isDeciding);
             if (assignment.isPresent()) {
               return assignment.get();
             }
@@ -149,12 +186,7 @@ public final class Client implements Closeable {
   /** Releases the state directory. */
   @Override
   public synchronized void close() throws IOException {
-    FrozenTensorLog.removeObsoleteEntries();
     directory.close();
-  }
-
-  Path getStatePath() {
-    return directory.getPath();
   }
 
   boolean refreshTask() throws IOException {

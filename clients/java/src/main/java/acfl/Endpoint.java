@@ -3,8 +3,8 @@ package acfl;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
-import java.net.URL;
 import java.util.regex.Pattern;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -33,14 +33,23 @@ final class Endpoint {
     sslSocketFactory = options.sslSocketFactory;
   }
 
-  /** Returns an unconnected request. A loopback host never uses the system's proxy. */
+  /** Returns an unconnected request. The JVM's proxy precedes that of the environment. */
   HttpURLConnection createConnection(String path) throws IOException {
-    URL url = URI.create(baseUrl + path).toURL();
-    var connection = isLoopback ? url.openConnection(Proxy.NO_PROXY) : url.openConnection();
+    URI uri = URI.create(baseUrl + path);
+    var connection =
+        !isLoopback && hasSystemProxy(uri)
+            ? uri.toURL().openConnection()
+            : uri.toURL().openConnection(new ProxyVariables(System.getenv()).selectProxy(uri));
     if (sslSocketFactory != null && connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(sslSocketFactory);
     }
     return (HttpURLConnection) connection;
+  }
+
+  private static boolean hasSystemProxy(URI uri) {
+    ProxySelector selector = ProxySelector.getDefault();
+    return selector != null
+        && selector.select(uri).stream().anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
   }
 
   /** Returns the location of a redirect relative to the base URL, if it starts with its path. */

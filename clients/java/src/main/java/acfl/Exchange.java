@@ -41,7 +41,8 @@ final class Exchange implements Closeable {
     EXPECT_CONTINUE,
     /**
      * Also writes the body in one call, so that a refusal within it is read: the JDK reports a
-     * failed write only at the next one. That call shows no progress.
+     * failed write only at the next one. That call shows no progress, so it gets the duration of
+     * the previous attempt, which was reset, and the timeout.
      */
     SINGLE_WRITE
   }
@@ -80,12 +81,13 @@ final class Exchange implements Closeable {
   }
 
   /** Returns once the reply's headers have arrived. token may be null. */
-  void sendRequest(Request request, String token, WriteMode mode) throws IOException {
+  void sendRequest(Request request, String token, WriteMode mode, long previousAttemptNanos)
+      throws IOException {
     configureConnection(request, token);
     if (mode != WriteMode.PLAIN) {
       connection.setRequestProperty("Expect", "100-continue");
     }
-    status = runOnWorker(() -> transferRequest(request.body(), mode));
+    status = runOnWorker(() -> transferRequest(request.body(), mode, previousAttemptNanos));
   }
 
   /** Returns the mode of the attempt after this one, which had mode. */
@@ -211,7 +213,8 @@ final class Exchange implements Closeable {
     connection.setReadTimeout((int) TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos));
   }
 
-  private int transferRequest(byte[] body, WriteMode mode) throws IOException {
+  private int transferRequest(byte[] body, WriteMode mode, long previousAttemptNanos)
+      throws IOException {
     connection.connect();
     // disconnect has no effect while the connection is being opened.
     throwIfInterrupted();
@@ -224,7 +227,7 @@ final class Exchange implements Closeable {
         int chunkLength = Bytes.CHUNK_LENGTH;
         if (mode == WriteMode.SINGLE_WRITE) {
           chunkLength = body.length;
-          drainTime = startTime + computeDrainNanos(body.length);
+          drainTime = startTime + previousAttemptNanos;
         }
         for (int offset = 0; offset < body.length; ) {
           int length = Math.min(chunkLength, body.length - offset);

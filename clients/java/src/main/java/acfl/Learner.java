@@ -19,6 +19,17 @@ public interface Learner {
   Map<String, float[]> exportParameters();
 
   /**
+   * Returns the frozen argument of the last loadParameters, or any map that loadParameters accepts
+   * for the current model. A failed round loads it again, with the exported parameters.
+   *
+   * <p>The default is null. If the task has frozen tensors, a failed round then loads {@link
+   * Client#getDeployedModel}, since the exported parameters can belong to other frozen tensors.
+   */
+  default Map<String, Tensor> exportFrozenTensors() {
+    return null;
+  }
+
+  /**
    * Returns the gradient of the mean loss over the training examples, without dropout and without
    * counting padding, or an empty map if the device has no data yet.
    */
@@ -34,5 +45,13 @@ public interface Learner {
   /** Returns the model's mean loss on held-out data, or NaN if the device has none. */
   default double evaluateModel() {
     return Double.NaN;
+  }
+
+  /**
+   * Returns the model's mean loss on all of the device's data, training and held-out, which selects
+   * the model to deploy. The default is evaluateModel. With NaN a round deploys the offer unchecked.
+   */
+  default double computeLoss() {
+    return evaluateModel();
   }
 }

@@ -26,8 +26,7 @@ final class Outbox {
   // These refusals concern the credentials, the URL or the cluster, and not the update.
   private static final List<String> PRESERVING_CODES =
       Arrays.asList(
-          "forbidden", "method_not_allowed", "not_found", "task_not_found", "unauthenticated",
-          Problem.PROXY_REFUSED);
+          "forbidden", "method_not_allowed", "not_found", "task_not_found", "unauthenticated");
   // More sequence conflicts than this mean that two devices are using one client ID.
   private static final int MAX_RENUMBER_COUNT = 2;
   // This exceeds the disk space of an empty outbox.

@@ -3,26 +3,14 @@ package acfl;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A reply other than 2xx, and the rules for it. code is empty for a proxy's transient error. */
 record Problem(int status, String code, String detail, long nextUploadSeconds) {
   static final String TASK_MISMATCH = "task_mismatch";
-  static final String PROXY_REFUSED = "proxy_refused";
 
   // This client sends only complete bodies, so truncated_body always means a failed transfer.
   private static final List<String> TRANSIENT_REFUSAL_CODES =
       Arrays.asList("body_timeout", "overloaded", "rate_limited", "truncated_body", "unavailable");
-  // 400 and 404 are absent: a load balancer also sends them for a broken transfer or backend.
-  private static final List<Integer> PROXY_REFUSAL_STATUSES =
-      Arrays.asList(403, 405, 407, 411, 414, 415, 431, 501, 505);
-  // HttpURLConnection reports the reply to CONNECT only in a message: the JDK's, or Android's two.
-  private static final Pattern TUNNEL_FAILURE =
-      Pattern.compile(
-          "(?:Unable to tunnel through proxy\\. Proxy returns \"HTTP/\\S+"
-              + "|Unexpected response code for CONNECT:) ([0-9]{3})"
-              + "|Failed to authenticate with proxy");
 
   Problem(int status, String code, String detail) {
     this(status, code, detail, 0);
@@ -51,28 +39,17 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
       // The JDK discards the body of a 401 after a streamed request.
       case 401 -> new Problem(status, "unauthenticated", "the token is missing or was rejected");
       case 413 -> new Problem(status, "body_too_large", "the body exceeds a proxy's limit");
-      default ->
-          new Problem(
-              status,
-              PROXY_REFUSAL_STATUSES.contains(status) ? PROXY_REFUSED : "",
-              "the reply has no problem document of a node");
+      default -> new Problem(status, "", "the reply has no problem document of a node");
     };
   }
 
-  /** Returns the final refusal of CONNECT or of an Expect header that failure reports, or null. */
+  /** Returns the final refusal of an Expect header that failure reports, or null. */
   static Problem findEarlyRefusal(IOException failure) {
     if (failure instanceof Exchange.ExpectationException reply) {
       Problem problem = convertStatus(reply.status);
       return problem.isRetryable() ? null : problem;
     }
-    Matcher matcher = TUNNEL_FAILURE.matcher(String.valueOf(failure.getMessage()));
-    if (!matcher.lookingAt()) {
-      return null;
-    }
-    int status = matcher.group(1) == null ? 407 : Integer.parseInt(matcher.group(1));
-    return status == 401 || PROXY_REFUSAL_STATUSES.contains(status)
-        ? new Problem(status, PROXY_REFUSED, "a proxy refused CONNECT")
-        : null;
+    return null;
   }
 
   /** A gateway can send problem documents too, so only these codes identify a node's. */
@@ -101,8 +78,7 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
   }
 
   boolean isOutcomeUnknown() {
-    return code.isEmpty()
-        || (status >= 500 && !code.equals(PROXY_REFUSED) && !isTransientRefusal());
+    return code.isEmpty() || (status >= 500 && !isTransientRefusal());
   }
 
   boolean isRetryable() {

@@ -1,7 +1,6 @@
 package acfl;
 
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,13 +14,11 @@ public final class Reference {
   // Tensors are decoded on demand, because a mapped file does not count against the heap limit.
   private final TensorFile file;
   private final Map<String, Tensor> frozenTensors;
-  private final Path stateDirectory;
 
-  Reference(Task task, ByteBuffer body, Map<String, Tensor> frozenTensors, Path stateDirectory)
+  Reference(Task task, ByteBuffer body, Map<String, Tensor> frozenTensors)
       throws InvalidDataException {
     this.task = task;
     this.frozenTensors = frozenTensors;
-    this.stateDirectory = stateDirectory;
     file = TensorFile.parseBody(body);
     for (TensorSchema schema : task.listTrainableTensors()) {
       // This reads every tensor once, so that no later call can fail.
@@ -48,23 +45,17 @@ public final class Reference {
     return Collections.unmodifiableMap(tensors);
   }
 
-  /** Reports whether parameters has each trainable tensor of the task, with its element count. */
-  boolean hasSizesOf(Map<String, float[]> parameters) {
-    for (TensorSchema schema : task.listTrainableTensors()) {
-      float[] values = parameters.get(schema.name());
-      if (values == null || values.length != schema.countElements()) {
-        return false;
-      }
-    }
-    return true;
+  boolean hasSameContent(Reference other) {
+    return task.id().equals(other.task.id())
+        && file.data().equals(other.file.data())
+        && frozenTensors.keySet().stream()
+            .allMatch(
+                name ->
+                    frozenTensors.get(name).getData().equals(other.frozenTensors.get(name).getData()));
   }
 
-  /**
-   * Returns the frozen tensors, which all models of the task share. A failed round assumes that
-   * its learner had loaded the result of the latest call.
-   */
+  /** Returns the frozen tensors, which all models of the task share. */
   public Map<String, Tensor> getFrozenTensors() {
-    FrozenTensorLog.recordRead(stateDirectory, this);
     return frozenTensors;
   }
 

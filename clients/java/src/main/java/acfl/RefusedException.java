@@ -23,7 +23,7 @@ public final class RefusedException extends IOException {
     return status;
   }
 
-  /** Returns an error code of the HTTP API, or "proxy_refused". */
+  /** Returns an error code of the HTTP API. */
   public String getCode() {
     return code;
   }

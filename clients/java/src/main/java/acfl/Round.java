@@ -1,29 +1,34 @@
 package acfl;
 
+import acfl.DeploymentStore.Deployment;
 import acfl.RoundResult.ModelSource;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /** One execution of {@link Client#runRound}. */
 final class Round {
-  private final Client client;
-  private final Learner learner;
-  private final Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
-  private ModelSource bestSource = ModelSource.SERVED;
-  private Map<String, float[]> bestParameters;
-  // The learner's model before the round. originalParameters is empty if it had none.
-  private Map<String, float[]> originalParameters = Collections.emptyMap();
-  // The references of the tasks that originalParameters can belong to, the likeliest first.
-  private final List<Reference> references = new ArrayList<>();
+  private record Model(Map<String, float[]> parameters, Map<String, Tensor> frozen) {}
 
-  Round(Client client, Learner learner) {
+  private final Client client;
+  private final DeploymentStore deployments;
+  private final Learner learner;
+  // The finite held-out losses.
+  private final Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
+  // The better of the fine-tuned and the local model. Both are null without a finite held-out loss.
+  private ModelSource personalSource;
+  private Map<String, float[]> personalParameters;
+  // Null if the device has none.
+  private Deployment incumbent;
+  // The model that a failure restores. It is null before the first call of the learner.
+  private Model originalModel;
+
+  Round(Client client, DeploymentStore deployments, Learner learner) {
     this.client = client;
+    this.deployments = deployments;
     this.learner = learner;
   }
 
@@ -54,18 +59,48 @@ final class Round {
       }
       assignment = checkIn();
     }
-    bestParameters = assignment.parameters;
-    if (assignment.signature != null) {
-      Update update = trainModels(assignment);
-      if (!receipt.isPresent() && assignment.getNextUploadDelay().isZero()) {
-        receipt = Optional.of(client.uploadUpdate(assignment, update));
-      } else {
-        // A round that skips its upload must not deploy a diverged model either.
-        update.validateDeltas(assignment);
-      }
+    if (assignment.headers.isIncumbentWithdrawn() && incumbent != null) {
+      incumbent = null;
+      deployments.deleteDeployment();
     }
-    loadParameters(Assignment.copyTensors(bestParameters));
-    return new RoundResult(assignment, receipt, Collections.unmodifiableMap(losses), bestSource);
+    Update update = assignment.signature == null ? null : trainModels(assignment);
+    Decision decision = decideModel(assignment);
+    if (update != null && !receipt.isPresent() && assignment.getNextUploadDelay().isZero()) {
+      receipt = Optional.of(client.uploadUpdate(assignment, update));
+    }
+    decision.saveSelection(deployments, assignment.getTask());
+    loadParameters(Assignment.copyTensors(decision.getParameters()));
+    return new RoundResult(
+        assignment,
+        receipt,
+        Collections.unmodifiableMap(losses),
+        decision.getSource(),
+        decision.getReason());
+  }
+
+  private Decision decideModel(Assignment assignment) throws IOException {
+    Decision.LossFunction lossFunction =
+        parameters -> {
+          if (assignment.signature == null) {
+            return Double.NaN;
+          }
+          loadParameters(Assignment.copyTensors(parameters));
+          return learner.computeLoss();
+        };
+    var decision = new Decision(lossFunction, assignment, incumbent, client.getReference());
+    if (personalSource == null) {
+      return decision;
+    }
+    double sharedLoss = losses.getOrDefault(ModelSource.SERVED, Double.NaN);
+    if (decision.getSource() != ModelSource.SERVED) {
+      loadParameters(Assignment.copyTensors(decision.getParameters()));
+      sharedLoss = evaluateModel();
+    }
+    if (!Double.isFinite(sharedLoss) || losses.get(personalSource) < sharedLoss) {
+      String entry = personalSource == ModelSource.LOCAL ? "" : assignment.headers.headEntry();
+      decision.addCandidate(personalSource, personalParameters, entry);
+    }
+    return decision;
   }
 
   private Optional<Receipt> resumeInterruptedUpload() throws IOException {
@@ -83,8 +118,7 @@ final class Round {
   /** Reports whether the task or its settings have changed. Adds its own error to failure. */
   private boolean refreshTask(RuntimeException failure) {
     try {
-      // references is empty if the failure preceded the first call of the learner.
-      return !references.isEmpty() && client.refreshTask();
+      return originalModel != null && client.refreshTask();
     } catch (IOException | RuntimeException secondFailure) {
       addSuppressedFailure(failure, secondFailure);
       return false;
@@ -99,50 +133,52 @@ final class Round {
 
   private Assignment checkIn() throws IOException {
     Reference reference = client.getReference();
-    if (references.isEmpty()) {
-      saveModel();
-    }
-    if (!references.contains(reference)) {
-      references.add(reference);
+    incumbent = deployments.loadDeployment(client.getTask());
+    if (originalModel == null) {
+      originalModel = exportModel(reference);
     }
     loadParameters(reference.copyParameters());
     Map<String, float[]> gradient = learner.computeGradient();
     float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
-    // The cluster delays its releases for the reports of the devices that offer to evaluate.
-    if (signature == null || Double.isNaN(evaluateModel())) {
-      return client.checkIn(signature);
-    }
-    return client.checkIn(
-        signature,
+    ToDoubleFunction<Map<String, float[]>> evaluator =
         parameters -> {
-          loadModel(parameters, reference);
+          learner.loadParameters(parameters, reference.getFrozenTensors());
           return learner.evaluateModel();
-        });
+        };
+    // The cluster delays its releases for the reports of the devices that offer to evaluate.
+    boolean isEvaluator = signature != null && !Double.isNaN(evaluateModel());
+    boolean isDeciding = isEvaluator || (signature != null && !Double.isNaN(learner.computeLoss()));
+    String incumbentEntry = incumbent == null ? "" : incumbent.entry();
+    return client.checkIn(signature, isEvaluator ? evaluator : null, isDeciding, incumbentEntry);
   }
 
-  private void saveModel() {
+  /** Never pairs parameters with frozen tensors that they may not belong to. */
+  private Model exportModel(Reference reference) {
+    Map<String, float[]> parameters;
     try {
-      originalParameters = exportCopy();
+      parameters = exportCopy();
     } catch (RuntimeException failure) {
       // A learner need not have a model before the first call of loadParameters.
       Client.LOGGER.fine("the learner exports no model to restore after a failure: " + failure);
+      parameters = Collections.emptyMap();
     }
-    FrozenTensorLog.findLatestReference(learner, client.getStatePath()).ifPresent(references::add);
+    Map<String, Tensor> frozen = parameters.isEmpty() ? null : learner.exportFrozenTensors();
+    if (frozen != null) {
+      return new Model(parameters, frozen);
+    }
+    if (parameters.isEmpty() || !reference.getFrozenTensors().isEmpty()) {
+      parameters = incumbent == null ? reference.copyParameters() : incumbent.parameters();
+    }
+    return new Model(parameters, reference.getFrozenTensors());
   }
 
-  /** The model of an updated application can belong to the task that replaced the stored one. */
   private void restoreModel(Throwable failure) {
-    if (originalParameters.isEmpty()) {
-      return;
-    }
-    references.sort(Comparator.comparing(reference -> !reference.hasSizesOf(originalParameters)));
-    for (Reference reference : references) {
-      try {
-        loadModel(originalParameters, reference);
-        return;
-      } catch (RuntimeException secondFailure) {
-        addSuppressedFailure(failure, secondFailure);
+    try {
+      if (originalModel != null) {
+        learner.loadParameters(originalModel.parameters, originalModel.frozen);
       }
+    } catch (RuntimeException secondFailure) {
+      addSuppressedFailure(failure, secondFailure);
     }
   }
 
@@ -158,6 +194,8 @@ final class Round {
     Map<String, float[]> start = exportCopy();
     int exampleCount = learner.trainModel(clientConfig);
     Map<String, float[]> trained = exportCopy();
+    // A round that skips its upload must not deploy a diverged model either.
+    new Update(start, trained, exampleCount).validateDeltas(assignment);
     recordLoss(ModelSource.FINE_TUNED, trained, evaluateModel());
     double localLoss = Double.NaN;
     if (!losses.isEmpty()) {
@@ -165,9 +203,16 @@ final class Round {
       learner.trainModel(clientConfig);
       Map<String, float[]> local = exportCopy();
       localLoss = evaluateModel();
-      recordLoss(ModelSource.LOCAL, local, localLoss);
+      // A diverged local model is no candidate, and must not stop the rounds.
+      if (local.values().stream().allMatch(Round::isFinite)) {
+        recordLoss(ModelSource.LOCAL, local, localLoss);
+      }
     }
     return new Update(start, trained, exampleCount, servedLoss, localLoss);
+  }
+
+  private static boolean isFinite(float[] values) {
+    return Float.isFinite(TensorFileBuilder.findMaxMagnitude(values, 0, values.length));
   }
 
   private double evaluateModel() throws IOException {
@@ -175,26 +220,22 @@ final class Round {
     return learner.evaluateModel();
   }
 
-  /** Records a finite loss, and selects parameters if that loss is the lowest. */
+  /** Records a finite held-out loss, and keeps the best model that was trained on this device. */
   private void recordLoss(ModelSource source, Map<String, float[]> parameters, double loss) {
     if (Double.isFinite(loss)) {
-      if (loss < losses.getOrDefault(bestSource, Double.POSITIVE_INFINITY)) {
-        bestSource = source;
-        bestParameters = parameters;
-      }
       losses.put(source, loss);
+      if (source != ModelSource.SERVED
+          && (personalSource == null || loss < losses.get(personalSource))) {
+        personalSource = source;
+        personalParameters = parameters;
+      }
     }
   }
 
   private void loadParameters(Map<String, float[]> parameters) throws IOException {
-    loadModel(parameters, client.getReference());
+    learner.loadParameters(parameters, client.getReference().getFrozenTensors());
     // Training or a gradient follows, which a stopped job must not start.
     Exchange.throwIfInterrupted();
-  }
-
-  private void loadModel(Map<String, float[]> parameters, Reference reference) {
-    learner.loadParameters(parameters, reference.getFrozenTensors());
-    FrozenTensorLog.recordLoad(learner, reference);
   }
 
   private Map<String, float[]> exportCopy() {

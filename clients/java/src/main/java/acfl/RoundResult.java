@@ -8,15 +8,17 @@ import java.util.Optional;
  *
  * @param receipt empty if the device has no data, or the round skipped its upload because of {@link
  *     Assignment#getNextUploadDelay}
- * @param losses the held-out loss of each model; empty without held-out data
- * @param bestSource the model that the learner now holds: the one with the lowest held-out loss, or
- *     the served one
+ * @param losses the held-out loss of the served, the fine-tuned and the local model; empty without
+ *     held-out data
+ * @param bestSource the model to deploy, which the learner now holds
+ * @param reason explains bestSource in one sentence, whose wording can change between releases
  */
 public record RoundResult(
     Assignment assignment,
     Optional<Receipt> receipt,
     Map<ModelSource, Double> losses,
-    ModelSource bestSource) {
+    ModelSource bestSource,
+    String reason) {
 
   /** The models of a round. */
   public enum ModelSource {
@@ -25,6 +27,12 @@ public record RoundResult(
     /** The model after training on this device. */
     FINE_TUNED,
     /** The initial model after training on this device. */
-    LOCAL
+    LOCAL,
+    /** The newest model of the device's group, which the check-in did not return. */
+    HEAD,
+    /** The model of the previous round. */
+    INCUMBENT,
+    /** The task's initial model. */
+    INITIAL
   }
 }

@@ -87,9 +87,11 @@ final class Sender {
       throws IOException {
     HttpURLConnection connection = endpoints.get(0).createConnection(request.path());
     try (var exchange = new Exchange(connection, requestTimeout)) {
+      long startTime = System.nanoTime();
       try {
-        exchange.sendRequest(request, token, retries.writeMode);
+        exchange.sendRequest(request, token, retries.writeMode, retries.attemptNanos);
       } finally {
+        retries.attemptNanos = System.nanoTime() - startTime;
         retries.writeMode = exchange.selectNextMode(retries.writeMode);
       }
       int status = exchange.getStatus();
@@ -146,6 +148,7 @@ final class Sender {
     private int failureCount;
     private int consecutiveCertificateFailureCount;
     private long firstFailureTime;
+    private long attemptNanos;
     private boolean isOutcomeUnknown;
     private Exchange.WriteMode writeMode = Exchange.WriteMode.PLAIN;
 

@@ -30,6 +30,8 @@ final class TaskCache {
   // Both are null, or both are set.
   private Task task;
   private Reference reference;
+  // False if reference is from files of release 0.3.0 or older, which can hold another task's body.
+  private boolean isVerified;
 
   TaskCache(StateDirectory directory, Sender sender, String taskPath) {
     this.directory = directory;
@@ -52,6 +54,18 @@ final class TaskCache {
       }
     }
     return reference;
+  }
+
+  /** Replaces an unverified reference. A signature that was computed from a wrong one is refused. */
+  void verifyReference() throws IOException {
+    Reference cached = getReference();
+    if (!isVerified) {
+      loadReference(downloadTask(sender), true);
+      if (!reference.hasSameContent(cached)) {
+        throw new RefusedException(
+            new Problem(409, Problem.TASK_MISMATCH, "the stored reference was of another task"));
+      }
+    }
   }
 
   /** Returns the task with the settings of settingsVersion, or later ones. */
@@ -108,12 +122,21 @@ final class TaskCache {
     return "verified/" + source.id();
   }
 
+  /** Accepts an unverified file unless mayDownload, so that an upgraded device works offline. */
+  private String selectStoredKey(String fileName, Task source, boolean mayDownload) {
+    return !mayDownload && isUnverified(fileName, source) ? source.id() : formatCacheKey(source);
+  }
+
+  private boolean isUnverified(String fileName, Task source) {
+    return directory.getFile(fileName).hasKey(source.id());
+  }
+
   private Map<String, Tensor> loadFrozenTensors(Task source, boolean mayDownload)
       throws IOException {
     if (source.listTrainableTensors().size() == source.tensors().size()) {
       return Collections.emptyMap();
     }
-    String key = formatCacheKey(source);
+    String key = selectStoredKey(FROZEN_FILE, source, mayDownload);
     Download.Decoder<Map<String, Tensor>> decoder =
         body -> Reference.parseFrozenTensors(source, body);
     try {
@@ -136,10 +159,10 @@ final class TaskCache {
 
   private void loadReference(Task source, boolean mayDownload) throws IOException {
     Map<String, Tensor> frozen = loadFrozenTensors(source, mayDownload);
-    Download.Decoder<Reference> decoder =
-        body -> new Reference(source, body, frozen, directory.getPath());
+    Download.Decoder<Reference> decoder = body -> new Reference(source, body, frozen);
+    String key = selectStoredKey(REFERENCE_FILE, source, mayDownload);
     try {
-      reference = loadBody(REFERENCE_FILE, formatCacheKey(source), decoder);
+      reference = loadBody(REFERENCE_FILE, key, decoder);
     } catch (InvalidDataException cacheMiss) {
       if (!mayDownload) {
         throw cacheMiss;
@@ -147,6 +170,7 @@ final class TaskCache {
       reference = decoder.decodeBody(downloadReference(source));
     }
     task = source;
+    isVerified = !isUnverified(REFERENCE_FILE, source) && !isUnverified(FROZEN_FILE, source);
   }
 
   /** Stores the expanded reference once it is validated, and returns the mapped body. */
@@ -154,8 +178,7 @@ final class TaskCache {
     Download.Decoder<byte[]> decoder =
         body -> {
           byte[] expanded = CompressedReference.expandBody(source, body);
-          new Reference(
-              source, ByteBuffer.wrap(expanded), Collections.emptyMap(), directory.getPath());
+          new Reference(source, ByteBuffer.wrap(expanded), Collections.emptyMap());
           return expanded;
         };
     StoredFile file = directory.getFile(REFERENCE_FILE);

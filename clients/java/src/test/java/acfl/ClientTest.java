@@ -1,6 +1,5 @@
 package acfl;
 
-import static acfl.KnownIssue.expectFailure;
 import static org.junit.Assert.assertArrayEquals;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
@@ -11,6 +10,7 @@ import acfl.RoundResult.ModelSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +50,7 @@ public final class ClientTest {
   /** Holds BF16 values, and trains them in place. Its held-out loss is the distance to target. */
   private static class Bf16Learner implements Learner {
     Map<String, float[]> parameters;
+    Map<String, Tensor> frozenTensors;
     double target = Double.NaN;
     // The unrounded variances of the last loaded model, and of the last one that was trained.
     float loadedVariance;
@@ -59,6 +60,7 @@ public final class ClientTest {
     public void loadParameters(Map<String, float[]> loaded, Map<String, Tensor> frozen) {
       assertEquals(7, frozen.get("vocabulary").getData().get());
       parameters = loaded;
+      frozenTensors = frozen;
       loadedVariance = loaded.get(VARIANCE)[0];
       for (float[] values : parameters.values()) {
         for (int index = 0; index < values.length; index++) {
@@ -70,6 +72,11 @@ public final class ClientTest {
     @Override
     public Map<String, float[]> exportParameters() {
       return parameters;
+    }
+
+    @Override
+    public Map<String, Tensor> exportFrozenTensors() {
+      return frozenTensors;
     }
 
     @Override
@@ -171,14 +178,15 @@ public final class ClientTest {
     sendOperatorRequest(NODE_URL, "POST", "/v1/flush", new byte[] {'{', '}'});
     // A directory at the temporary path fails the write, as a full disk does.
     Files.createDirectories(getStateDirectory().resolve("version.acfl.tmp"));
-    Set<String> errors = new HashSet<>();
     try (Client client = openClient(NODE_URL)) {
-      client.checkIn(null);
-    } catch (IOException error) {
-      assertTrue(error.toString(), error.getMessage().contains("version.acfl.tmp"));
-      errors.add(error.getMessage());
+      long version = client.checkIn(null).getVersion();
+      assertTrue("version " + version, version > 0);
     }
-    expectFailure(() -> assertEquals(Set.of(), errors));
+    try (var directory = new StateDirectory(getStateDirectory())) {
+      var floor = new VersionFloor(directory);
+      floor.saveValue(new VersionFloor.Value("task", 9, "token"));
+      assertEquals(new VersionFloor.Value("task", 9, "token"), floor.loadValue("task"));
+    }
   }
 
   @Test
@@ -212,8 +220,26 @@ public final class ClientTest {
     requestCount = 0;
     try (Client client = openClient(NODE_URL)) {
       client.getReference();
+      assertEquals(0, requestCount);
+      client.checkIn(null);
     }
-    expectFailure(() -> assertEquals(0, requestCount));
+    String key = new StoredFile(getStateDirectory().resolve("frozen.acfl")).readContent().key();
+    assertTrue(key, key.startsWith("verified/"));
+  }
+
+  @Test
+  public void checkInRefusesSignatureOfMislabeledReference() throws IOException {
+    runRound(NODE_URL, new Bf16Learner());
+    var file = new StoredFile(getStateDirectory().resolve("frozen.acfl"));
+    StoredFile.Content content = file.readContent();
+    byte[] body = Bytes.openStream(content.body()).readAllBytes();
+    body[body.length - 1]++;
+    file.writeContent(content.key().replace("verified/", ""), body);
+    try (Client client = openClient(NODE_URL)) {
+      assertFails(RefusedException.class, Problem.TASK_MISMATCH, () -> client.checkIn(null));
+      assertEquals(7, client.getReference().getFrozenTensors().get("vocabulary").getData().get());
+      client.checkIn(null);
+    }
   }
 
   @Test
@@ -288,6 +314,7 @@ public final class ClientTest {
     Options options = new Options(NODE_URL).setTokenSource(tokenSource);
     for (int index = 0; ; index++) {
       learner.parameters = Map.of("w", new float[] {5, 6}, VARIANCE, new float[] {7, 8});
+      learner.frozenTensors = Map.of("vocabulary", createByteTensor(7));
       remainingStepCount.set(index);
       Path directory = getStateDirectory().resolve("step" + index);
       try (var client = new Client("step" + index, directory, options)) {
@@ -302,6 +329,10 @@ public final class ClientTest {
     }
   }
 
+  private static Tensor createByteTensor(int value) {
+    return new Tensor("U8", List.of(1L), ByteBuffer.wrap(new byte[] {(byte) value}));
+  }
+
   /** Rejects another base model if requiredBase is not 0. Every gradient fails. */
   private static class FailingLearner extends Bf16Learner {
     int requiredBase;
@@ -313,6 +344,11 @@ public final class ClientTest {
       Arguments.checkArgument(requiredBase == 0 || base == requiredBase, "unsupported base");
       parameters = loaded;
       loadedBase = base;
+    }
+
+    @Override
+    public Map<String, Tensor> exportFrozenTensors() {
+      return loadedBase == 0 ? null : Map.of("base", createByteTensor(loadedBase));
     }
 
     @Override
@@ -357,6 +393,7 @@ public final class ClientTest {
         var learner = new FailingLearner();
         learner.parameters = Map.of("w", original.clone());
         learner.requiredBase = test.requiredBase;
+        learner.loadedBase = test.expectedBase;
         for (int round = 0; round < 2; round++) {
           assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
           assertArrayEquals(test.taskName, original, learner.parameters.get("w"), 0);
@@ -443,7 +480,7 @@ public final class ClientTest {
     runFailingRound("second", "other-state", learner);
     assertEquals(1, learner.loadedBase);
     var newLearner = new FailingLearner();
-    newLearner.parameters = learner.parameters;
+    newLearner.loadParameters(learner.parameters, learner.exportFrozenTensors());
     runFailingRound("second", "state", newLearner);
     assertEquals(1, newLearner.loadedBase);
   }
@@ -460,40 +497,39 @@ public final class ClientTest {
       learner.loadParameters(Map.of("w", new float[] {5, 6}), frozen);
       assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
     }
-    expectFailure(() -> assertEquals(1, learner.loadedBase));
+    assertEquals(1, learner.loadedBase);
   }
 
-  private Path readFrozenTensorsAndDeleteState() throws IOException {
-    createNamedTask("deleted", 2, 1);
-    Path directory = getStateDirectory().resolve("deleted");
-    try (var client = new Client("device", directory, new Options(NODE_URL).setTask("deleted"))) {
-      client.getReference().getFrozenTensors();
-      directory = client.getStatePath();
+  @Test(timeout = 60_000)
+  public void closedClientRetainsNoFrozenTensors() throws IOException {
+    WeakReference<Map<String, Tensor>> frozen = runRoundAndWatchFrozenTensors();
+    while (frozen.get() != null) {
+      System.gc();
     }
-    try (var paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Collections.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
-    return directory;
   }
 
-  private static void assertReferenceIsReleased(Path directory) {
-    assertEquals(
-        Optional.empty(), FrozenTensorLog.findLatestReference(new FailingLearner(), directory));
+  private WeakReference<Map<String, Tensor>> runRoundAndWatchFrozenTensors() throws IOException {
+    var learner = new Bf16Learner();
+    runRound(NODE_URL, learner);
+    return new WeakReference<>(learner.frozenTensors);
   }
 
   @Test
-  public void closeReleasesReferenceOfDeletedDirectory() throws IOException {
-    Path directory = readFrozenTensorsAndDeleteState();
-    runFailingRound("deleted", "state", new FailingLearner());
-    assertReferenceIsReleased(directory);
-  }
-
-  @Test
-  public void deletionOfLastDirectoryReleasesReference() throws IOException {
-    Path directory = readFrozenTensorsAndDeleteState();
-    expectFailure(() -> assertReferenceIsReleased(directory));
+  public void failureLoadsDeployedModelIfFrozenTensorsAreNotExported() throws IOException {
+    var learner =
+        new Bf16Learner() {
+          @Override
+          public Map<String, Tensor> exportFrozenTensors() {
+            return null;
+          }
+        };
+    learner.target = 100;
+    runRound(NODE_URL, learner);
+    float[] deployed = learner.parameters.get("w").clone();
+    learner.parameters = Map.of("w", new float[] {5, 6}, VARIANCE, new float[] {7, 8});
+    isOffline = true;
+    assertFails(IOException.class, "offline", () -> runRound(NODE_URL, learner));
+    assertArrayEquals(deployed, learner.parameters.get("w"), 0);
   }
 
   @Test
@@ -503,7 +539,7 @@ public final class ClientTest {
     learner.parameters = Map.of("w", new float[] {5, 6});
     learner.loadedBase = 1;
     runFailingRound("restarted", "state", learner);
-    expectFailure(() -> assertEquals(1, learner.loadedBase));
+    assertEquals(1, learner.loadedBase);
   }
 
   private void runFailingRound(String taskName, String directoryName, Learner learner)
@@ -540,14 +576,16 @@ public final class ClientTest {
   }
 
   @Test
-  public void roundLoadsModelWithLowestHeldOutLoss() throws IOException {
+  public void roundLoadsModelWithinOnePercentOfLowestLoss() throws IOException {
     var learner = new Bf16Learner();
     for (double target : new double[] {-100, 100, 2e6}) {
       learner.target = target;
       RoundResult result = runRound(NODE_URL, learner);
-      assertEquals(Set.of(ModelSource.values()), result.losses().keySet());
-      assertEquals(Collections.min(result.losses().values()), learner.evaluateModel(), 0.05);
-      assertEquals(result.losses().get(result.bestSource()), learner.evaluateModel(), 0.05);
+      assertEquals(
+          Set.of(ModelSource.SERVED, ModelSource.FINE_TUNED, ModelSource.LOCAL),
+          result.losses().keySet());
+      double lowestLoss = Collections.min(result.losses().values());
+      assertTrue(result.reason(), learner.evaluateModel() <= 1.01 * lowestLoss);
     }
   }
 

@@ -1,6 +1,5 @@
 package acfl;
 
-import static acfl.KnownIssue.expectFailure;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
@@ -56,7 +55,7 @@ public final class ExchangeTest {
 
   private static IOException sendStalledUpload(Duration stallDuration, WriteMode mode) {
     try (var exchange = new Exchange(new StalledConnection(stallDuration), REQUEST_TIMEOUT)) {
-      return assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode));
+      return assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode, 0));
     }
   }
 
@@ -65,7 +64,7 @@ public final class ExchangeTest {
     for (int index = 0; index < resetCount; index++) {
       WriteMode mode = nextMode;
       try (var exchange = new Exchange(new StalledConnection(Duration.ZERO), Duration.ofHours(1))) {
-        assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode));
+        assertThrows(IOException.class, () -> exchange.sendRequest(UPLOAD, null, mode, 0));
         nextMode = exchange.selectNextMode(mode);
       }
     }
@@ -86,7 +85,7 @@ public final class ExchangeTest {
 
   @Test
   public void stalledAttemptAfterTwoResetsEndsAtRequestTimeout() {
-    IOException error = sendStalledUpload(Duration.ofSeconds(3), selectModeAfterResets(2));
-    expectFailure(() -> assertEquals(SocketTimeoutException.class, error.getClass()));
+    IOException error = sendStalledUpload(Duration.ofMinutes(1), selectModeAfterResets(2));
+    assertEquals(SocketTimeoutException.class, error.getClass());
   }
 }

@@ -4,11 +4,18 @@ import static org.junit.Assert.assertArrayEquals;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
+import acfl.RoundResult.ModelSource;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.junit.Test;
@@ -25,9 +32,60 @@ public final class VectorTest {
 
   private final Task task = Task.parseBody(readVector("task.json"));
   private final ByteBuffer referenceBody = readVector("reference-compact.safetensors");
-  private final Reference reference = new Reference(task, referenceBody, Map.of(), null);
+  private final Reference reference = new Reference(task, referenceBody, Map.of());
 
   public VectorTest() throws IOException {}
+
+  private static List<JsonObject> readCases(String name) throws IOException {
+    String text = "{\"cases\":" + StandardCharsets.UTF_8.decode(readVector(name)) + "}";
+    List<JsonObject> cases = new ArrayList<>();
+    for (Object value :
+        Json.parseObject(StandardCharsets.UTF_8.encode(text)).getList("cases", Object.class)) {
+      cases.add(JsonObject.wrapValue(value));
+    }
+    return cases;
+  }
+
+  private static ModelSource parseSource(String name) {
+    return switch (name) {
+      case "offer" -> ModelSource.SERVED;
+      case "personal" -> ModelSource.FINE_TUNED;
+      default -> ModelSource.valueOf(name.toUpperCase(Locale.ROOT));
+    };
+  }
+
+  @Test
+  public void deviceRuleMatchesVectors() throws IOException {
+    for (JsonObject vector : readCases("device-rule.json")) {
+      Map<ModelSource, Double> losses = new HashMap<>();
+      for (var loss : vector.getObject("losses").fields().entrySet()) {
+        losses.put(parseSource((String) loss.getKey()), Double.valueOf((String) loss.getValue()));
+      }
+      var actual =
+          DeviceRule.selectModel(losses, vector.getField("excess", Number.class).doubleValue());
+      String name = vector.getField("name", String.class);
+      assertEquals(name, parseSource(vector.getField("source", String.class)), actual.source());
+      assertEquals(
+          name, vector.getField("next_excess", Number.class).doubleValue(), actual.excess(), 1e-12);
+    }
+  }
+
+  @Test
+  public void proxySelectionMatchesVectors() throws IOException {
+    for (JsonObject vector : readCases("proxy.json")) {
+      Map<String, String> environment = new HashMap<>();
+      for (var variable : vector.getObject("environment").fields().entrySet()) {
+        environment.put((String) variable.getKey(), (String) variable.getValue());
+      }
+      URI url = URI.create(vector.getField("url", String.class));
+      String actual =
+          new ProxyVariables(environment).selectProxy(url).address() instanceof InetSocketAddress to
+              ? "http://" + to.getHostString() + ":" + to.getPort()
+              : "";
+      assertEquals(
+          vector.getField("name", String.class), vector.getField("proxy", String.class), actual);
+    }
+  }
 
   @Test
   public void signatureMatchesVector() throws IOException {
@@ -40,7 +98,7 @@ public final class VectorTest {
     assertArrayEquals(expected, reference.computeSignature(gradient), 1e-5f);
     ByteBuffer compressed = readVector("reference-compressed.safetensors");
     byte[] body = CompressedReference.expandBody(task, compressed);
-    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of(), null);
+    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of());
     assertArrayEquals(reference.computeSignature(gradient), expanded.computeSignature(gradient), 0);
     for (TensorSchema schema : task.listTrainableTensors()) {
       assertArrayEquals(reference.decodeValues(schema), expanded.decodeValues(schema), 0);
@@ -85,7 +143,7 @@ public final class VectorTest {
     for (int length = 0; length < referenceBody.limit(); length++) {
       ByteBuffer truncated = Bytes.sliceBuffer(referenceBody, 0, length);
       assertThrows(
-          InvalidDataException.class, () -> new Reference(task, truncated, Map.of(), null));
+          InvalidDataException.class, () -> new Reference(task, truncated, Map.of()));
     }
   }
 }
