@@ -57,8 +57,9 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Write the configuration, keys and initial data of a new cluster",
 		Long: `Write the configuration, keys and initial data of a new cluster with TLS and authentication:
-one directory for each node, and one for the operator. Existing files are never overwritten.`,
-		Example: "  acfl init --output-dir cluster --hosts 10.0.0.1,10.0.0.2,10.0.0.3 --public-names acfl.example.com",
+one directory for each node, and one for the operator. Existing files are never overwritten.
+Use an even number of nodes, at least 4: only then can every majority restart without an operator. A cluster of one node cannot grow.`,
+		Example: "  acfl init --output-dir cluster --hosts 10.0.0.1,10.0.0.2,10.0.0.3,10.0.0.4 --public-names acfl.example.com",
 	}
 	hosts := command.Flags().StringSlice("hosts", nil,
 		fmt.Sprintf("the nodes, as `HOST[:PORT]`,...; clients use PORT (default %d) and peers the next port", provision.DefaultHTTPPort))
@@ -74,6 +75,9 @@ one directory for each node, and one for the operator. Existing files are never 
 					return nil, nil, fmt.Errorf("--hosts: %w", err)
 				}
 				inventory.Nodes = append(inventory.Nodes, node)
+			}
+			if nodeCount := len(inventory.Nodes); nodeCount > 1 && nodeCount%2 == 1 {
+				command.PrintErrf("An even number of nodes is recommended. With %d of %d down, the restart of another waits for them or for --trust-disk.\n", nodeCount/2, nodeCount)
 			}
 			return inventory, inventory.Nodes, provision.CreateCluster(directory, inventory, nil, daemon.FormatData)
 		})

@@ -21,6 +21,8 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 		Args: cobra.NoArgs,
 	}
 	path := command.Flags().String("config", "", "the node's TOML `file`, as \"acfl init\" writes it")
+	trustedIncarnation := command.Flags().String("trust-disk", "",
+		"count this node's own disk in the one start after `INCARNATION`, which its alarm names; an older image of the disk can then lose updates")
 	markRequired(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		reloads := make(chan os.Signal, 1)
@@ -37,7 +39,9 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 		}
 		daemon.RaiseGOMAXPROCS()
 		daemon.SetSoftMemoryLimit()
-		return daemon.Run(command.Context(), daemon.Options{Config: settings, Version: version, Logger: slog.New(handler), Reloads: reloads})
+		return daemon.Run(command.Context(), daemon.Options{
+			Config: settings, Version: version, Logger: slog.New(handler), Reloads: reloads, TrustedIncarnation: *trustedIncarnation,
+		})
 	}
 	return command
 }

@@ -99,20 +99,17 @@ func (a *applier) applyEntry(batch *store.Batch, entry *raftpb.Entry, result *ap
 
 // applyConfChange stores the membership that buildConfChange put in the entry.
 func (a *applier) applyConfChange(batch *store.Batch, entry *raftpb.Entry, result *applyResult) error {
-	change, previous := &raftpb.ConfChangeV2{}, result.membership
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
+	change, next, err := decodeConfChange(entry)
+	if err != nil {
 		return err
 	}
-	next := &wire.Membership{}
+	previous := result.membership
 	if change.LeaveJoint() {
 		next.Members = previous.Members
-	} else if err := proto.Unmarshal(change.Context, next); err != nil {
-		return err
 	}
 	if _, isJoint := change.EnterJoint(); isJoint {
 		next.OutgoingVoterIds = previous.BuildConfState().Voters
 	}
-	next.Index = entry.GetIndex()
 	batch.SetMembership(next)
 	result.membership = next
 	result.confChanges = append(result.confChanges, change)

@@ -53,7 +53,7 @@ type auditor struct {
 }
 
 func (a *auditor) handleProbe(_ context.Context, _ uint64, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
-	return &wire.ProbeReply{RaftId: a.raftID, Incarnation: a.incarnation, StateHash: a.hashes.findHash(request.Index)}, nil
+	return &wire.ProbeReply{RaftId: a.raftID, StateHash: a.hashes.findHash(request.Index)}, nil
 }
 
 // runAudits compares the state hash with the voters' at the same index. The

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,10 @@ const (
 	votersKey     = "~voters"
 	// waitTimeout is in synctest's virtual time.
 	waitTimeout = time.Minute
+
+	electionTimeout   = transport.DefaultElectionTimeout
+	heartbeatInterval = electionTimeout * heartbeatTicks / electionTicks
+	recoveryGrace     = 5 * time.Second
 )
 
 // testMachine applies "key=value" and returns whether the key was new.
@@ -75,6 +80,8 @@ type testNode struct {
 	disk      *vfs.MemFS
 	transport *transport.Transport
 	machine   *testMachine
+	// trustedIncarnation is passed to every start.
+	trustedIncarnation string
 	// diskFault, if set, decides the result of each disk operation.
 	diskFault atomic.Pointer[func(errorfs.Op) error]
 }
@@ -85,6 +92,8 @@ type testCluster struct {
 	network   *memnet.Network
 	nodes     map[uint64]*testNode
 	configure func(*Options)
+	// electionTimeout applies to later starts. Zero is the default.
+	electionTimeout time.Duration
 
 	mutex        sync.Mutex // guards the fields below
 	running      map[uint64]*Replica
@@ -139,12 +148,13 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 	var err error
 	node.transport, err = transport.New(transport.Options{
 		ClusterID: testClusterID, NodeID: nodeID, ListenAddress: node.address, Network: c.network.GetHost(node.address), Logger: logger,
+		ElectionTimeout: c.electionTimeout,
 	})
 	require.NoError(c.t, err)
 	node.machine = &testMachine{}
 	options := Options{
 		Directory: testDirectory, ClusterID: testClusterID, NodeID: nodeID, Peers: map[uint64]string{},
-		Transport: node.transport, StateMachine: node.machine, Logger: logger,
+		Transport: node.transport, StateMachine: node.machine, Logger: logger, TrustedIncarnation: node.trustedIncarnation,
 		FS: errorfs.Wrap(storetest.CloneSafeFS{MemFS: node.disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if fault := node.diskFault.Load(); fault != nil {
 				return (*fault)(operation)
@@ -182,6 +192,22 @@ func (c *testCluster) crashNodes(nodeIDs ...uint64) {
 		disk := c.copyDisk(nodeID)
 		require.NoError(c.t, c.nodes[nodeID].Close())
 		c.nodes[nodeID].disk = disk
+	}
+}
+
+// restartTrustingDisks restarts each of nodeIDs, which must be waiting for a peer, with the flag that its alarm names.
+func (c *testCluster) restartTrustingDisks(nodeIDs ...uint64) {
+	c.t.Helper()
+	const flagPrefix = "--trust-disk="
+	for _, nodeID := range nodeIDs {
+		c.waitForAlarm(nodeID, flagPrefix)
+		for _, alarm := range c.nodes[nodeID].GetStatus().Alarms {
+			if _, value, isFound := strings.Cut(alarm, flagPrefix); isFound {
+				c.nodes[nodeID].trustedIncarnation = value
+			}
+		}
+		c.crashNodes(nodeID)
+		c.startNodes(nodeID)
 	}
 }
 

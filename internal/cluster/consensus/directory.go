@@ -92,6 +92,7 @@ func (r *Replica) tryOpenSession() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	isTrusted := r.isDiskTrusted(opened, contents.Identity.GetIncarnation())
 	if err = r.advanceIncarnation(contents); err == nil {
 		err = opened.SaveIdentity(contents.Identity)
 	}
@@ -104,7 +105,28 @@ func (r *Replica) tryOpenSession() (*session, error) {
 		opened.Close()
 		return nil, err
 	}
-	return newSession(r, opened, contents), nil
+	return newSession(r, opened, contents, isTrusted), nil
+}
+
+// formatIncarnation returns the nonce, because an older image of the disk can repeat the number.
+func formatIncarnation(incarnation *wire.Incarnation) string {
+	return fmt.Sprintf("%016x", incarnation.GetNonce())
+}
+
+// isDiskTrusted reports whether the operator has named the disk's previous start, or this process has verified the same log before.
+func (r *Replica) isDiskTrusted(opened *store.Store, previous *wire.Incarnation) bool {
+	if r.verifiedLast != nil {
+		return !opened.GetLastPosition().IsBehind(r.verifiedLast)
+	}
+	if r.options.TrustedIncarnation == "" {
+		return false
+	}
+	if previous == nil || r.options.TrustedIncarnation != formatIncarnation(previous) {
+		r.options.Logger.Warn("ignoring --trust-disk, which does not name the previous start of this disk", "value", r.options.TrustedIncarnation)
+		return false
+	}
+	r.options.Logger.Warn("trusting the disk for this start; if it is an older image, acknowledged updates may be lost")
+	return true
 }
 
 // advanceIncarnation checks contents.Identity and replaces it with that of the next start.

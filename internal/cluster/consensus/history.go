@@ -11,27 +11,19 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
-// historyChecker finds peers that have committed other entries than this node, which follows a rollback
-// that no poll detected. Raft assumes that this never happens, and would count such a peer as up to date.
+// historyChecker finds peers that have committed other entries than this node, which follows several rollbacks
+// at once, or a wrongly trusted disk. Raft assumes that this never happens, and would count such a peer as up to date.
 // Two replicas in conflict drop each other's messages, and the one in conflict with a majority stops. It belongs to the loop.
 type historyChecker struct {
 	*core
 	// conflicts maps a node ID to its Raft ID with a conflicting history.
 	conflicts map[uint64]uint64
-	// hasUnconfirmedConflict is set by a conflict with a sender that is no member, until the next round of polls.
-	hasUnconfirmedConflict bool
 	// lastAppendedIndex is the end of a leader's log, including entries that are not yet durable.
 	lastAppendedIndex uint64
 }
 
 func (h *historyChecker) hasConflict(raftID uint64) bool {
 	return h.conflicts[extractNodeID(raftID)] == raftID
-}
-
-// isMember reports whether an unrequested conflict with raftID counts. Any other sender can be a former disk on another host.
-// If it is a member that this node does not know yet, the reply from its registered address shows the conflict.
-func (h *historyChecker) isMember(raftID uint64) bool {
-	return h.membership.FindMember(extractNodeID(raftID)).HasRaftID(raftID)
 }
 
 func (h *historyChecker) describeHistory() *wire.History {
@@ -75,26 +67,13 @@ func (h *historyChecker) compareHistory(raftID uint64, history *wire.History) {
 	}
 }
 
-// compareRequesterHistory is compareHistory for the sender of a poll.
-func (h *historyChecker) compareRequesterHistory(raftID uint64, history *wire.History) {
-	if h.isMember(raftID) {
-		h.compareHistory(raftID, history)
-	} else if h.isConflicting(history) {
-		h.hasUnconfirmedConflict = true
-	}
-}
-
-// verifyMessage returns false, and records a conflict with a sender that is a member, if message shows one.
+// verifyMessage returns false, and records a conflict with the sender, if message shows one.
 func (h *historyChecker) verifyMessage(message *raftpb.Message) bool {
 	// Only the leader of this or a later term must hold every applied entry.
 	if !h.isMessageConflicting(message) || message.GetTerm() < h.raft.BasicStatus().GetTerm() {
 		return true
 	}
-	if h.isMember(message.GetFrom()) {
-		h.conflicts[extractNodeID(message.GetFrom())] = message.GetFrom()
-	} else {
-		h.hasUnconfirmedConflict = true
-	}
+	h.conflicts[extractNodeID(message.GetFrom())] = message.GetFrom()
 	return false
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,7 +40,8 @@ func TestNodeWithLostEntriesStopsAndKeepsItsStore(t *testing.T) {
 					c.network.Isolate(c.nodes[formerLeader].address)
 					c.rollBackNode(followers[0], image)
 					c.startNodes(followers[1])
-					c.acknowledged = nil // A rollback with a silent peer is not tolerated.
+					c.restartTrustingDisks(followers...)
+					c.acknowledged = nil // The operator has trusted an older image.
 					c.writeKeys(followers[0], laterKeyCount)
 					if isRestarted {
 						c.crashNodes(formerLeader)
@@ -68,6 +68,7 @@ func TestConflictingEntriesOfOneTermAreDetected(t *testing.T) {
 		c.crashNodes(formerLeader)
 		c.rollBackNode(rolledBack, image)
 		c.startNodes(stale)
+		c.restartTrustingDisks(rolledBack, stale)
 		c.acknowledged = nil
 		c.writeKeys(stale, 1)
 		c.startNodes(formerLeader)
@@ -93,23 +94,38 @@ func TestBadChecksumWaitsForPeersThatIntersectEveryMajority(t *testing.T) {
 				c.writeKeys(leader, 5)
 				c.crashNodes(c.listRunning()...)
 				c.corruptLastKey(c.nodes[damaged].disk)
-				// The evidence must outlast the start that drops the record.
+				// The rule must outlast the start that drops the record.
 				c.startNodes(damaged)
 				c.crashNodes(damaged)
 				c.startNodes(damaged)
 				c.startNodes(stale...)
 				require.ErrorIs(t, c.tryWrite(c.nodes[stale[0]].Replica, 4*recoveryGrace), context.DeadlineExceeded)
-				c.waitForAlarm(damaged, "bad checksum")
+				c.waitForAlarm(stale[0], fmt.Sprint(leader))
 				c.startNodes(leader)
 				c.waitForConvergence()
-				// Once it has caught up, the node restarts with a bare majority again.
-				time.Sleep(recoveryGrace)
-				c.crashNodes(leader, damaged)
-				c.startNodes(damaged)
-				c.writeKeys(damaged, 1)
 			})
 		})
 	}
+}
+
+func TestOnlyVoterWithLostRecordWaitsForOperator(t *testing.T) {
+	runClusterTest(t, 1, 69, nil, func(t *testing.T, c *testCluster) {
+		c.writeKeys(1, 5)
+		require.NoError(t, c.nodes[1].Close())
+		c.crashNodes(1)
+		c.corruptLastKey(c.nodes[1].disk)
+		for range 2 {
+			c.startNodes(1)
+			require.ErrorIs(t, c.tryWrite(c.nodes[1].Replica, recoveryGrace), context.DeadlineExceeded)
+			c.crashNodes(1)
+		}
+		c.startNodes(1)
+		c.restartTrustingDisks(1)
+		c.writeKeys(1, 1)
+		c.crashNodes(1)
+		c.startNodes(1)
+		c.writeKeys(1, 1)
+	})
 }
 
 func TestNodesWithBadChecksumsDoNotCountEachOthersDisks(t *testing.T) {
@@ -120,6 +136,9 @@ func TestNodesWithBadChecksumsDoNotCountEachOthersDisks(t *testing.T) {
 				damaged, stale := followers[:nodeCount/2], followers[nodeCount/2:]
 				c.crashNodes(stale...)
 				c.writeKeys(leader, 5)
+				for _, nodeID := range damaged {
+					require.NoError(t, c.nodes[nodeID].Close()) // Writes the watermark back, as the kernel does within seconds.
+				}
 				c.crashNodes(c.listRunning()...)
 				for _, nodeID := range damaged {
 					c.corruptLastKey(c.nodes[nodeID].disk)

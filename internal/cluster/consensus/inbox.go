@@ -39,6 +39,7 @@ type inboundEnvelope struct {
 	incarnationNumber uint64
 	isLightlyLoaded   bool
 	appliedIndex      uint64
+	fences            map[uint64]uint64
 	messages          []*raftpb.Message
 }
 
@@ -47,7 +48,10 @@ func decodeEnvelope(fromNodeID uint64, data []byte) (inboundEnvelope, error) {
 	if err := proto.Unmarshal(data, envelope); err != nil {
 		return inboundEnvelope{}, err
 	}
-	decoded := inboundEnvelope{incarnationNumber: envelope.IncarnationNumber, isLightlyLoaded: envelope.IsLightlyLoaded, appliedIndex: envelope.AppliedIndex}
+	decoded := inboundEnvelope{
+		incarnationNumber: envelope.IncarnationNumber, isLightlyLoaded: envelope.IsLightlyLoaded,
+		appliedIndex: envelope.AppliedIndex, fences: envelope.Fences,
+	}
 	for _, encoded := range envelope.Messages {
 		message := &raftpb.Message{}
 		if err := proto.Unmarshal(encoded, message); err != nil {
@@ -80,11 +84,11 @@ func (r *Replica) receiveEnvelope(fromNodeID uint64, data []byte) {
 }
 
 func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
+	for raftID, number := range envelope.fences {
+		in.recovery.fences.noteIncarnation(raftID, number)
+	}
 	for _, message := range envelope.messages {
-		if err := in.recovery.checkUnknownLeader(message); err != nil {
-			in.stop(err)
-			return
-		}
+		in.recovery.fences.noteIncarnation(message.GetFrom(), envelope.incarnationNumber)
 		if !in.recovery.isAcceptable(message, envelope.incarnationNumber) || !in.history.verifyMessage(message) {
 			continue
 		}

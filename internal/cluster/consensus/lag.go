@@ -3,12 +3,11 @@ package consensus
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 )
 
 // Lag is counted in heartbeat intervals of the loop's ticker, so a pause of the process is not lag.
 const (
-	maxLagIntervals = int(time.Second / heartbeatInterval)
+	maxLagIntervals = 10
 	// lagHoldIntervals keeps a disk that is near the limit from alternating between the two states.
 	lagHoldIntervals = 2 * maxLagIntervals
 )
@@ -35,7 +34,7 @@ func (m *lagMeter) measureLag() {
 	if m.isPromoted.Load() && isBehind {
 		m.holdCount = lagHoldIntervals
 		m.alarms.setAlarm(lagAlarm, fmt.Sprintf("over %v behind the cluster: this node is catching up, or its disk is slow",
-			time.Duration(maxLagIntervals)*heartbeatInterval))
+			maxLagIntervals*m.heartbeatInterval))
 	} else if m.holdCount = max(m.holdCount-1, 0); !m.isLagging() {
 		m.alarms.setAlarm(lagAlarm, "")
 	}

@@ -71,7 +71,7 @@ func (r *Replica) TransferLeadership(ctx context.Context) error {
 		}
 		// Raft abandons a transfer after one election timeout. Waiting for the
 		// new leader keeps this node's vote available for its election.
-		attempt, cancel := context.WithTimeout(ctx, electionTimeout)
+		attempt, cancel := context.WithTimeout(ctx, r.electionTimeout)
 		_, err = r.waitForView(attempt, func(v *view) bool { return v.leaderNodeID != 0 && v.leaderNodeID != r.options.NodeID })
 		cancel()
 		if errors.Is(err, errClosed) {

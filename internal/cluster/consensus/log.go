@@ -64,7 +64,7 @@ func newLogWriter(c *core) *logWriter {
 	return w
 }
 
-func (w *logWriter) isSlow() bool { return w.isBusy && time.Since(w.busySince) > heartbeatInterval }
+func (w *logWriter) isSlow() bool { return w.isBusy && time.Since(w.busySince) > w.heartbeatInterval }
 
 func (w *logWriter) queueTask(task func() error) {
 	w.queue = append(w.queue, appendJob{task: task})

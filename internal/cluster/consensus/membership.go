@@ -12,19 +12,24 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
+// No peer could stop an image of the only voter from leading a second cluster.
+var errOneVoter = errors.New("a cluster cannot change to or from one voter; create a new cluster, and restore a backup there")
+
 // planChange returns the membership that follows current under request. It is
 // equal to current if the request is already fulfilled. An error is a refusal.
 func planChange(current *wire.Membership, request *wire.ChangeRequest) (*wire.Membership, error) {
 	next := proto.CloneOf(current)
 	member := next.FindMember(request.NodeId)
-	switch {
+	switch voterCount := len(current.ListVoterNodes()); {
+	case voterCount == 1 && request.Type != wire.ChangeRequest_REMOVE && member.GetVoterId() == 0:
+		return nil, errOneVoter
 	case request.Type == wire.ChangeRequest_ADD && member == nil:
 		return next, addMember(next, request.NodeId, request.PeerAddress)
 	case request.Type == wire.ChangeRequest_REMOVE:
-		next.Members = slices.DeleteFunc(next.Members, func(other *wire.Member) bool { return other == member })
-		if len(next.ListVoterNodes()) == 0 {
-			return nil, fmt.Errorf("node %d is the last voter", request.NodeId)
+		if voterCount <= 2 && member.GetVoterId() != 0 {
+			return nil, errOneVoter
 		}
+		next.Members = slices.DeleteFunc(next.Members, func(other *wire.Member) bool { return other == member })
 		return next, nil
 	case member == nil:
 		return nil, newNonMemberError(request.NodeId)
@@ -108,4 +113,15 @@ func buildConfChange(current, next *wire.Membership) (*raftpb.ConfChangeV2, erro
 		change.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode.Enum()}}
 	}
 	return change, err
+}
+
+// decodeConfChange reverses buildConfChange. The membership has no members if the change leaves a joint configuration.
+func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *wire.Membership, error) {
+	change, next := &raftpb.ConfChangeV2{}, &wire.Membership{}
+	err := proto.Unmarshal(entry.Data, change)
+	if err == nil {
+		err = proto.Unmarshal(change.Context, next)
+	}
+	next.Index = entry.GetIndex()
+	return change, next, err
 }

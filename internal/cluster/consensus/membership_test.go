@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,9 +15,9 @@ import (
 )
 
 func TestGrowAndShrinkUnderLoad(t *testing.T) {
-	runClusterTest(t, 1, 40, useSmallLog, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 2, 40, useSmallLog, func(t *testing.T, c *testCluster) {
 		stopLoad := c.startLoad(2, 10*time.Millisecond)
-		for nodeID := uint64(2); nodeID <= 4; nodeID++ {
+		for nodeID := uint64(3); nodeID <= 4; nodeID++ {
 			address := c.addMachine(nodeID, string(rune('a'+nodeID)))
 			c.startNodes(nodeID)
 			c.waitForAlarm(nodeID, "not a member")
@@ -205,9 +206,9 @@ func TestRemovedNodeStaysRemovedAfterRestart(t *testing.T) {
 	})
 }
 
-// The leader restarts with the old configuration, in which it needs the removed node's vote.
-func TestPowerLossOfLeaderDuringRemovalOfOnlyFollower(t *testing.T) {
-	runClusterTest(t, 2, 49, nil, func(t *testing.T, c *testCluster) {
+// The remaining voters restart with the old configuration, in which they need the removed node's answer.
+func TestPowerLossOfRemainingVotersDuringRemoval(t *testing.T) {
+	runClusterTest(t, 3, 49, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		c.runOnLoop(leader, func(s *session) {
 			next := require.Value(planChange(s.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_REMOVE, NodeId: followers[0]}))
@@ -216,8 +217,26 @@ func TestPowerLossOfLeaderDuringRemovalOfOnlyFollower(t *testing.T) {
 			}
 		})
 		c.waitForState(followers[0], StateRemoved)
-		c.rollBackNode(leader, c.nodes[leader].disk.CrashClone(vfs.CrashCloneCfg{}))
+		for _, nodeID := range []uint64{leader, followers[1]} {
+			c.rollBackNode(nodeID, c.nodes[nodeID].disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
 		c.writeKeys(leader, 1)
 		require.ErrorIs(t, c.nodes[followers[0]].WaitForRead(c.newContext(waitTimeout)), errRemoved)
 	})
+}
+
+func TestChangeToOrFromOneVoterIsRejected(t *testing.T) {
+	for nodeCount, change := range map[int]func(*Replica, context.Context) error{
+		1: func(r *Replica, ctx context.Context) error { return r.AddMember(ctx, 2, "node2") },
+		2: func(r *Replica, ctx context.Context) error { return r.RemoveMember(ctx, 2) },
+	} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runClusterTest(t, nodeCount, 66, nil, func(t *testing.T, c *testCluster) {
+				err := change(c.nodes[1].Replica, c.newContext(waitTimeout))
+				require.ErrorIs(t, err, ErrRejected)
+				require.ErrorContains(t, err, "restore a backup")
+				c.requireVoters(c.listRunning()...)
+			})
+		})
+	}
 }

@@ -16,16 +16,6 @@ import (
 )
 
 const (
-	// electionTimeout is the minimum silence of a leader before an election.
-	// Heartbeats and retries are timed as fractions of it.
-	electionTimeout   = 600 * time.Millisecond
-	heartbeatInterval = electionTimeout * heartbeatTicks / electionTicks
-	// recoveryGrace is how long a starting replica waits for every peer before
-	// it trusts its disk on the answers of a majority.
-	recoveryGrace = 5 * time.Second
-	// soleVoterStartDelay is how long the only voter listens for members that its disk may have
-	// forgotten. A leader sends a heartbeat in each heartbeatInterval, and a leaderless node polls in each electionTimeout.
-	soleVoterStartDelay      = time.Second
 	defaultLogRetentionBytes = 64 << 20
 
 	// MaxCommandBytes is the limit on one command.
@@ -35,6 +25,20 @@ const (
 	// MaxNodeID is the largest node ID, which is a part of every Raft ID.
 	MaxNodeID = 1<<(64-raftIDSuffixBits) - 1
 )
+
+// timeouts are multiples of the transport's election timeout. The comments give the defaults.
+type timeouts struct {
+	electionTimeout   time.Duration // 600 ms
+	heartbeatInterval time.Duration // 100 ms
+	recoveryGrace     time.Duration // 5 s; see restart.Check.Grace
+	// voterCheckTimeout (2 s) is how long a voter may take to store an entry that is already committed, and still count in checkQuorumAfter.
+	voterCheckTimeout time.Duration
+}
+
+func deriveTimeouts(electionTimeout time.Duration) timeouts {
+	heartbeatInterval := electionTimeout * heartbeatTicks / electionTicks
+	return timeouts{electionTimeout, heartbeatInterval, 50 * heartbeatInterval, 20 * heartbeatInterval}
+}
 
 // StateMachine is the replicated application. Its methods are never called
 // concurrently, and must be deterministic.
@@ -80,8 +84,7 @@ type Options struct {
 	Directory string
 	ClusterID string
 	NodeID    uint64
-	// Peers maps node IDs to peer addresses. It is used only to find the
-	// cluster while the disk is empty.
+	// Peers maps node IDs to peer addresses. The replica asks them for the members whenever it has no leader.
 	Peers        map[uint64]string
 	Transport    *transport.Transport
 	StateMachine StateMachine
@@ -95,6 +98,9 @@ type Options struct {
 	// of the set of voter node IDs, which proceeds only after it returns nil.
 	// It is called again after a removal, before that is reported as complete.
 	PrepareToReconfigure func(context.Context) error
+
+	// TrustedIncarnation makes the replica count its own disk if it names that disk's previous start, as its alarm does.
+	TrustedIncarnation string
 
 	// LogRetentionBytes is how much applied log is kept for lagging peers. Zero means 64 MiB.
 	LogRetentionBytes uint64

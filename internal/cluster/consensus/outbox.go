@@ -40,6 +40,7 @@ const (
 // it at once. Under heavy load every hop is paced. See journal/raft-loop.md.
 type outbox struct {
 	*core
+	fences       *fenceTable
 	queues       map[uint64][]*raftpb.Message // by the destination's Raft ID
 	limiter      *rate.Limiter
 	timer        *time.Timer
@@ -58,9 +59,10 @@ type expressPeer struct {
 	awaitedIndexes []uint64
 }
 
-func newOutbox(c *core) *outbox {
+func newOutbox(c *core, fences *fenceTable) *outbox {
 	return &outbox{
 		core:         c,
+		fences:       fences,
 		queues:       map[uint64][]*raftpb.Message{},
 		limiter:      rate.NewLimiter(rate.Inf, flushBurst),
 		timer:        time.NewTimer(math.MaxInt64),
@@ -164,6 +166,9 @@ func (o *outbox) sendQueue(raftID uint64) {
 	}
 	delete(o.queues, raftID)
 	envelope := &wire.Envelope{IncarnationNumber: o.incarnation.Number, IsLightlyLoaded: o.isLightlyLoaded(), AppliedIndex: o.applied.Position.GetIndex()}
+	if slices.ContainsFunc(messages, isCountedInQuorum) {
+		envelope.Fences = o.fences.listFences()
+	}
 	data, err := encodeEnvelope(envelope, messages)
 	if err != nil || !o.options.Transport.Send(extractNodeID(raftID), raftMethod, data) {
 		o.raft.ReportUnreachable(raftID)
@@ -171,6 +176,10 @@ func (o *outbox) sendQueue(raftID uint64) {
 	}
 	o.metrics.sentEnvelopes.Inc()
 	o.metrics.sentMessages.Add(float64(len(messages)))
+}
+
+func isCountedInQuorum(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgVoteResp
 }
 
 func encodeEnvelope(envelope *wire.Envelope, messages []*raftpb.Message) (data []byte, err error) {

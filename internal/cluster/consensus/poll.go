@@ -3,93 +3,66 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
-	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-// handlePoll fences the requester and reports this node's state. It also works
-// before admission, so that a whole cluster can restart.
+// handlePoll fences the requester and reports this node's state. It also works before admission, so that a whole cluster can restart.
+// The transport has confirmed the requester. A fence for a process on a copy of the disk would exclude the member.
 func (r *recovery) handlePoll(ctx context.Context, fromNodeID uint64, request *wire.PollRequest) (*wire.PollReply, error) {
 	if extractNodeID(request.RaftId) != fromNodeID || request.Incarnation == nil {
 		return nil, fmt.Errorf("poll from node %d has Raft ID %x or lacks an incarnation", fromNodeID, request.RaftId)
 	}
-	needsConfirmation := false
-	err := r.runOnLoop(ctx, func() error {
-		if err := r.checkPeerMembership(request.RaftId, request.Membership); err != nil {
-			r.stop(err)
-			return err
+	return r.buildReply(ctx, fromNodeID, func(reply *wire.PollReply) func() error {
+		isNewer := request.Incarnation.Number > r.fences.stored[request.RaftId].GetNumber()
+		if isNewer {
+			r.fences.noteIncarnation(request.RaftId, request.Incarnation.Number)
+			r.fences.stored[request.RaftId] = request.Incarnation
 		}
-		// A node that missed membership changes may know the address of no present member.
-		if !r.hasReachableLeader() && isVoterIn(request.Membership, request.RaftId) && !r.history.isConflicting(request.History) {
-			r.loop.adoptMembership(request.Membership)
+		if reply.Fence = r.fences.stored[request.RaftId]; proto.Equal(reply.Fence, request.Incarnation) {
+			r.history.compareHistory(request.RaftId, request.History)
 		}
-		mayBeMember := r.newest.FindMember(fromNodeID).HasRaftID(request.RaftId) || request.Membership.GetIndex() > r.newest.Index
-		needsConfirmation = mayBeMember && r.isNewIncarnation(request)
-		return nil
+		status, appliedIndex, check := r.raft.Status(), r.applied.Position.GetIndex(), r.check
+		reply.Term, reply.FinalCommit = status.GetTerm(), r.leadership.finalCommit
+		reply.Match = &wire.Position{Index: status.Progress[request.RaftId].Match}
+		return func() (err error) {
+			last := r.store.GetLastPosition()
+			reply.Last, reply.HasLostCommits = check.DescribeLog(last)
+			reply.Match.Term, _ = r.store.Log.Term(reply.Match.Index)
+			if reply.PendingMemberships, err = r.listLoggedMemberships(appliedIndex+1, last.Index); err != nil || !isNewer {
+				return err
+			}
+			return r.store.SaveFence(request.RaftId, reply.Fence)
+		}
 	})
-	if err == nil && needsConfirmation {
-		err = r.confirmRequester(ctx, request)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return r.answerPoll(ctx, request)
 }
 
-func isVoterIn(membership *wire.Membership, raftID uint64) bool {
-	return membership.FindMember(extractNodeID(raftID)).GetVoterId() == raftID
+// handleDiscovery tells any node of the cluster the members and the leader. It changes nothing.
+func (r *recovery) handleDiscovery(ctx context.Context, fromNodeID uint64) (*wire.PollReply, error) {
+	return r.buildReply(ctx, fromNodeID, func(*wire.PollReply) func() error { return func() error { return nil } })
 }
 
-func (r *recovery) isNewIncarnation(request *wire.PollRequest) bool {
-	return request.Incarnation.Number > r.fences[request.RaftId].GetNumber()
-}
-
-// confirmRequester returns nil if request comes from the process at its node's registered address.
-// A fence for a process on a copy of the disk would exclude the member, and then contradict its disk.
-func (r *recovery) confirmRequester(ctx context.Context, request *wire.PollRequest) error {
-	nodeID, reply := extractNodeID(request.RaftId), &wire.ProbeReply{}
-	if err := transport.CallProto(ctx, r.options.Transport, nodeID, probeMethod, &wire.ProbeRequest{}, reply); err != nil {
-		return err
-	}
-	// Two processes of release 0.3.0 cannot be told apart.
-	isLegacy := reply.Incarnation == nil && request.History == nil
-	if reply.RaftId != request.RaftId || (!isLegacy && !proto.Equal(reply.Incarnation, request.Incarnation)) {
-		return fmt.Errorf("another process runs node %d at its registered address", nodeID)
-	}
-	return nil
-}
-
-func (r *recovery) answerPoll(ctx context.Context, request *wire.PollRequest) (*wire.PollReply, error) {
+// buildReply runs prepare on the loop, and the task that prepare returns once the log is durable.
+func (r *recovery) buildReply(ctx context.Context, fromNodeID uint64, prepare func(*wire.PollReply) func() error) (*wire.PollReply, error) {
 	reply, done := &wire.PollReply{RaftId: r.raftID}, make(chan struct{})
 	err := r.runOnLoop(ctx, func() error {
-		isNewer := r.isNewIncarnation(request)
-		if isNewer {
-			r.fences[request.RaftId] = request.Incarnation
-		}
-		if proto.Equal(r.fences[request.RaftId], request.Incarnation) {
-			r.history.compareRequesterHistory(request.RaftId, request.History)
-		}
-		status := r.raft.Status()
-		reply.Term, reply.LeaderNodeId = status.GetTerm(), extractNodeID(status.Lead)
-		reply.Fence, reply.Membership = r.fences[request.RaftId], r.membership
-		reply.History, reply.FinalCommit = r.history.describeHistory(), r.leadership.finalCommit
-		reply.HasBadChecksum = r.hasBadChecksum
-		reply.Match = &wire.Position{Index: status.Progress[request.RaftId].Match}
-		// A removed node stops on the strength of reply.Membership, which any fsync makes durable.
-		needsSync := isNewer || r.membership.Index > 0 && r.membership.FindMember(extractNodeID(request.RaftId)) == nil
+		complete := prepare(reply)
+		reply.Membership, reply.History = r.membership, r.history.describeHistory()
+		reply.LeaderNodeId = extractNodeID(r.raft.BasicStatus().Lead)
 		r.loop.runAfterAppends(func() error {
-			reply.Last = r.store.GetLastPosition()
-			reply.Match.Term, _ = r.store.Log.Term(reply.Match.Index)
-			if needsSync {
-				if err := r.store.SaveFence(request.RaftId, reply.Fence); err != nil {
-					return err
-				}
+			err := complete()
+			// A removed node stops on the strength of reply.Membership.
+			if err == nil && reply.Membership.Index > 0 && reply.Membership.FindMember(fromNodeID) == nil {
+				err = r.store.Sync()
 			}
-			close(done)
-			return nil
+			if err == nil {
+				close(done)
+			}
+			return err
 		})
 		return nil
 	})
@@ -100,4 +73,26 @@ func (r *recovery) answerPoll(ctx context.Context, request *wire.PollRequest) (*
 		return nil, err
 	}
 	return reply, nil
+}
+
+// listLoggedMemberships returns the memberships that the entries from firstIndex to lastIndex propose.
+func (c *core) listLoggedMemberships(firstIndex, lastIndex uint64) (memberships []*wire.Membership, _ error) {
+	if firstIndex > lastIndex {
+		return nil, nil
+	}
+	// This fails only after a compaction, which means that the entries were applied meanwhile. The next poll reports that.
+	entries, _ := c.store.Log.Entries(firstIndex, lastIndex+1, math.MaxUint64)
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
+			continue
+		}
+		change, membership, err := decodeConfChange(entry)
+		if err != nil {
+			return nil, err
+		}
+		if !change.LeaveJoint() {
+			memberships = append(memberships, membership)
+		}
+	}
+	return memberships, nil
 }

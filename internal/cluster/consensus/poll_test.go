@@ -52,15 +52,8 @@ func (c *testCluster) removeVoter(throughNodeID, nodeID uint64) {
 	c.crashNodes(nodeID)
 }
 
-// clearPeersOfFirstNode leaves node 1 with only the addresses on its disk.
-func clearPeersOfFirstNode(options *Options) {
-	if options.NodeID == 1 {
-		options.Peers = nil
-	}
-}
-
 func TestNodeRejoinsAfterAllItsPeersWereExchanged(t *testing.T) {
-	runClusterTest(t, 3, 61, clearPeersOfFirstNode, func(_ *testing.T, c *testCluster) {
+	runClusterTest(t, 3, 61, nil, func(_ *testing.T, c *testCluster) {
 		c.crashNodes(1)
 		c.addVoter(2, 4)
 		c.addVoter(2, 5)
@@ -73,12 +66,13 @@ func TestNodeRejoinsAfterAllItsPeersWereExchanged(t *testing.T) {
 }
 
 func TestNodeVotesForMemberThatWasAddedInItsAbsence(t *testing.T) {
-	runClusterTest(t, 3, 62, clearPeersOfFirstNode, func(_ *testing.T, c *testCluster) {
+	runClusterTest(t, 3, 62, nil, func(_ *testing.T, c *testCluster) {
 		c.crashNodes(1)
 		c.addVoter(2, 4)
 		c.removeVoter(4, 2)
 		c.crashNodes(3)
 		c.startNodes(1)
+		c.restartTrustingDisks(1)
 		c.writeKeys(1, 1)
 	})
 }
@@ -115,7 +109,6 @@ func TestCommittedEntriesOfPartitionedLeaderSetFloor(t *testing.T) {
 	runClusterTest(t, 5, 64, useSmallLog, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
 		image := c.copyDisk(followers[1])
-		// The compaction prevents a copy of the entries to any node, so the election must wait.
 		c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
 		time.Sleep(recoveryGrace)
 		c.writeKeys(leader, 200)
@@ -126,12 +119,28 @@ func TestCommittedEntriesOfPartitionedLeaderSetFloor(t *testing.T) {
 	})
 }
 
-func TestRolledBackNodeCopiesCommittedEntriesOfPartitionedLeader(t *testing.T) {
-	runClusterTest(t, 5, 64, nil, func(t *testing.T, c *testCluster) {
-		leader, followers := c.findRoles()
-		c.rollBackBehindPartition(leader, followers, c.copyDisk(followers[1]))
-		require.NoError(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace))
-		c.network.Heal()
-		c.waitForConvergence()
-	})
+// The rolled-back node cannot tell this history from one in which the entries are uncommitted, so the election waits in both.
+func TestEntriesOfRestartedLeaderSetFloor(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		t.Run(fmt.Sprint("committed=", isCommitted), func(t *testing.T) {
+			runClusterTest(t, 5, 75, nil, func(t *testing.T, c *testCluster) {
+				leader, followers := c.findRoles()
+				image := c.copyDisk(followers[1])
+				if !isCommitted {
+					c.network.Partition(c.listAddresses(leader), c.listAddresses(followers[:2]...))
+				}
+				c.network.Partition(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+				err := c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond)
+				require.True(t, (err == nil) == isCommitted, "the write returned the error %v", err)
+				c.crashNodes(leader, followers[0], followers[1])
+				c.network.Heal()
+				c.network.Partition(c.listAddresses(leader), c.listAddresses(followers[2:]...))
+				c.nodes[followers[1]].disk = image
+				c.startNodes(leader, followers[1])
+				require.ErrorIs(t, c.tryWrite(c.nodes[followers[2]].Replica, 4*recoveryGrace), context.DeadlineExceeded)
+				c.network.Heal()
+				c.waitForConvergence()
+			})
+		})
+	}
 }

@@ -23,11 +23,11 @@ func (p *promoter) runPromotion() {
 		if p.ctx.Err() != nil {
 			return
 		}
-		if err != nil && (errors.Is(err, ErrRejected) || time.Since(startTime) > recoveryGrace) {
+		if err != nil && (errors.Is(err, ErrRejected) || time.Since(startTime) > p.recoveryGrace) {
 			p.alarms.reportAlarm(promotionAlarm, fmt.Sprintf("not yet a voter: %v", err))
 		}
 		if err != nil {
-			syncutil.Sleep(p.ctx, computeRetryDelay(startTime))
+			syncutil.Sleep(p.ctx, p.computeRetryDelay(startTime))
 		}
 	}
 	p.alarms.reportAlarm(promotionAlarm, "")
@@ -44,7 +44,7 @@ func (p *promoter) tryPromotion() error {
 		}
 	}
 	// The timeout repeats the join, in case the node was removed and added again.
-	attempt, cancel := context.WithTimeout(p.ctx, recoveryGrace)
+	attempt, cancel := context.WithTimeout(p.ctx, p.recoveryGrace)
 	defer cancel()
 	if err := p.WaitForRead(attempt); err != nil {
 		return errors.New("catching up with the leader")

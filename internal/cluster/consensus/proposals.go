@@ -64,7 +64,7 @@ func (r *Replica) GetMembershipIndex() uint64 {
 }
 
 // ProposeInMembership is Propose that returns ErrMembershipChanged if command would be applied in another membership than
-// membershipIndex, unless that is 0. Release 0.3.0 ignores the condition, so command must be one that it cannot apply.
+// membershipIndex, unless that is 0.
 func (r *Replica) ProposeInMembership(ctx context.Context, command []byte, membershipIndex uint64) (any, error) {
 	result, err := r.submitProposal(ctx, &wire.Command{Data: command, MembershipIndex: membershipIndex}, false)
 	if result.isOutdated {

@@ -20,8 +20,6 @@ const (
 	// A membership change is retried after 1/retryDelayDivisor of the time for which it has failed, up to maxRetryDelay.
 	retryDelayDivisor = 2
 	maxRetryDelay     = 10 * time.Second
-	// voterCheckTimeout is how long a voter may take to store an entry that is already committed, and still count in checkQuorumAfter.
-	voterCheckTimeout = 2 * time.Second
 )
 
 var (
@@ -30,8 +28,8 @@ var (
 )
 
 // computeRetryDelay backs off, because PrepareToVote and PrepareToReconfigure write to every node's disk in each attempt.
-func computeRetryDelay(startTime time.Time) time.Duration {
-	return min(max(heartbeatInterval, time.Since(startTime)/retryDelayDivisor), maxRetryDelay)
+func (t timeouts) computeRetryDelay(startTime time.Time) time.Duration {
+	return min(max(t.heartbeatInterval, time.Since(startTime)/retryDelayDivisor), maxRetryDelay)
 }
 
 // AddMember registers a node. That node starts with an empty directory,
@@ -77,7 +75,7 @@ func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequ
 		} else if err == nil || errors.Is(err, ErrRejected) {
 			return err
 		}
-		if !syncutil.Sleep(ctx, computeRetryDelay(startTime)) {
+		if !syncutil.Sleep(ctx, r.computeRetryDelay(startTime)) {
 			return fmt.Errorf("%w (last attempt: %w)", ctx.Err(), err)
 		}
 	}
@@ -179,7 +177,7 @@ func (c *reconfigurer) checkQuorumAfter(ctx context.Context, current, next *wire
 	if _, err := c.submitProposal(ctx, &wire.Command{IsBarrier: true}, false); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(voterCheckTimeout); ; {
+	for deadline := time.Now().Add(c.voterCheckTimeout); ; {
 		err := c.runOnLoop(ctx, func() error {
 			if !c.isLeader() {
 				return errNotLeader
@@ -199,7 +197,7 @@ func (c *reconfigurer) checkQuorumAfter(ctx context.Context, current, next *wire
 		if !errors.Is(err, errNoQuorumAfter) || time.Now().After(deadline) {
 			return err
 		}
-		if !syncutil.Sleep(ctx, electionTimeout/electionTicks) {
+		if !syncutil.Sleep(ctx, c.electionTimeout/electionTicks) {
 			return ctx.Err()
 		}
 	}
@@ -210,14 +208,13 @@ func (c *reconfigurer) prepareChange(ctx context.Context, current, next *wire.Me
 		return cmp.Or(c.TransferLeadership(ctx), errNotLeader)
 	}
 	if request.Type == wire.ChangeRequest_JOIN {
-		// Joining retires the node's current disk. Neither a delayed request nor
-		// a second process with the same node ID may do that.
+		// Joining retires the node's current disk. A delayed request of an earlier disk must not do that.
 		reply := &wire.ProbeReply{}
 		if err := transport.CallProto(ctx, c.options.Transport, request.NodeId, probeMethod, &wire.ProbeRequest{}, reply); err != nil {
 			return err
 		}
 		if reply.RaftId != request.RaftId {
-			return fmt.Errorf("another process runs node %d at %s", request.NodeId, current.FindMember(request.NodeId).PeerAddress)
+			return fmt.Errorf("node %d has Raft ID %x, expected %x", request.NodeId, reply.RaftId, request.RaftId)
 		}
 	}
 	if c.options.PrepareToReconfigure != nil && !slices.Equal(current.ListVoterNodes(), next.ListVoterNodes()) {
@@ -246,7 +243,7 @@ func (c *reconfigurer) proposeChange(ctx context.Context, current, next *wire.Me
 	if err != nil {
 		return err
 	}
-	attempt, cancel := context.WithTimeout(ctx, electionTimeout)
+	attempt, cancel := context.WithTimeout(ctx, c.electionTimeout)
 	defer cancel()
 	_, _ = c.waitForView(attempt, func(v *view) bool { return v.membership != current })
 	return ctx.Err()

@@ -9,48 +9,26 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/consensus/store"
+	"github.com/acfl/acfl/internal/cluster/consensus/restart"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
-// recovery protects Raft from a rollback of this node's disk, which looks
-// valid from inside. Every start polls the peers before Raft may run, and
-// assumes that the disk has forgotten whatever the answers allow:
-//
-//   - Each peer stores a fence, and drops the messages of earlier incarnations
-//     from then on. So no forgotten vote or acknowledgment arrives later.
-//   - Terms and logs are taken from a second round of polls. Until the last fence
-//     was stored, a forgotten acknowledgment could still complete a quorum.
-//   - If a peer knows something that the disk should hold and does not, the
-//     disk is contradicted. The node discards it and rejoins under a new Raft ID.
-//   - The node abstains in the highest reported term, in which it may have voted.
-//   - It supports no candidate whose log is behind the best reported one, the
-//     floor, because it may have acknowledged all of that log. It polls again
-//     while it is behind the floor, since the peer that reported the floor may crash.
-//
-// models/recovery checks these rules, and that each is needed.
+// recovery does the I/O of package restart: it polls the peers, and starts Raft once the check admits the disk.
+// It also learns the membership changes that this node has missed.
 type recovery struct {
 	*core
 	loop       recoveryLoop
 	leadership *leadership
 	history    *historyChecker
-	// hasBadChecksum: the store dropped a record that may have been acknowledged, and the log has not reached the floor since.
-	hasBadChecksum bool
-	startTime      time.Time
-	isFenced       bool // the first round of polls is complete
-	isAdmitted     bool
-	floor          *wire.Position
-	suffix         logSuffix                    // fetched after the latest round of polls
-	fences         map[uint64]*wire.Incarnation // by Raft ID
-	answers        map[uint64]pollAnswer        // the latest, by node ID
+	fences     *fenceTable
+	check      restart.Check
+	startTime  time.Time
 	// newest is the latest membership known, which may not be applied here yet.
 	newest *wire.Membership
-	// unverified lists the peers that were silent at admission, and still are.
-	unverified []uint64
+	// membershipIndexes has the index of the membership that each node last reported.
+	membershipIndexes map[uint64]uint64
 	// leaderHint is the leader that a peer last reported.
 	leaderHint uint64
 }
@@ -62,51 +40,27 @@ type recoveryLoop interface {
 	drainWorkers() error
 }
 
-type pollAnswer struct {
-	*wire.PollReply
-	receivedAt time.Time
-}
-
-func newRecovery(c *core, loop recoveryLoop, leadership *leadership, history *historyChecker, contents *store.Contents) *recovery {
-	// An empty store has a new Raft ID, so it has nothing to forget.
-	isEmpty := contents.Membership.Index == 0
-	return &recovery{
-		core:           c,
-		loop:           loop,
-		leadership:     leadership,
-		history:        history,
-		hasBadChecksum: contents.HasBadChecksum,
-		startTime:      time.Now(),
-		isFenced:       isEmpty,
-		isAdmitted:     isEmpty,
-		fences:         contents.Fences,
-		answers:        map[uint64]pollAnswer{},
-	}
-}
-
 // isBelowFloor reports whether message asks for a vote for a log behind the floor, or is this node's vote for its own such log.
 func (r *recovery) isBelowFloor(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return (&wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBehind(r.floor)
+		return r.check.IsBelowFloor(&wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	case raftpb.MsgPreVoteResp:
-		return message.GetFrom() == message.GetTo() && r.store.GetLastPosition().IsBehind(r.floor)
+		return message.GetFrom() == message.GetTo() && !r.isVerified()
 	default:
 		return false
 	}
 }
 
-// isAcceptable reports whether Raft may see a peer's message.
-func (r *recovery) isAcceptable(message *raftpb.Message, incarnationNumber uint64) bool {
-	return r.isAdmitted && message.GetTo() == r.raftID && !r.isBelowFloor(message) && r.isFromMember(message) &&
-		incarnationNumber >= r.fences[message.GetFrom()].GetNumber() && !r.history.hasConflict(message.GetFrom())
+// isVerified reports whether the log holds whatever an earlier incarnation may have acknowledged.
+func (r *recovery) isVerified() bool {
+	return r.check.IsAdmitted && !r.check.IsBelowFloor(r.store.GetLastPosition())
 }
 
-// isFromMember reports whether the sender is in the applied or the newest membership. A node learns of a new leader by a poll.
-func (r *recovery) isFromMember(message *raftpb.Message) bool {
-	nodeID := extractNodeID(message.GetFrom())
-	return r.newest.GetIndex() == 0 || r.newest.FindMember(nodeID) != nil || r.membership.FindMember(nodeID) != nil ||
-		slices.Contains(r.membership.OutgoingVoterIds, message.GetFrom())
+// isAcceptable reports whether Raft may see a peer's message.
+func (r *recovery) isAcceptable(message *raftpb.Message, incarnationNumber uint64) bool {
+	return r.check.IsAdmitted && message.GetTo() == r.raftID && !r.isBelowFloor(message) &&
+		incarnationNumber >= r.fences.getLatestNumber(message.GetFrom()) && !r.history.hasConflict(message.GetFrom())
 }
 
 // checkHeartbeat detects a rollback that the polls missed. A heartbeat commits
@@ -115,30 +69,30 @@ func (r *recovery) checkHeartbeat(message *raftpb.Message) error {
 	lastIndex, _ := r.store.Log.LastIndex()
 	if message.GetCommit() > lastIndex && message.GetTerm() >= r.raft.BasicStatus().GetTerm() {
 		return fmt.Errorf("%w: the leader holds an acknowledgment of index %d, but the log ends at %d",
-			errContradicted, message.GetCommit(), lastIndex)
+			restart.ErrContradicted, message.GetCommit(), lastIndex)
 	}
 	return nil
 }
 
 // runPolls polls for as long as the session lasts, whenever there is a reason.
 func (r *recovery) runPolls() {
+	if len(r.view.Load().membership.ListVoterNodes()) == 1 {
+		r.discoverMembers() // The only voter waits for no answer, but its disk may be from before a growth.
+	}
+	r.tasks.Go(r.runDiscovery)
 	request := &wire.PollRequest{RaftId: r.raftID, Incarnation: r.incarnation}
 	var replies map[uint64]*wire.PollReply
-	var suffix logSuffix
 	for {
 		var targets []uint64
-		var floor *wire.Position
-		delay, needsSuffix := electionTimeout, false
+		delay := r.electionTimeout
 		err := r.runOnLoop(r.ctx, func() error {
-			r.suffix = suffix
 			if err := r.processAnswers(replies); err != nil {
 				r.stop(err)
 				return err
 			}
-			needsSuffix, floor = r.isFenced && !r.isAdmitted, r.floor
-			request.Membership, request.History = r.membership, r.history.describeHistory()
-			if targets = r.listPollTargets(); !r.isAdmitted || r.membership.Index == 0 {
-				delay = heartbeatInterval
+			request.History = r.history.describeHistory()
+			if targets = r.listPollTargets(); !r.check.IsAdmitted || r.membership.Index == 0 {
+				delay = r.heartbeatInterval
 			}
 			return nil
 		})
@@ -146,43 +100,17 @@ func (r *recovery) runPolls() {
 			return
 		}
 		replies = callPeers[wire.PollReply](r.core, targets, pollMethod, request)
-		if suffix = (logSuffix{}); needsSuffix {
-			// The end of the log does not change before admission.
-			suffix = r.fetchSuffix(r.findSuffixSource(replies, request.Membership), r.store.GetLastPosition())
-		} else if r.store.GetLastPosition().IsBehind(floor) && time.Since(r.startTime) > suffixRelayDelay {
-			r.relaySuffix(replies, request.Membership, floor)
-		}
 	}
 }
 
-// listSilentPeers returns the peers that have not answered this incarnation.
-func (r *recovery) listSilentPeers() []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.listPeerAddresses())), func(nodeID uint64) bool {
-		return r.answers[nodeID].PollReply != nil
-	})
-}
-
-// listPollTargets returns every peer while this node lacks a leader that it
-// can call, since it may have missed a membership change, is behind the floor, is removed, or knows of a conflicting history.
+// listPollTargets returns the peers that have not answered this incarnation. It returns every peer while this node lacks a leader
+// that it can call, since it may have missed a membership change, is behind the floor, is removed, or knows of a conflicting history.
 func (r *recovery) listPollTargets() []uint64 {
-	if !r.hasReachableLeader() || r.store.GetLastPosition().IsBehind(r.floor) || r.isRemoved() || len(r.history.listConflicts(r.newest)) > 0 || r.history.hasUnconfirmedConflict {
-		r.history.hasUnconfirmedConflict = false
-		return slices.Collect(maps.Keys(r.listPollAddresses()))
+	targets := slices.Collect(maps.Keys(r.listPeerAddresses()))
+	if !r.hasReachableLeader() || !r.isVerified() || r.isRemoved() || len(r.history.listConflicts(r.newest)) > 0 {
+		return targets
 	}
-	targets := r.listSilentPeers()
-	// A follower that ignores its leader may not know the leader's address, which the poll carries.
-	r.visitLivePeers(func(raftID uint64, _ tracker.Progress) {
-		if nodeID := extractNodeID(raftID); !r.leadership.hasRecentContact(raftID) && !slices.Contains(targets, nodeID) {
-			targets = append(targets, nodeID)
-		}
-	})
-	// With TLS, such a follower can also refuse the control connection, which makes it unreachable.
-	for nodeID := range r.listPeerAddresses() {
-		if r.isLeader() && !r.options.Transport.IsReachable(nodeID) && !slices.Contains(targets, nodeID) {
-			targets = append(targets, nodeID)
-		}
-	}
-	return targets
+	return slices.DeleteFunc(targets, r.check.HasAnswer)
 }
 
 func (r *recovery) hasReachableLeader() bool {
@@ -191,20 +119,19 @@ func (r *recovery) hasReachableLeader() bool {
 
 // processAnswers returns an error if the session must end.
 func (r *recovery) processAnswers(replies map[uint64]*wire.PollReply) error {
+	status, now := r.raft.BasicStatus(), time.Since(r.startTime)
+	disk := restart.Disk{
+		Incarnation: r.incarnation, Term: status.GetTerm(), CommitIndex: status.GetCommit(),
+		Last: r.store.GetLastPosition(), FindTerm: r.store.Log.Term,
+	}
 	for nodeID, reply := range replies {
-		r.history.compareHistory(reply.RaftId, reply.History)
-		if err := r.checkPeerMembership(reply.RaftId, reply.Membership); err != nil {
-			return err
-		}
-		if r.history.hasConflict(reply.RaftId) {
+		if r.history.compareHistory(reply.RaftId, reply.History); r.history.hasConflict(reply.RaftId) {
 			continue
 		}
-		if err := r.checkAnswer(reply); err != nil {
+		if err := cmp.Or(r.learnMembership(nodeID, reply), disk.CheckAnswer(reply)); err != nil {
 			return fmt.Errorf("%w (reported by node %d)", err, nodeID)
 		}
-		r.answers[nodeID] = pollAnswer{reply, time.Now()}
-		r.leaderHint = cmp.Or(reply.LeaderNodeId, r.leaderHint)
-		r.loop.adoptMembership(reply.Membership)
+		r.check.RecordAnswer(nodeID, reply, now)
 	}
 	if err := r.history.checkConflicts(r.newest); err != nil {
 		return err
@@ -212,84 +139,50 @@ func (r *recovery) processAnswers(replies map[uint64]*wire.PollReply) error {
 	if r.isRemovalDurable() {
 		return errRemoved
 	}
-	switch term, floor, isSufficient := r.summarizeAnswers(); {
-	case !isSufficient:
-	case !r.isFenced:
-		r.isFenced = true
-		clear(r.answers)
-	case !r.isAdmitted:
-		r.floor, r.unverified = floor, r.listSilentPeers()
-		if err := r.admitDisk(term); err != nil {
+	if highestTerm, isNewlyAdmitted := r.check.Advance(r.newest, now); isNewlyAdmitted {
+		if err := r.startRaft(highestTerm); err != nil {
 			return err
 		}
-	case floor.IsBehind(r.floor):
-		r.floor = floor
 	}
-	if r.hasBadChecksum && r.isAdmitted && !r.store.GetLastPosition().IsBehind(r.floor) {
-		r.hasBadChecksum = false
-		r.loop.runAfterAppends(r.store.ClearBadChecksum)
+	if r.check.HasLostCommits && r.isVerified() {
+		r.check.HasLostCommits = false
+		r.loop.runAfterAppends(r.store.ClearLostCommits)
 	}
-	r.updateDiskAlarm()
+	r.updateDiskAlarm(now)
 	return nil
 }
 
-func (r *recovery) updateDiskAlarm() {
-	silent := r.listSilentPeers()
-	r.unverified = slices.DeleteFunc(r.unverified, func(nodeID uint64) bool { return !slices.Contains(silent, nodeID) })
-	alarm := ""
-	switch isWaiting := !r.isAdmitted && time.Since(r.startTime) > recoveryGrace+electionTimeout; {
-	case isWaiting && r.hasBadChecksum:
-		alarm = fmt.Sprintf("the log ended in a bad checksum, so this node does not count its own disk, and waits for nodes %v", silent)
-	case isWaiting:
-		alarm = fmt.Sprintf("waiting for nodes %v, which answer only if they reach this process at %s",
-			silent, r.newest.FindMember(r.options.NodeID).GetPeerAddress())
-	case len(r.unverified) > 0:
-		alarm = fmt.Sprintf("started without an answer from nodes %v, so a rollback of this disk may be undetected", r.unverified)
+func (r *recovery) updateDiskAlarm(now time.Duration) {
+	alarm, flag := "", "--trust-disk="+formatIncarnation(r.incarnation)
+	switch missing := r.check.ListMissingVoters(r.newest, now); {
+	case len(missing) == 0 || r.isVerified() || r.hasLeader():
+	case missing[0] == r.options.NodeID:
+		alarm = "the only voter has lost its last synced records. Restore a backup, or accept the loss and restart this node with " + flag
+	case now > r.recoveryGrace+r.electionTimeout:
+		alarm = fmt.Sprintf("a restarted node does not count its own disk, and waits for nodes %v (node %d: %v). "+
+			"If they cannot return and this disk is not an older image, restart this node with %s",
+			missing, missing[0], cmp.Or(r.options.Transport.CheckReachable(missing[0]), errNoAnswer), flag)
 	}
 	r.alarms.setAlarm(unverifiedDiskAlarm, alarm)
 }
 
-// checkAnswer looks for proof that the disk is stale. It must never fail for a
-// disk that kept its writes, however old the answer is.
-func (r *recovery) checkAnswer(reply *wire.PollReply) error {
+// learnMembership adopts the membership and the leader that nodeID reports, unless those contradict this disk.
+func (r *recovery) learnMembership(nodeID uint64, reply *wire.PollReply) error {
 	if reply.Membership.GetIndex() > r.membership.Index && r.membership.Index > 0 {
 		if err := r.checkOwnMembership(reply.Membership); err != nil {
 			return err
 		}
 	}
-	if !proto.Equal(reply.Fence, r.incarnation) {
-		return fmt.Errorf("%w: it starts incarnation %d, but incarnation %d has already run",
-			errContradicted, r.incarnation.Number, reply.Fence.GetNumber())
-	}
-	if reply.Match.GetIndex() > 0 && !r.holdsAcknowledged(reply.Term, reply.Match) {
-		return fmt.Errorf("%w: it lacks entry %d, which this node acknowledged in term %d", errContradicted, reply.Match.Index, reply.Term)
-	}
+	r.membershipIndexes[nodeID], r.leaderHint = reply.Membership.GetIndex(), cmp.Or(reply.LeaderNodeId, r.leaderHint)
+	r.loop.adoptMembership(reply.Membership)
 	return nil
-}
-
-// holdsAcknowledged reports whether the disk is consistent with having
-// acknowledged match to the leader of leaderTerm.
-func (r *recovery) holdsAcknowledged(leaderTerm uint64, match *wire.Position) bool {
-	status, last := r.raft.BasicStatus(), r.store.GetLastPosition()
-	switch {
-	case status.GetTerm() != leaderTerm:
-		// A later leader may have overwritten the entry.
-		return status.GetTerm() > leaderTerm
-	case match.Index <= status.GetCommit():
-		return true
-	case last.Term == leaderTerm:
-		return match.Index <= last.Index
-	default:
-		term, err := r.store.Log.Term(match.Index)
-		return err == nil && term == match.Term
-	}
 }
 
 // checkOwnMembership returns an error if membership, which is at least as new
 // as the applied one, has this node with another disk.
 func (r *recovery) checkOwnMembership(membership *wire.Membership) error {
 	if member := membership.FindMember(r.options.NodeID); member != nil && member.GetCurrentID() != r.raftID {
-		return fmt.Errorf("%w: the cluster has replaced its Raft ID %x", errContradicted, r.raftID)
+		return fmt.Errorf("%w: the cluster has replaced its Raft ID %x", restart.ErrContradicted, r.raftID)
 	}
 	return nil
 }
@@ -301,58 +194,11 @@ func (r *recovery) isRemoved() bool {
 // isRemovalDurable reports whether this node may stop. Raft adopts a configuration when it is applied,
 // which is not synced, so after a power loss the other voters can need this node's vote again.
 func (r *recovery) isRemovalDurable() bool {
-	return r.isRemoved() && r.newest.HasMajority(func(member *wire.Member) bool {
-		return r.answers[member.NodeId].GetMembership().GetIndex() >= r.newest.Index
-	})
+	return r.isRemoved() && r.newest.HasMajority(func(member *wire.Member) bool { return r.membershipIndexes[member.NodeId] >= r.newest.Index })
 }
 
-// summarizeAnswers returns the highest term and the best log among the recent
-// answers. They suffice if they come from all peers or, after the grace
-// period, from a majority of the voters.
-func (r *recovery) summarizeAnswers() (term uint64, floor *wire.Position, isSufficient bool) {
-	isRecent := func(nodeID uint64) bool {
-		return nodeID == r.options.NodeID || time.Since(r.answers[nodeID].receivedAt) < recoveryGrace
-	}
-	isComplete := true
-	for nodeID := range r.listPeerAddresses() {
-		answer := r.answers[nodeID]
-		term = max(term, answer.GetTerm())
-		if !isRecent(nodeID) {
-			isComplete = false
-			continue
-		}
-		// Only a node that can campaign may set the floor, or none could win.
-		isVoter := isVoterIn(answer.Membership, answer.RaftId) && isVoterIn(r.newest, answer.RaftId)
-		if last := r.trimUncommitted(answer.Last); isVoter && floor.IsBehind(last) {
-			floor = last
-		}
-	}
-	if r.isSoleVoter() && time.Since(r.startTime) < soleVoterStartDelay {
-		return term, floor, false
-	}
-	isPastGrace := time.Since(r.startTime) >= recoveryGrace
-	hasMajority := r.newest.HasMajority(func(member *wire.Member) bool { return isRecent(member.NodeId) })
-	// Unless the intact disks that answered intersect every majority, a dropped entry may be committed and in no answer.
-	mayMissEntry := r.hasBadChecksum && !r.isSoleVoter() && r.newest.HasMajority(func(member *wire.Member) bool {
-		answer := r.answers[member.NodeId]
-		return !isRecent(member.NodeId) || answer.GetRaftId() != member.VoterId || answer.GetHasBadChecksum()
-	})
-	return term, floor, isComplete || (isPastGrace && hasMajority && !mayMissEntry)
-}
-
-// trimUncommitted returns last without the entries that the leader of its term never committed. If a later
-// leader has committed them, a majority holds an entry of that later term, which sets a higher floor.
-func (r *recovery) trimUncommitted(last *wire.Position) *wire.Position {
-	for _, answer := range r.answers {
-		if final := answer.FinalCommit; final != nil && final.Term == last.GetTerm() && final.IsBehind(last) {
-			return final
-		}
-	}
-	return last
-}
-
-// admitDisk starts Raft, with its vote in highestTerm used up.
-func (r *recovery) admitDisk(highestTerm uint64) error {
+// startRaft uses up this node's vote in highestTerm.
+func (r *recovery) startRaft(highestTerm uint64) error {
 	if err := r.loop.drainWorkers(); err != nil {
 		return err
 	}
@@ -363,13 +209,8 @@ func (r *recovery) admitDisk(highestTerm uint64) error {
 			return err
 		}
 	}
-	if err := r.appendSuffix(r.suffix.trimToFloor(r.floor)); err != nil {
-		return err
-	}
 	r.buildRaft()
-	r.isAdmitted = true
-	r.loop.adoptMembership(r.membership) // Drops the configured peers that are not members.
-	if len(r.membership.Members) == 1 {
+	if len(r.newest.Members) == 1 {
 		return r.raft.Campaign()
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/restart"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -161,19 +162,16 @@ func TestAnswerContradictsOnlyMissingAcknowledgments(t *testing.T) {
 			expected                                   error
 		}{
 			{term, term, term, index, nil},
-			{term, term, term, index + 1, errContradicted},
-			{term, term + 1, term, index, errContradicted},
+			{term, term, term, index + 1, restart.ErrContradicted},
+			{term, term + 1, term, index, restart.ErrContradicted},
 			{term + 1, term, term, index + 1, nil},
 			{term + 1, term + 1, term, index, nil},
 			{term + 1, term + 1, 0, index - 1, nil},
-			{term + 1, term + 1, term + 1, index, errContradicted},
+			{term + 1, term + 1, term + 1, index, restart.ErrContradicted},
 		} {
-			err := s.runOnLoop(s.ctx, func() error {
-				// A refused vote of a later term raises the node's term.
-				s.stepMessage(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &s.raftID, Term: &test.ownTerm, Reject: new(true)})
-				return s.recovery.checkAnswer(&wire.PollReply{
-					Term: test.leaderTerm, Fence: s.incarnation, Match: &wire.Position{Term: test.matchTerm, Index: test.matchIndex},
-				})
+			disk := restart.Disk{Incarnation: s.incarnation, Term: test.ownTerm, CommitIndex: index - 1, Last: uncommitted, FindTerm: s.store.Log.Term}
+			err := disk.CheckAnswer(&wire.PollReply{
+				Term: test.leaderTerm, Fence: s.incarnation, Match: &wire.Position{Term: test.matchTerm, Index: test.matchIndex},
 			})
 			if !errors.Is(err, test.expected) {
 				t.Errorf("%+v gave error %v", test, err)
@@ -259,12 +257,12 @@ func TestRestartedNodeAbstainsInHighestTerm(t *testing.T) {
 
 // A fixed floor would stall permanently here: the node that reported it crashes with an uncommitted entry.
 func TestFloorFallsWhenItsReporterCrashes(t *testing.T) {
-	runClusterTest(t, 3, 28, nil, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, 4, 28, nil, func(t *testing.T, c *testCluster) {
 		formerLeader, followers := c.findRoles()
 		c.crashNodes(followers...)
 		require.ErrorIs(t, c.tryWrite(c.nodes[formerLeader].Replica, 100*time.Millisecond), context.DeadlineExceeded)
 		c.crashNodes(formerLeader)
-		c.startNodes(1, 2, 3)
+		c.startNodes(1, 2, 3, 4)
 		for _, nodeID := range followers {
 			c.waitForState(nodeID, StateServing)
 		}
@@ -274,21 +272,6 @@ func TestFloorFallsWhenItsReporterCrashes(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed < recoveryGrace/2 {
 			t.Fatalf("a leader was elected below the floor after only %v", elapsed)
 		}
-	})
-}
-
-func TestRestartWithPeerDownWaitsForGraceAndRaisesAlarm(t *testing.T) {
-	runClusterTest(t, 3, 29, nil, func(t *testing.T, c *testCluster) {
-		c.crashNodes(2, 3)
-		c.startNodes(2)
-		time.Sleep(recoveryGrace - 100*time.Millisecond)
-		if state := c.nodes[2].GetStatus().State; state != StateStarting {
-			t.Fatalf("node 2 is %s within the grace period", state)
-		}
-		c.writeKeys(2, 1)
-		c.waitForAlarm(2, "without an answer from nodes [3]")
-		c.startNodes(3)
-		c.waitUntil("the alarm clears", func() bool { return len(c.nodes[2].GetStatus().Alarms) == 0 })
 	})
 }
 

@@ -21,10 +21,10 @@ import (
 	"syscall"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus/restart"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -39,10 +39,10 @@ var (
 	// ErrMembershipChanged is the refusal of ProposeInMembership.
 	ErrMembershipChanged = errors.New("a node joined, rejoined or was removed during the request; send it again")
 
-	errClosed       = errors.New("replica is closed")
-	errRemoved      = errors.New("this node was removed from the cluster")
-	errContradicted = errors.New("the local disk is contradicted")
-	errDiverged     = errors.New("the local state has diverged")
+	errClosed   = errors.New("replica is closed")
+	errRemoved  = errors.New("this node was removed from the cluster")
+	errNoAnswer = errors.New("it does not answer polls")
+	errDiverged = errors.New("the local state has diverged")
 )
 
 var (
@@ -50,22 +50,17 @@ var (
 	pollMethod     = transport.Method{Name: "consensus.v1.poll"}
 	probeMethod    = transport.Method{Name: "consensus.v1.probe"}
 	changeMethod   = transport.Method{Name: "consensus.v1.change"}
-	suffixMethod   = transport.Method{Name: "consensus.v1.suffix", Bulk: true}
-	extendMethod   = transport.Method{Name: "consensus.v1.extend", Bulk: true}
 	snapshotMethod = transport.Method{Name: "consensus.v1.snapshot", Bulk: true}
 )
-
-// ListOpenMethods returns the methods that check themselves whether the caller's node ID is a member.
-func ListOpenMethods() []transport.Method { return []transport.Method{raftMethod, changeMethod} }
-
-// ListDiscoveryMethods returns the methods by which nodes learn the members and their addresses. They carry no entry or state.
-func ListDiscoveryMethods() []transport.Method { return []transport.Method{pollMethod, probeMethod} }
 
 // Replica is one node's copy of the replicated state machine. Its methods are
 // safe for concurrent use.
 type Replica struct {
 	options Options
 	metrics *metrics
+	timeouts
+	// verifiedLast is the end of the log of the latest session that passed its restart check. It belongs to the supervisor.
+	verifiedLast *wire.Position
 
 	// openContext ends at Close.
 	openContext context.Context
@@ -87,6 +82,7 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{options: options, started: make(chan struct{}), failed: make(chan error, 1)}
+	r.timeouts = deriveTimeouts(options.Transport.GetElectionTimeout())
 	r.openContext, r.cancel = context.WithCancelCause(context.Background())
 	r.view.Store(&view{replaced: make(chan struct{}), leaderlessSince: time.Now()})
 	r.metrics = newMetrics(r)
@@ -109,12 +105,17 @@ func (r *Replica) registerHandlers() {
 	transport.HandleProto(t, pollMethod, bindHandler(r, func(s *session) handler[wire.PollRequest, wire.PollReply] {
 		return s.recovery.handlePoll
 	}))
-	transport.HandleProto(t, suffixMethod, bindHandler(r, func(s *session) handler[wire.Position, raftpb.Message] {
-		return s.recovery.handleSuffix
-	}))
-	transport.HandleProto(t, extendMethod, bindHandler(r, func(s *session) handler[raftpb.Message, emptypb.Empty] {
-		return s.recovery.handleExtend
-	}))
+	t.HandleDiscovery(func(ctx context.Context, fromNodeID uint64, _ []byte) ([]byte, error) {
+		s, err := r.getSession()
+		if err != nil {
+			return nil, err
+		}
+		reply, err := s.recovery.handleDiscovery(ctx, fromNodeID)
+		if err != nil {
+			return nil, err
+		}
+		return proto.Marshal(reply)
+	})
 	transport.HandleProto(t, probeMethod, bindHandler(r, func(s *session) handler[wire.ProbeRequest, wire.ProbeReply] {
 		return s.auditor.handleProbe
 	}))
@@ -189,12 +190,12 @@ func (r *Replica) superviseSessions(s *session) {
 // handleSessionEnd reports whether to open another session after cause.
 func (r *Replica) handleSessionEnd(cause error) bool {
 	isDiverged := errors.Is(cause, errDiverged)
-	if isDiverged || errors.Is(cause, errContradicted) || errors.Is(cause, store.ErrDamaged) {
+	if isDiverged || errors.Is(cause, restart.ErrContradicted) || errors.Is(cause, store.ErrDamaged) {
 		r.publishStop(StateRecovering, cause)
 		if err := r.discardStore(cause); err != nil {
 			cause = errors.Join(cause, err)
 		} else if !isDiverged {
-			return syncutil.Sleep(r.openContext, heartbeatInterval)
+			return syncutil.Sleep(r.openContext, r.heartbeatInterval)
 		}
 	}
 	switch {

@@ -281,7 +281,7 @@ func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
 func TestLeaderWithoutOwnRequestsIsPacedForBusyFollowers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, isFollowerLight := range []bool{true, false} {
-			o := newOutbox(nil)
+			o := newOutbox(nil, nil)
 			for range requestMeterBurst {
 				o.noteRequest(&raftpb.Message{}, isFollowerLight)
 			}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus/restart"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
@@ -35,12 +36,13 @@ type session struct {
 	snapshotReceiver *snapshotReceiver
 }
 
-func newSession(r *Replica, opened *store.Store, contents *store.Contents) *session {
+func newSession(r *Replica, opened *store.Store, contents *store.Contents, isTrusted bool) *session {
 	c := newCore(r, opened, contents)
+	fences := &fenceTable{core: c, stored: contents.Fences, reported: map[uint64]uint64{}}
 	s := &session{
 		core:           c,
 		log:            newLogWriter(c),
-		outbox:         newOutbox(c),
+		outbox:         newOutbox(c, fences),
 		proposals:      newProposalTable(c),
 		lag:            &lagMeter{core: c},
 		auditor:        &auditor{core: c},
@@ -50,7 +52,14 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents) *sess
 	s.applier = &applier{core: c, hashes: &s.auditor.hashes}
 	s.reads = &readQueue{core: c, leadership: s.leadership, wake: make(chan struct{}, 1)}
 	s.history = &historyChecker{core: c, conflicts: map[uint64]uint64{}}
-	s.recovery = newRecovery(c, s, s.leadership, s.history, contents)
+	s.recovery = &recovery{
+		core: c, loop: s, leadership: s.leadership, history: s.history, fences: fences,
+		check: restart.Check{
+			NodeID: r.options.NodeID, Grace: r.recoveryGrace, IsTrusted: isTrusted,
+			HasLostCommits: contents.HasLostCommits, IsAdmitted: c.membership.Index == 0,
+		},
+		startTime: time.Now(), membershipIndexes: map[uint64]uint64{},
+	}
 	s.reconfigurer = &reconfigurer{core: c, recovery: s.recovery}
 	s.promoter = &promoter{core: c, reconfigurer: s.reconfigurer}
 	s.snapshotReceiver = &snapshotReceiver{core: c, lag: s.lag, install: s.installSnapshot, permit: semaphore.NewWeighted(1)}
@@ -76,6 +85,9 @@ func (s *session) runUntilStopped() error {
 	s.stop(s.runLoop())
 	s.tasks.Wait()
 	s.snapshotReceiver.close()
+	if s.recovery.isVerified() {
+		s.verifiedLast = s.store.GetLastPosition()
+	}
 	s.store.Close()
 	if s.openContext.Err() != nil {
 		return errClosed
@@ -84,7 +96,7 @@ func (s *session) runUntilStopped() error {
 }
 
 func (s *session) runLoop() (err error) {
-	ticks, stopTicker := syncutil.StartTicker(electionTimeout / electionTicks)
+	ticks, stopTicker := syncutil.StartTicker(s.electionTimeout / electionTicks)
 	defer stopTicker()
 	for err == nil {
 		select {
@@ -119,7 +131,7 @@ func (s *session) runLoop() (err error) {
 }
 
 func (s *session) handleTick() {
-	if s.recovery.isAdmitted {
+	if s.recovery.check.IsAdmitted {
 		s.leadership.tickRaft()
 		s.leadership.checkQuorumContact()
 	}
@@ -128,7 +140,7 @@ func (s *session) handleTick() {
 	}
 	s.leadership.forgetSilentLeader()
 	s.leadership.isLeaderUnreachable = s.hasLeader() && !s.recovery.hasReachableLeader()
-	deadline := time.Now().Add(-electionTimeout)
+	deadline := time.Now().Add(-s.electionTimeout)
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
 	s.lag.measureLag()

@@ -44,7 +44,7 @@ func (s *snapshotSender) beginSnapshotTransfer(message *raftpb.Message) {
 		if err := s.sendSnapshot(trailer); err != nil {
 			s.options.Logger.Warn("snapshot transfer failed", "to", nodeID, "error", err)
 			status = raft.SnapshotFailure
-			syncutil.Sleep(s.ctx, heartbeatInterval)
+			syncutil.Sleep(s.ctx, s.heartbeatInterval)
 		} else {
 			s.options.Logger.Info("snapshot sent", "to", nodeID, "index", trailer.Applied.Position.Index, "duration", time.Since(startTime))
 			s.metrics.sentSnapshots.Inc()

@@ -1,13 +1,15 @@
 package consensus
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
+
+var failoverCount = flag.Int("failovers", 100, "number of failovers with a long round trip")
 
 // measureFailover isolates the leader at roundTripTime, and returns the virtual time until another node has committed an entry as the leader.
 // It returns once timeout has passed, and leaves the network healed and fast.
@@ -32,16 +34,20 @@ func (c *testCluster) measureFailover(roundTripTime, timeout time.Duration) time
 	return duration
 }
 
-// Raft's election timeouts have no seed. So the test repeats the failover until one is slow, and maxFailoverCount makes that practically certain.
+// Raft's election timeouts have no seed, so the test repeats the failover. The timeout is the manual's five round trips.
 func TestMajorityElectsLeaderWithinOneMinuteWithLongRoundTrip(t *testing.T) {
-	const shortRoundTripTime, longRoundTripTime, maxFailoverCount = 100 * time.Millisecond, 650 * time.Millisecond, 500
+	const roundTripTime = 650 * time.Millisecond
 	runClusterTest(t, 3, 64, nil, func(t *testing.T, c *testCluster) {
-		duration := c.measureFailover(shortRoundTripTime, time.Minute)
-		require.True(t, duration < time.Minute, "the majority has no leader after %v with round trips of %v", duration, shortRoundTripTime)
-		failoverCount := 0
-		for ; failoverCount < maxFailoverCount && duration < time.Minute; failoverCount++ {
-			duration = c.measureFailover(longRoundTripTime, time.Minute)
+		c.crashNodes(1, 2, 3)
+		c.electionTimeout = 5 * roundTripTime
+		c.startNodes(1, 2, 3)
+		c.waitForConvergence()
+		var durations []time.Duration
+		for range *failoverCount {
+			durations = append(durations, c.measureFailover(roundTripTime, time.Minute))
 		}
-		require.True(xfail.Mark(t), duration < time.Minute, "in failover %d the majority has no leader after %v with round trips of %v", failoverCount, duration, longRoundTripTime)
+		slices.Sort(durations)
+		t.Logf("median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+		require.True(t, slices.Max(durations) < time.Minute, "the majority had no leader after %v", slices.Max(durations))
 	})
 }

@@ -31,7 +31,7 @@ type Health struct {
 	LeaderID uint64
 	// LeaderlessSince is zero while there is a leader that this node can call.
 	LeaderlessSince time.Time
-	// IsLagging is true if a committed entry recently waited over a second to be applied here.
+	// IsLagging is true if a committed entry recently waited over maxLagIntervals, by default a second, to be applied here.
 	IsLagging bool
 }
 
@@ -161,7 +161,7 @@ func (s *session) computeState() string {
 	switch {
 	case s.recovery.isRemoved():
 		return StateRemoved
-	case !s.recovery.isAdmitted:
+	case !s.recovery.check.IsAdmitted:
 		return StateStarting
 	case s.isPromoted.Load():
 		return StateServing

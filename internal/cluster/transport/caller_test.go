@@ -15,8 +15,6 @@ import (
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
-var discoveryMethod = transport.Method{Name: "discovery"}
-
 // egressFilter drops the connection requests of a node while isBlocking is set.
 type egressFilter struct {
 	transport.Network
@@ -44,13 +42,13 @@ func startRenewablePair(t *testing.T, filter *egressFilter) (first, second *tran
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate.Load(), nil },
 	}
 	configureNode := func(o *transport.Options) {
-		o.TLS, o.OpenMethods, o.DiscoveryMethods = configs[o.NodeID], []transport.Method{}, []transport.Method{discoveryMethod}
+		o.TLS = configs[o.NodeID]
 		if o.NodeID == 1 {
 			filter.Network, o.Network = o.Network, filter
 		}
 	}
 	first, second = startNode(t, network, 1, configureNode), startNode(t, network, 2, configureNode)
-	first.Handle(discoveryMethod, echoRequest)
+	first.HandleDiscovery(echoRequest)
 	time.Sleep(time.Second)
 	return first, second, func() { certificate.Store(&renewed.Certificates[0]) }
 }
@@ -68,22 +66,19 @@ func TestRenewalOfCertificateInterruptsNoCall(t *testing.T) {
 	})
 }
 
-func TestUncheckedConnectionFromBeforeRenewalIsReplaced(t *testing.T) {
+func TestProcessIsConfirmedAgainAfterRenewalAndChangeOfPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, renewCertificate := startRenewablePair(t, &egressFilter{})
 		renewCertificate()
 		first.SetPeers(nil) // This discards the result of the handshake's check.
 		first.SetPeers(addresses)
 		require.Value(first.Call(t.Context(), 2, bulkEchoMethod))
-		_, err := second.Call(t.Context(), 1, echoMethod)
-		require.ErrorContains(t, err, "node 2 has another certificate")
-		time.Sleep(2 * time.Second)
-		_, err = second.Call(t.Context(), 1, echoMethod)
-		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Value(second.Call(t.Context(), 1, echoMethod))
 	})
 }
 
-// expectUnreachableUntilUnblocked checks that node 1 serves only discoveryMethod to caller, and every method once filter is open.
+// expectUnreachableUntilUnblocked checks that node 1 serves only discovery to caller, and every method once filter is open.
 func expectUnreachableUntilUnblocked(t *testing.T, caller *transport.Transport, filter *egressFilter) {
 	t.Helper()
 	time.Sleep(2 * time.Second)
@@ -93,8 +88,8 @@ func expectUnreachableUntilUnblocked(t *testing.T, caller *transport.Transport, 
 			_, err := caller.Call(t.Context(), 1, method)
 			require.ErrorIs(t, err, transport.ErrUnreachable)
 		}
-		_, err := caller.Call(t.Context(), 1, discoveryMethod)
-		require.True(t, err == nil || index == 0, "discovery call %d failed: %v", index, err)
+		_, err := caller.Discover(t.Context(), 1, addresses[1])
+		require.True(t, err == nil, "discovery call %d failed: %v", index, err)
 		time.Sleep(70 * time.Millisecond)
 	}
 	filter.isBlocking.Store(false)
@@ -116,20 +111,6 @@ func TestNodeThatCannotDialAfterStartIsUnreachable(t *testing.T) {
 	})
 }
 
-func TestNodeThatCannotDialAfterRenewalOfLegacyPeerIsUnreachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		filter := &egressFilter{}
-		_, second, renewCertificate := startRenewablePair(t, filter)
-		second.RemoveCertificateHandler()
-		require.Value(second.Call(t.Context(), 1, echoMethod))
-		filter.isBlocking.Store(true)
-		renewCertificate()
-		_, err := second.Call(t.Context(), 1, bulkEchoMethod)
-		require.ErrorIs(t, err, transport.ErrUnreachable)
-		expectUnreachableUntilUnblocked(t, second, filter)
-	})
-}
-
 func TestRenewalIsConfirmedWithoutDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		filter := &egressFilter{}
@@ -144,15 +125,14 @@ func TestRenewalIsConfirmedWithoutDial(t *testing.T) {
 	})
 }
 
-// The member at the registered address answers the request for its certificate, and the replaced machine has another.
+// The second process has the certificate and key of the member, as a copy of its machine does.
 func TestNoHandlerRunsForReplacedMachine(t *testing.T) {
 	for _, isDialBlocked := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			configs, network := storetest.GenerateTLSConfigs(t, 2), memnet.New(1)
-			formerConfig := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
 			filter := &egressFilter{Network: network.GetHost(addresses[1])}
 			first := startNode(t, network, 1, func(o *transport.Options) {
-				o.TLS, o.OpenMethods, o.Network = configs[1], []transport.Method{}, filter
+				o.TLS, o.Network = configs[1], filter
 			})
 			startNode(t, network, 2, func(o *transport.Options) {
 				o.TLS = configs[2].Clone()
@@ -170,7 +150,7 @@ func TestNoHandlerRunsForReplacedMachine(t *testing.T) {
 			time.Sleep(time.Second)
 			filter.isBlocking.Store(isDialBlocked)
 			replaced := startNode(t, network, 2, func(o *transport.Options) {
-				o.TLS, o.DiscoveryMethods = formerConfig, methods
+				o.TLS = configs[2]
 				o.Network, o.ListenAddress = network.GetHost("former"), "former"
 			})
 			for range 20 {

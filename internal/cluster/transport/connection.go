@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,12 @@ func newConnection(ctx context.Context, t *Transport) *connection {
 	c := &connection{transport: t, queueSpace: semaphore.NewWeighted(maxQueuedBytes), hasFrames: make(chan struct{}, 1)}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	return c
+}
+
+// bindToProcess fails the connection once remote is no longer the member.
+func (c *connection) bindToProcess(remote *process) {
+	stop := context.AfterFunc(remote.ctx, func() { c.fail(errors.New("another process answers at the peer's address, or the peer was removed")) })
+	context.AfterFunc(c.ctx, func() { stop() })
 }
 
 func computeQueueWeight(encoded []byte) int64 {

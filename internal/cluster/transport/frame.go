@@ -23,7 +23,7 @@ const (
 
 	// MaxBodyBytes is the limit on one request, reply or message, except for Method.HasLargeReply.
 	MaxBodyBytes = 256 << 20
-	// largeReplyCallFlag marks the ID of a call whose reply may be split into frames of replyPartBytes. Release 0.3.0 ignores it.
+	// largeReplyCallFlag marks the ID of a call whose reply may be split into frames of replyPartBytes.
 	largeReplyCallFlag = 1 << 50
 	replyPartBytes     = maxQueuedBytes
 )

@@ -20,7 +20,7 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	f.Add(hello{nodeID: 3, bulk: true, clusterID: "cluster"}.encode())
+	f.Add(hello{nodeID: 3, kind: bulkConnection, refusal: "refusal", clusterID: "cluster"}.encode())
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		decoded, err := readHello(bytes.NewReader(input))

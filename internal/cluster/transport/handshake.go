@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -8,27 +9,46 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 )
 
-// The dialing node sends a hello, then the accepting node sends its own. Each
-// side validates the other's, so both can log the cause of a mismatch.
+// The dialing node sends a hello, then the accepting node sends its own, with a refusal if it will not serve the dialer.
+// The fields up to the node ID are the same in every version.
 //
-//	+----------+-----------+-----------+--------+---------------------+------------+
-//	| "acfl" 4 | version 2 | node ID 8 | bulk 1 | cluster ID length 1 | cluster ID |
-//	+----------+-----------+-----------+--------+---------------------+------------+
+//	+----------+-----------+-----------+--------+---------------------+----------+------------------+------------+---------+
+//	| "acfl" 4 | version 2 | node ID 8 | kind 1 | cluster ID length 1 | nonce 32 | refusal length 1 | cluster ID | refusal |
+//	+----------+-----------+-----------+--------+---------------------+----------+------------------+------------+---------+
 const (
 	helloMagic        = "acfl"
-	protocolVersion   = 1
+	protocolVersion   = 2
 	helloHeaderBytes  = 16
 	maxClusterIDBytes = math.MaxUint8
-	handshakeTimeout  = 3 * time.Second
+	maxRefusalBytes   = math.MaxUint8
+	handshakeTicks    = 30
 )
+
+var errOldRelease = errors.New("the peer runs release 0.3 or earlier; to upgrade, stop the whole cluster, then start every node with this release")
+
+type connectionKind byte
+
+const (
+	controlConnection connectionKind = iota
+	bulkConnection
+	// An identityConnection ends after the hellos, and a discoveryConnection after one reply. Any node of the cluster may open them.
+	identityConnection
+	discoveryConnection
+)
+
+func (k connectionKind) carriesCalls() bool { return k <= bulkConnection }
 
 type hello struct {
 	nodeID    uint64
-	bulk      bool
+	kind      connectionKind
 	clusterID string
+	// nonce is hashed in the accepting node's hello, and zero in the dialer's unless the connection carries calls.
+	nonce   nonce
+	refusal string
 }
 
 // FormatServerName returns the DNS name that the certificate of nodeID must carry.
@@ -37,15 +57,13 @@ func FormatServerName(nodeID uint64) string {
 }
 
 func (h hello) encode() []byte {
+	refusal := h.refusal[:min(len(h.refusal), maxRefusalBytes)]
 	encoded := binary.LittleEndian.AppendUint16([]byte(helloMagic), protocolVersion)
-	encoded = binary.LittleEndian.AppendUint64(encoded, h.nodeID)
-	var bulk byte
-	if h.bulk {
-		bulk = 1
-	}
-	return append(append(encoded, bulk, byte(len(h.clusterID))), h.clusterID...)
+	encoded = append(binary.LittleEndian.AppendUint64(encoded, h.nodeID), byte(h.kind), byte(len(h.clusterID)))
+	return slices.Concat(encoded, h.nonce[:], []byte{byte(len(refusal))}, []byte(h.clusterID+refusal))
 }
 
+// readHello returns the node ID also with errOldRelease.
 func readHello(source io.Reader) (hello, error) {
 	var header [helloHeaderBytes]byte
 	if _, err := io.ReadFull(source, header[:]); err != nil {
@@ -54,14 +72,23 @@ func readHello(source io.Reader) (hello, error) {
 	if string(header[:4]) != helloMagic {
 		return hello{}, errors.New("the remote end does not use the acfl peer protocol, or its TLS setting differs")
 	}
-	if version := binary.LittleEndian.Uint16(header[4:]); version != protocolVersion {
+	remote := hello{nodeID: binary.LittleEndian.Uint64(header[6:]), kind: connectionKind(header[14])}
+	if version := binary.LittleEndian.Uint16(header[4:]); version < protocolVersion {
+		return remote, errOldRelease
+	} else if version > protocolVersion {
 		return hello{}, fmt.Errorf("peer protocol version is %d, expected %d", version, protocolVersion)
 	}
-	clusterID := make([]byte, header[15])
-	if _, err := io.ReadFull(source, clusterID); err != nil {
+	var fixed [len(remote.nonce) + 1]byte
+	if _, err := io.ReadFull(source, fixed[:]); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	return hello{nodeID: binary.LittleEndian.Uint64(header[6:]), bulk: header[14] != 0, clusterID: string(clusterID)}, nil
+	clusterIDBytes, refusalBytes := int(header[15]), int(fixed[len(remote.nonce)])
+	texts := make([]byte, clusterIDBytes+refusalBytes)
+	if _, err := io.ReadFull(source, texts); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	remote.nonce, remote.clusterID, remote.refusal = nonce(fixed[:]), string(texts[:clusterIDBytes]), string(texts[clusterIDBytes:])
+	return remote, nil
 }
 
 func (t *Transport) checkClusterID(remote hello) error {
@@ -71,68 +98,81 @@ func (t *Transport) checkClusterID(remote hello) error {
 	return nil
 }
 
-func (t *Transport) writeHello(s *socket, bulk bool) error {
-	_, err := s.stream.Write(hello{nodeID: t.options.NodeID, bulk: bulk, clusterID: t.options.ClusterID}.encode())
+func (t *Transport) writeHello(s *socket, own hello) error {
+	own.nodeID, own.clusterID = t.options.NodeID, t.options.ClusterID
+	_, err := s.stream.Write(own.encode())
 	return err
 }
 
-// dialPeer connects to p and authenticates it. The socket closes when ctx ends.
-func (t *Transport) dialPeer(ctx context.Context, p *peer, bulk bool) (*socket, error) {
-	deadline := time.Now().Add(handshakeTimeout)
+// dialAddress connects to nodeID and authenticates it. The socket closes when ctx ends.
+func (t *Transport) dialAddress(ctx context.Context, nodeID uint64, address string, kind connectionKind) (_ *socket, nonceHash nonce, _ error) {
+	deadline := time.Now().Add(handshakeTicks * t.tickInterval)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	raw, err := t.options.Network.Dial(dialContext, p.address)
+	raw, err := t.options.Network.Dial(dialContext, address)
 	if err != nil {
-		return nil, err
+		return nil, nonce{}, err
 	}
 	s := newSocket(ctx, raw, deadline)
 	if t.options.TLS != nil {
 		config := t.options.TLS.Clone()
-		config.ServerName = FormatServerName(p.id)
+		config.ServerName = FormatServerName(nodeID)
 		s.stream = tls.Client(s, config)
 	}
-	if err := t.writeHello(s, bulk); err != nil {
-		return nil, err
+	own := hello{kind: kind}
+	if kind.carriesCalls() {
+		own.nonce = t.deriveNonce(nodeID)
+	}
+	if err := t.writeHello(s, own); err != nil {
+		return nil, nonce{}, err
 	}
 	remote, err := readHello(s.stream)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, t.checkClusterID(remote)); err != nil {
+		return nil, nonce{}, err
 	}
-	if err := t.checkClusterID(remote); err != nil {
-		return nil, err
+	if remote.nodeID != nodeID {
+		return nil, nonce{}, fmt.Errorf("address %s belongs to node %d, expected node %d", address, remote.nodeID, nodeID)
 	}
-	if remote.nodeID != p.id {
-		return nil, fmt.Errorf("address %s belongs to node %d, expected node %d", p.address, remote.nodeID, p.id)
+	if remote.refusal != "" {
+		return nil, nonce{}, fmt.Errorf("node %d refuses this process: %s", nodeID, remote.refusal)
 	}
-	p.certificate.Store(s.getCertificate())
-	return s, s.finishHandshake(bulk)
+	if kind.carriesCalls() {
+		err = s.finishHandshake(kind, idleTicks*t.tickInterval)
+	}
+	return s, remote.nonce, err
 }
 
-// acceptPeer authenticates the node that dialed s, and sets in.remote and in.certificate.
-func (in *inbound) acceptPeer(s *socket) error {
+// acceptPeer authenticates the node that dialed s, and sets in.remote.
+func (in *inbound) acceptPeer(s *socket) (err error) {
 	t := in.transport
 	if t.options.TLS != nil {
 		s.stream = tls.Server(s, t.options.TLS)
 	}
-	remote, err := readHello(s.stream)
+	if in.remote, err = readHello(s.stream); errors.Is(err, errOldRelease) {
+		t.getPeer(in.remote.nodeID).recordReleaseMismatch(err)
+		_ = t.writeHello(s, hello{}) // That release then logs the two versions.
+	}
 	if err != nil {
 		return err
 	}
-	if in.remote, in.certificate = remote, s.getCertificate(); in.certificate != nil {
-		if err := in.certificate.VerifyHostname(FormatServerName(remote.nodeID)); err != nil {
+	if certificate := s.getCertificate(); certificate != nil {
+		if err := certificate.VerifyHostname(FormatServerName(in.remote.nodeID)); err != nil {
 			return err
 		}
 	}
-	if !remote.bulk && remote.clusterID == t.options.ClusterID {
-		if err := in.checkControlConnection(); err != nil {
-			return err
+	refusal := t.checkClusterID(in.remote)
+	if refusal == nil && in.remote.kind.carriesCalls() {
+		var caller *process
+		if caller, refusal = t.confirmCaller(in.remote); refusal == nil {
+			in.bindToProcess(caller)
 		}
 	}
-	if err := t.writeHello(s, remote.bulk); err != nil {
+	own := hello{kind: in.remote.kind, nonce: t.deriveNonce(in.remote.nodeID).computeHash()}
+	if refusal != nil {
+		own.refusal = refusal.Error()
+	}
+	if err := cmp.Or(refusal, t.writeHello(s, own)); err != nil || !in.remote.kind.carriesCalls() {
 		return err
 	}
-	if err := t.checkClusterID(remote); err != nil {
-		return err
-	}
-	return s.finishHandshake(remote.bulk)
+	return s.finishHandshake(in.remote.kind, idleTicks*t.tickInterval)
 }

@@ -3,12 +3,14 @@ package transport_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/cluster/transport/memnet"
+	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
@@ -37,6 +39,20 @@ func TestHandshakeAdmitsOnlyTheExpectedNodes(t *testing.T) {
 			first.Close()
 			second.Close()
 		}
+	})
+}
+
+func TestPeerOfRelease03IsRefusedWithUpgradeStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const oldHello = "acfl\x01\x00\x02\x00\x00\x00\x00\x00\x00\x00\x00\x04test"
+		network := memnet.New(1)
+		first := startNode(t, network, 1)
+		connection := require.Value(network.GetHost(addresses[2]).Dial(t.Context(), addresses[1]))
+		defer connection.Close()
+		require.Value(connection.Write([]byte(oldHello)))
+		reply := require.Value(io.ReadAll(connection))
+		require.True(t, bytes.HasPrefix(reply, []byte("acfl\x02\x00")), "the reply is %q, expected a hello of version 2", reply)
+		require.ErrorContains(t, first.CheckReachable(2), "stop the whole cluster")
 	})
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/x509"
 	"fmt"
 	"net"
 	"sync"
@@ -21,19 +20,14 @@ const (
 	// maxInboundConnections includes connections that are not yet authenticated.
 	maxInboundConnections = 4096
 	acceptRetryInterval   = 50 * time.Millisecond
-	// maxPongInterval bounds the time without a pong while bytes arrive.
-	maxPongInterval = suspectTicks * tickInterval
 )
 
 // An inbound connection carries another node's requests and their replies.
 type inbound struct {
 	*connection
 	remote hello
-	// certificate is nil without TLS.
-	certificate *x509.Certificate
-	// lastPongTime and check belong to the read loop.
+	// lastPongTime belongs to the read loop.
 	lastPongTime time.Time
-	check        *certificateCheck
 
 	mutex   sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -66,7 +60,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 
 func (t *Transport) serveConnection(raw net.Conn) {
 	in := &inbound{connection: newConnection(t.ctx, t), running: map[uint64]context.CancelFunc{}}
-	s := newSocket(in.ctx, raw, time.Now().Add(handshakeTimeout))
+	s := newSocket(in.ctx, raw, time.Now().Add(handshakeTicks*t.tickInterval))
 	if err := in.acceptPeer(s); err != nil {
 		if t.ctx.Err() == nil {
 			t.logRateLimited("peer handshake failed", "remote_address", raw.RemoteAddr().String(), "error", err)
@@ -74,7 +68,17 @@ func (t *Transport) serveConnection(raw net.Conn) {
 		in.fail(err)
 		return
 	}
-	if p := t.getPeer(in.remote.nodeID); p != nil && !in.remote.bulk {
+	if !in.remote.kind.carriesCalls() {
+		if in.remote.kind == discoveryConnection {
+			ctx, cancel := context.WithTimeout(in.ctx, handshakeTicks*t.tickInterval)
+			defer cancel()
+			reply, err := t.invokeHandler(ctx, in.remote.nodeID, discoveryMethod.Name, nil)
+			_, _ = s.stream.Write(encodeReply(0, reply, err)) // The dialer reports a failure.
+		}
+		in.fail(nil)
+		return
+	}
+	if p := t.getPeer(in.remote.nodeID); p != nil && in.remote.kind == controlConnection {
 		p.retryNow()
 	}
 	s.onRead = in.reportProgress
@@ -84,7 +88,7 @@ func (t *Transport) serveConnection(raw net.Conn) {
 // reportProgress sends an unrequested pong. Pings queue behind a large frame, so on a slow link
 // the dialer would otherwise time out, close the connection and send the same frame again.
 func (in *inbound) reportProgress() {
-	if time.Since(in.lastPongTime) >= maxPongInterval {
+	if time.Since(in.lastPongTime) >= suspectTicks*in.transport.tickInterval {
 		in.sendPong()
 	}
 }
@@ -99,9 +103,7 @@ func (in *inbound) dispatchFrame(received frame) error {
 	case kindPing:
 		in.sendPong()
 	case kindMessage:
-		if check, err := in.checkCaller(received.method); err == nil && check.hasSucceeded() {
-			in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
-		}
+		in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
 	case kindCancel:
 		in.cancelHandler(received.callID)
 	case kindRequest:
@@ -114,15 +116,12 @@ func (in *inbound) dispatchFrame(received frame) error {
 
 func (in *inbound) startHandler(request frame) error {
 	budget := in.transport.controlHandlerBytes
-	if in.remote.bulk {
+	if in.remote.kind == bulkConnection {
 		budget = in.transport.bulkHandlerBytes
 	}
 	weight := int64(max(len(request.body), minHandlerBytes))
-	check, err := in.checkCaller(request.method)
-	if err == nil && !budget.TryAcquire(weight) {
-		err = fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
-	}
-	if err != nil {
+	if !budget.TryAcquire(weight) {
+		err := fmt.Errorf("requests in progress exceed the limit of %d bytes", maxHandlerBytes)
 		bufferpool.Put(request.body)
 		if !in.tryEnqueueFrame(encodeReply(request.callID, nil, err)) {
 			return err // Closing the connection is the only remaining way to fail the call.
@@ -136,11 +135,7 @@ func (in *inbound) startHandler(request frame) error {
 	in.transport.goroutines.Go(func() {
 		defer budget.Release(weight)
 		defer in.cancelHandler(request.callID)
-		var reply []byte
-		err := check.waitForResult()
-		if err == nil {
-			reply, err = in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
-		}
+		reply, err := in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
 		for ; err == nil && request.callID&largeReplyCallFlag != 0 && len(reply) > replyPartBytes; reply = reply[replyPartBytes:] {
 			if ctx.Err() != nil || !in.enqueueFrame(ctx, encodeFrame(kindReplyPart, request.callID, "", reply[:replyPartBytes])) {
 				return

@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -13,7 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport/memnet"
 )
 
-// hangingNetwork passes each dialed connection to the test.
+// hangingNetwork passes each dialed connection that carries calls to the test.
 type hangingNetwork struct {
 	transport.Network
 	dialed chan *hangingConnection
@@ -21,18 +22,21 @@ type hangingNetwork struct {
 
 func (n hangingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	raw, err := n.Network.Dial(ctx, address)
-	connection := &hangingConnection{Conn: raw}
-	n.dialed <- connection
-	return connection, err
+	return &hangingConnection{Conn: raw, dialed: n.dialed}, err
 }
 
 // A hung connection discards its writes without an error, as a firewall does once it has lost the flow's state.
 type hangingConnection struct {
 	net.Conn
 	isHung atomic.Bool
+	dialed chan *hangingConnection
 }
 
 func (c *hangingConnection) Write(data []byte) (int, error) {
+	const kindOffset, bulkKind = 14, 1
+	if bytes.HasPrefix(data, []byte("acfl")) && data[kindOffset] <= bulkKind {
+		c.dialed <- c
+	}
 	if c.isHung.Load() {
 		return len(data), nil
 	}

@@ -25,7 +25,7 @@ func newMetrics(t *Transport) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "acfl_transport_reachable_peers", Help: "Peers that answer pings."}, func() float64 {
 		count := 0.0
 		for _, p := range *t.peers.Load() {
-			if p.isUp() {
+			if p.hasState(peerUp) {
 				count++
 			}
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport/memnet"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const replacementAddress = "replacement"
@@ -32,12 +31,12 @@ func (n *redirectingNetwork) Dial(ctx context.Context, address string) (net.Conn
 }
 
 // callFromFormerMachine moves the address of node 2 to a replacement, and renews the certificate of the former machine.
-// It returns the error of that machine's call to node 1 on a new connection. With resetsFirst, node 1 also reconnects.
+// It returns the error of that machine's calls to node 1, on its open connection and on a new one. With resetsFirst, node 1 also reconnects.
 func callFromFormerMachine(t *testing.T, resetsFirst bool) error {
 	configs, network := storetest.GenerateTLSConfigs(t, 2), memnet.New(1)
 	redirection := &redirectingNetwork{Network: network.GetHost(addresses[1])}
 	first := startNode(t, network, 1, func(o *transport.Options) {
-		o.TLS, o.OpenMethods, o.Network = configs[1], []transport.Method{}, redirection
+		o.TLS, o.Network = configs[1], redirection
 	})
 	var certificate atomic.Pointer[tls.Certificate]
 	certificate.Store(&configs[2].Certificates[0])
@@ -60,6 +59,9 @@ func callFromFormerMachine(t *testing.T, resetsFirst bool) error {
 		first.ResetConnections()
 	}
 	time.Sleep(10 * time.Second)
+	if _, err := former.Call(t.Context(), 1, echoMethod); err == nil {
+		return nil
+	}
 	certificate.Store(&renewed.Certificates[0])
 	former.ResetConnections()
 	_, err := former.Call(t.Context(), 1, bulkEchoMethod)
@@ -68,14 +70,13 @@ func callFromFormerMachine(t *testing.T, resetsFirst bool) error {
 
 func TestFormerMachineIsRefusedOnceMovedAddressIsDialed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.ErrorContains(t, callFromFormerMachine(t, true), "node 2 has another certificate")
+		require.ErrorContains(t, callFromFormerMachine(t, true), "another process runs node 2")
 	})
 }
 
-// The control connection of node 1 still leads to the former machine, which confirms its own certificate on it.
+// The control connection of node 1 still leads to the former machine, until the replacement dials.
 func TestRenewedCertificateOfFormerMachineIsRefusedAfterAddressMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		err := callFromFormerMachine(t, false)
-		require.True(xfail.Mark(t), err != nil, "node 1 served the former machine of node 2")
+		require.ErrorContains(t, callFromFormerMachine(t, false), "another process runs node 2")
 	})
 }

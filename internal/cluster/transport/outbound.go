@@ -37,22 +37,23 @@ type pendingCall struct {
 }
 
 // runConnection dials the peer and reads replies until the connection fails.
-func (o *outbound) runConnection(bulk bool) {
-	s, err := o.transport.dialPeer(o.ctx, o.peer, bulk)
+func (o *outbound) runConnection(kind connectionKind) {
+	s, remote, err := o.peer.dialProcess(o.ctx, kind)
 	if err != nil {
-		if !bulk && o.ctx.Err() == nil {
+		if kind == controlConnection && o.ctx.Err() == nil {
 			o.peer.markDown(err)
 		}
 		o.fail(err)
 		return
 	}
+	o.bindToProcess(remote)
 	s.onRead = func() {
 		o.silentTicks.Store(0)
 		o.peer.silentTicks.Store(0)
 	}
 	o.isEstablished.Store(true)
 	defer o.isEstablished.Store(false)
-	if !bulk {
+	if kind == controlConnection {
 		o.peer.markUp(o)
 	}
 	handshakeTime := time.Now()

@@ -1,8 +1,8 @@
 package transport
 
 import (
+	"cmp"
 	"context"
-	"crypto/x509"
 	"fmt"
 	"runtime"
 	"sync"
@@ -19,15 +19,14 @@ const (
 	controlLane         = 0
 	firstBulkLane       = 1
 	firstBackgroundLane = firstBulkLane + bulkLaneCount
-	// discoveryLane is separate, so that no bulk call waits for a dial that began while the peer was down.
-	discoveryLane = firstBackgroundLane + bulkLaneCount
+	laneCount           = firstBackgroundLane + bulkLaneCount
 	// laneSpillBytes is the load above which calls use the next lane. Filling
 	// lanes in order coalesces more frames, and an idle cluster opens one only.
 	laneSpillBytes = 512 << 10
 
 	// Silence is counted in ticks, not in elapsed time: a ticker drops ticks while
 	// this process is paused or starved, so a local stall does not count against peers.
-	tickInterval = 100 * time.Millisecond
+	ticksPerElectionTimeout = 6
 	// After suspectTicks every lane is pinged, so that a retransmission timeout
 	// on one connection does not make the peer unreachable.
 	suspectTicks     = 3
@@ -60,14 +59,14 @@ type peer struct {
 
 	silentTicks atomic.Int32
 	redial      chan struct{}
-	// certificate is the one that the latest successful dial or confirmRenewal found at address.
-	certificate atomic.Pointer[x509.Certificate]
-	// inboundControl is the latest control connection from this peer that had a certificateCheck.
-	inboundControl atomic.Pointer[connection]
 
 	mutex sync.Mutex
 	state peerState
-	lanes [discoveryLane + 1]*outbound
+	lanes [laneCount]*outbound
+	// process is nil until a dial succeeds.
+	process *process
+	// failure is the latest cause of peerDown. releaseMismatch explains it better: an old release closes a dialer's connection without a hello.
+	failure, releaseMismatch error
 }
 
 func (t *Transport) newPeer(id uint64, address string) *peer {
@@ -78,7 +77,7 @@ func (t *Transport) newPeer(id uint64, address string) *peer {
 
 // monitorLiveness keeps the control lane connected and pings it until the peer is removed.
 func (p *peer) monitorLiveness() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(p.transport.tickInterval)
 	defer ticker.Stop()
 	redial := p.redial
 	for tickCount := 0; ; {
@@ -103,8 +102,8 @@ func (p *peer) monitorLiveness() {
 
 func (p *peer) checkLiveness(keepalive bool) {
 	silentTicks := p.silentTicks.Add(1)
-	if silentTicks == unreachableTicks {
-		p.markDown(fmt.Errorf("no reply for %v", unreachableTicks*tickInterval))
+	if silentTicks == unreachableTicks && !p.hasState(peerDown) {
+		p.markDown(fmt.Errorf("no reply for %v", unreachableTicks*p.transport.tickInterval))
 		return
 	}
 	p.mutex.Lock()
@@ -120,7 +119,7 @@ func (p *peer) checkLiveness(keepalive bool) {
 func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
 	switch silentTicks := lane.silentTicks.Add(1); {
 	case silentTicks >= hungBulkTicks || isControl && silentTicks >= hungControlTicks:
-		err := fmt.Errorf("no reply on the connection for %v", time.Duration(silentTicks)*tickInterval)
+		err := fmt.Errorf("no reply on the connection for %v", time.Duration(silentTicks)*p.transport.tickInterval)
 		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
 		lane.fail(err)
 	case isPingDue || isControl && silentTicks > 1:
@@ -135,21 +134,25 @@ func (p *peer) openLane(index int) *outbound {
 		return lane
 	}
 	lane := &outbound{connection: newConnection(p.ctx, p.transport), peer: p, pending: map[uint64]*pendingCall{}}
-	if p.ctx.Err() != nil || !p.transport.startGoroutine(func() { lane.runConnection(index != controlLane) }) {
+	kind := bulkConnection
+	if index == controlLane {
+		kind = controlConnection
+	}
+	if p.ctx.Err() != nil || !p.transport.startGoroutine(func() { lane.runConnection(kind) }) {
 		return nil
 	}
 	p.lanes[index] = lane
 	return lane
 }
 
-// selectLane returns the connection for a frame, or nil if the peer is down and selectDiscoveryLane has none.
+// selectLane returns the connection for a frame, or nil if the peer is down.
 // Frames that are ordered always use the same lane.
 func (p *peer) selectLane(m Method, ordered bool) *outbound {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case p.state == peerDown:
-		return p.selectDiscoveryLane(m)
+		return nil
 	case m.Background:
 		// A small call must not wait behind a paced one.
 		return p.selectLaneByLoad(firstBackgroundLane, minCallLoadBytes)
@@ -159,18 +162,6 @@ func (p *peer) selectLane(m Method, ordered bool) *outbound {
 		return p.openLane(firstBulkLane)
 	}
 	return p.selectLaneByLoad(firstBulkLane, laneSpillBytes)
-}
-
-// selectDiscoveryLane returns an established bulk connection to a peer that is down if m is one of DiscoveryMethods, or else nil.
-// A peer with an outdated address of this node refuses the control connection, and learns the address from those methods.
-// No call waits for the dial. The caller holds mutex.
-func (p *peer) selectDiscoveryLane(m Method) *outbound {
-	if options := &p.transport.options; options.TLS != nil && containsMethod(options.DiscoveryMethods, m.Name) {
-		if lane := p.openLane(discoveryLane); lane != nil && lane.isEstablished.Load() {
-			return lane
-		}
-	}
-	return nil
 }
 
 // selectLaneByLoad returns the first of bulkLaneCount lanes whose load is below
@@ -189,10 +180,10 @@ func (p *peer) selectLaneByLoad(firstLane int, spillBytes int64) *outbound {
 	return leastLoaded
 }
 
-func (p *peer) isUp() bool {
+func (p *peer) hasState(state peerState) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.state == peerUp
+	return p.state == state
 }
 
 // markUp records the completed handshake of the control lane.
@@ -214,7 +205,7 @@ func (p *peer) markUp(lane *outbound) {
 func (p *peer) markDown(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.state == peerDown {
+	if p.failure = cause; p.state == peerDown {
 		return
 	}
 	if p.state == peerUp {
@@ -223,6 +214,35 @@ func (p *peer) markDown(cause error) {
 	p.state = peerDown
 	p.transport.options.Logger.Warn("peer is unreachable", "peer", p.id, "address", p.address, "error", cause)
 	p.closeLanes(cause)
+}
+
+// recordReleaseMismatch does nothing if p is nil.
+func (p *peer) recordReleaseMismatch(cause error) {
+	if p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.releaseMismatch = cause
+	}
+}
+
+// CheckReachable returns nil if IsReachable(to), and otherwise an error that wraps ErrUnreachable and names the latest cause.
+func (t *Transport) CheckReachable(to uint64) error {
+	if t.IsReachable(to) {
+		return nil
+	}
+	return t.describeFailure(to)
+}
+
+func (t *Transport) describeFailure(to uint64) error {
+	if p := t.getPeer(to); p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		// The cause is not wrapped: it may be a context error that is not the caller's.
+		if cause := cmp.Or(p.releaseMismatch, p.failure); cause != nil {
+			return fmt.Errorf("%w: %s", ErrUnreachable, cause.Error())
+		}
+	}
+	return ErrUnreachable
 }
 
 // closeLanes requires mutex.

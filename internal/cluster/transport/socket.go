@@ -14,9 +14,9 @@ import (
 const (
 	controlBufferBytes = 32 << 10
 	bulkBufferBytes    = 256 << 10
-	// idleTimeout frees a connection whose remote end vanished without a reset.
+	// idleTicks frees a connection whose remote end vanished without a reset.
 	// A live dialer pings each of its connections far more often.
-	idleTimeout = 15 * time.Second
+	idleTicks = 150
 )
 
 // A socket buffers a connection below TLS. crypto/tls makes one system call
@@ -26,7 +26,8 @@ type socket struct {
 	// stream carries the plaintext: the socket itself, or TLS on top of it.
 	stream io.ReadWriter
 	// onRead, if set, is called whenever bytes arrive, even part of a frame.
-	onRead func()
+	onRead      func()
+	idleTimeout time.Duration
 
 	// Both buffers are nil during the handshake.
 	reader *bufio.Reader
@@ -44,9 +45,10 @@ func newSocket(ctx context.Context, raw net.Conn, handshakeDeadline time.Time) *
 	return s
 }
 
-func (s *socket) finishHandshake(bulk bool) error {
+func (s *socket) finishHandshake(kind connectionKind, idleTimeout time.Duration) error {
+	s.idleTimeout = idleTimeout
 	size := controlBufferBytes
-	if bulk {
+	if kind == bulkConnection {
 		size = bulkBufferBytes
 	}
 	s.reader = bufio.NewReaderSize(readerFunc(s.readUnbuffered), size)
@@ -67,7 +69,7 @@ type readerFunc func([]byte) (int, error)
 func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 func (s *socket) readUnbuffered(buffer []byte) (int, error) {
-	if err := s.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
 		return 0, err
 	}
 	count, err := s.Conn.Read(buffer)

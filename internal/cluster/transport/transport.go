@@ -10,13 +10,14 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,11 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 )
 
-const warningInterval = 10 * time.Second
+const (
+	warningInterval = 10 * time.Second
+	// DefaultElectionTimeout is the default of Options.ElectionTimeout.
+	DefaultElectionTimeout = 600 * time.Millisecond
+)
 
 // ErrUnreachable is wrapped by the error of a call to an unknown or unreachable
 // node, and of a call whose connection failed.
@@ -45,16 +50,6 @@ func (e *RemoteError) Error() string {
 	return fmt.Sprintf("%s on node %d: %s", e.Method, e.NodeID, e.Message)
 }
 
-// unknownMethodPrefix is the same in every release.
-const unknownMethodPrefix = "unknown method "
-
-// IsUnknownMethod reports whether err is the reply of a node that has no handler for the method.
-// Any other RemoteError, such as the refusal of a caller that is no member, does not show which methods the node has.
-func IsUnknownMethod(err error) bool {
-	remote, isRemote := errors.AsType[*RemoteError](err)
-	return isRemote && strings.HasPrefix(remote.Message, unknownMethodPrefix)
-}
-
 // Options configures a Transport.
 type Options struct {
 	ClusterID     string
@@ -65,9 +60,8 @@ type Options struct {
 	// TLS is used in both directions; nil means plaintext. Every node's
 	// certificate must carry the name FormatServerName(nodeID).
 	TLS *tls.Config
-	// OpenMethods, unless nil, are the only methods besides DiscoveryMethods that serve a node outside the set of SetPeers.
-	// A node within that set then needs the certificate that its address presents, except for DiscoveryMethods.
-	OpenMethods, DiscoveryMethods []Method
+	// ElectionTimeout is the minimum silence of a leader before an election. Every timeout between peers is a multiple of it.
+	ElectionTimeout time.Duration
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -103,7 +97,10 @@ type Transport struct {
 
 // endpoint is what a Transport shares with its scopes.
 type endpoint struct {
-	options        Options
+	options      Options
+	tickInterval time.Duration
+	// processKey is the secret from which the nonces are derived.
+	processKey     string
 	metrics        metrics
 	pacer          *pacer
 	load           loadMeter
@@ -131,6 +128,7 @@ func New(options Options) (*Transport, error) {
 	if size := len(options.ClusterID); size == 0 || size > maxClusterIDBytes {
 		return nil, fmt.Errorf("transport: cluster ID has %d bytes, expected 1 to %d", size, maxClusterIDBytes)
 	}
+	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, DefaultElectionTimeout)
 	if options.Network == nil {
 		options.Network = TCP{}
 	}
@@ -148,6 +146,8 @@ func New(options Options) (*Transport, error) {
 	}
 	t := &Transport{endpoint: &endpoint{
 		options:             options,
+		tickInterval:        options.ElectionTimeout / ticksPerElectionTimeout,
+		processKey:          rand.Text(),
 		pacer:               newPacer(),
 		warningLimiter:      rate.Sometimes{Interval: warningInterval},
 		controlHandlerBytes: semaphore.NewWeighted(maxHandlerBytes),
@@ -156,11 +156,11 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})
 	t.metrics = newMetrics(t)
-	if options.TLS != nil && options.TLS.GetCertificate != nil { // Otherwise the certificate cannot change.
-		t.Handle(certificateMethod, t.handleGetCertificate)
-	}
 	return t, nil
 }
+
+// GetElectionTimeout returns Options.ElectionTimeout, or its default.
+func (t *Transport) GetElectionTimeout() time.Duration { return t.options.ElectionTimeout }
 
 // Start listens for peers and starts to dial them.
 func (t *Transport) Start() error {
@@ -211,9 +211,7 @@ func (t *Transport) startGoroutine(task func()) bool {
 	return true
 }
 
-// SetPeers replaces the set of nodes that can be called; this node's own entry
-// is ignored. Connections from any node of the cluster are accepted regardless,
-// because a lagging node does not know the newest members.
+// SetPeers replaces the set of nodes that can be called and may call; this node's own entry is ignored.
 func (t *Transport) SetPeers(addresses map[uint64]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -242,11 +240,11 @@ func (t *Transport) getPeer(id uint64) *peer {
 	return (*t.peers.Load())[id]
 }
 
-// IsReachable reports whether node to has answered within about a second. It is
+// IsReachable reports whether node to has answered within unreachableTicks, by default a second. It is
 // true for this node.
 func (t *Transport) IsReachable(to uint64) bool {
 	p := t.getPeer(to)
-	return to == t.options.NodeID || p != nil && p.isUp()
+	return to == t.options.NodeID || p != nil && p.hasState(peerUp)
 }
 
 // Handle registers the handler for calls of m. It panics if m already has one.
@@ -269,7 +267,7 @@ func registerHandler(handlers *sync.Map, m Method, handler any) {
 func (t *Transport) invokeHandler(ctx context.Context, from uint64, method string, request []byte) ([]byte, error) {
 	handler, ok := t.callHandlers.Load(method)
 	if !ok {
-		return nil, fmt.Errorf("%s%q", unknownMethodPrefix, method)
+		return nil, fmt.Errorf("unknown method %q", method)
 	}
 	return handler.(Handler)(ctx, from, request)
 }
@@ -306,7 +304,7 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	}
 	lane := t.selectLane(to, m, false)
 	if lane == nil {
-		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, ErrUnreachable)
+		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, t.describeFailure(to))
 	}
 	reply, err := lane.callMethod(ctx, m, parts)
 	t.metrics.addMethodBytes(unqualified, SumLengths(parts)+len(reply))

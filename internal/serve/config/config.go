@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/acfl/acfl/internal/base/textfile"
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
@@ -51,8 +52,9 @@ type HTTP struct {
 
 // Peer is the [peer] section.
 type Peer struct {
-	ListenAddress string   `toml:"listen_address" comment:"HOST:PORT for the other nodes."`
-	Members       []Member `toml:"members" comment:"Every node, this one included. The node polls these at each start, and joins through them if its data directory is empty."`
+	ListenAddress   string   `toml:"listen_address" comment:"HOST:PORT for the other nodes."`
+	ElectionTimeout Duration `toml:"election_timeout" comment:"The same on every node. All timeouts between nodes scale with it. Raise it to five round trips or twice the slowest fsync, if that is more."`
+	Members         []Member `toml:"members" comment:"Every node, this one included. The node asks these for the members whenever it has no leader, so keep them current."`
 }
 
 // Member is one [[peer.members]] entry.
@@ -129,6 +131,7 @@ func NewDefault() Config {
 		EpochInterval: Duration{DefaultEpochInterval},
 		Log:           Log{Level: slog.LevelInfo, Format: "json"},
 		HTTP:          HTTP{DrainTimeout: Duration{20 * time.Second}},
+		Peer:          Peer{ElectionTimeout: Duration{transport.DefaultElectionTimeout}},
 		Tickets:       Tickets{Lifetime: Duration{DefaultTicketLifetime}},
 		Limits: Limits{
 			MaxConnections:          20_000,

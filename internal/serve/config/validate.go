@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/acfl/acfl/internal/base/loopback"
+	"github.com/acfl/acfl/internal/cluster/transport"
 )
+
+const maxElectionTimeout = 10 * time.Second
 
 // validator collects failures, so that one run names every invalid setting.
 type validator struct{ failures []error }
@@ -75,6 +79,8 @@ func (c Config) Validate() error {
 
 func (c Config) validatePeer(v *validator) {
 	v.requireAddress("peer.listen_address", c.Peer.ListenAddress, c.TLS.IsEnabled())
+	v.requireCondition(c.Peer.ElectionTimeout.Duration >= transport.DefaultElectionTimeout && c.Peer.ElectionTimeout.Duration <= maxElectionTimeout,
+		"peer.election_timeout", `must be a duration with a unit, from %q to %q`, transport.DefaultElectionTimeout, maxElectionTimeout)
 	nodeIDs, addresses := map[uint64]bool{}, map[string]bool{}
 	for index, member := range c.Peer.Members {
 		setting := fmt.Sprintf("peer.members[%d]", index)

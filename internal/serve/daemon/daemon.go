@@ -36,6 +36,8 @@ type Options struct {
 	Config  config.Config
 	Version string
 	Logger  *slog.Logger
+	// TrustedIncarnation is the value of --trust-disk.
+	TrustedIncarnation string
 	// Reloads triggers a reload of the certificates, the client keys and the operator tokens.
 	Reloads <-chan os.Signal
 }
@@ -65,6 +67,7 @@ func convertConfig(settings config.Config) node.Options {
 		DataDirectory:     settings.DataDirectory,
 		PeerListenAddress: settings.Peer.ListenAddress,
 		Peers:             settings.GetPeerAddresses(),
+		ElectionTimeout:   settings.Peer.ElectionTimeout.Duration,
 		TicketLifetime:    settings.Tickets.Lifetime.Duration,
 		EpochInterval:     settings.EpochInterval.Duration,
 		WholeCopies:       settings.WholeCopies,
@@ -92,7 +95,7 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 
 	nodeOptions := convertConfig(d.Config)
 	nodeOptions.TicketKeys, nodeOptions.Logger, nodeOptions.Registerer = d.ticketKeys, d.Logger, d.registry
-	nodeOptions.DescribeAuthRules = d.verifier.DescribeRules
+	nodeOptions.DescribeAuthRules, nodeOptions.TrustedIncarnation = d.verifier.DescribeRules, d.TrustedIncarnation
 	serverOptions := server.Options{
 		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
 	}

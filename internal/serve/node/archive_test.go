@@ -208,8 +208,10 @@ func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
 			require.NoError(t, c.getCoordinator(1).RemoveMember(c.ctx, id))
 		}
 		c.stopNodes()
-		c.startNode(1)
-		c.startNode(2)
+		require.NoError(t, c.options[3].FS.RemoveAll(c.options[3].DataDirectory))
+		for id := uint64(1); id <= 3; id++ {
+			c.startNode(id)
+		}
 		require.WaitUntil(t, 5*time.Minute, "both nodes serve", func() bool { return c.nodes[1].CheckReady() == nil && c.nodes[2].CheckReady() == nil })
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoint.Version})
 		if !slices.Equal(c.readServedModel(group), expected) {

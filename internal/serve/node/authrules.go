@@ -39,9 +39,6 @@ func (n *Node) verifyAuthRules(ctx context.Context) error {
 		callCtx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
 		reply, err := n.transport.Call(callCtx, member.NodeID, methodGetAuthRules, nil)
 		cancel()
-		if transport.IsUnknownMethod(err) {
-			return nil
-		}
 		var other map[string]string
 		if err != nil || json.Unmarshal(reply, &other) != nil {
 			continue

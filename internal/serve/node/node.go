@@ -53,6 +53,9 @@ type Options struct {
 	Peers map[uint64]string
 	// PeerTLS is nil for plain connections.
 	PeerTLS *tls.Config
+	// ElectionTimeout is that of transport.Options, and TrustedIncarnation that of consensus.Options.
+	ElectionTimeout    time.Duration
+	TrustedIncarnation string
 	// TicketKeys all verify tickets, and the first signs them.
 	TicketKeys     [][]byte
 	TicketLifetime time.Duration
@@ -141,8 +144,7 @@ func Start(options Options) (*Node, error) {
 func (n *Node) startComponents(o Options) (err error) {
 	n.transport, err = transport.New(transport.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, ListenAddress: o.PeerListenAddress,
-		Network: o.Network, TLS: o.PeerTLS, Logger: o.Logger, Registerer: o.Registerer,
-		OpenMethods: consensus.ListOpenMethods(), DiscoveryMethods: consensus.ListDiscoveryMethods(),
+		Network: o.Network, TLS: o.PeerTLS, ElectionTimeout: o.ElectionTimeout, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
 		return err
@@ -152,7 +154,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	// The ledger is opened first because it locks the data directory.
 	n.ledger, err = replicated.Open(consensus.Options{
 		FS: o.FS, Directory: o.getPath(ledgerDirectory), ClusterID: o.ClusterID, NodeID: o.NodeID, Peers: o.Peers,
-		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer,
+		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer, TrustedIncarnation: o.TrustedIncarnation,
 		PrepareToVote: n.prepareToVote, PrepareToReconfigure: n.prepareToReconfigure,
 	}, &replay.Machine{})
 	if err != nil {

@@ -186,12 +186,14 @@ func TestNamedTaskSurvivesTheReplacementOfEveryMember(t *testing.T) {
 		c := startCluster(t)
 		emoji := c.addNamedTask("emoji")
 		group := emoji.contributeUpdate(1, 0, 0).Group
-		options := c.options[1]
-		options.NodeID, options.PeerListenAddress, options.Peers = 4, "host4:1", maps.Clone(options.Peers)
-		options.FS, options.Network, options.Peers[4] = vfs.NewMem(), c.network.GetHost("host4"), "host4:1"
-		c.options[4] = options
-		c.startNode(4)
-		require.NoError(c, c.getCoordinator(1).AddMember(c.ctx, api.Member{NodeID: 4, PeerAddress: "host4:1"}))
+		for id := uint64(4); id <= 5; id++ {
+			options, host := c.options[id-1], fmt.Sprint("host", id)
+			options.NodeID, options.PeerListenAddress, options.Peers = id, host+":1", maps.Clone(options.Peers)
+			options.FS, options.Network, options.Peers[id] = vfs.NewMem(), c.network.GetHost(host), host+":1"
+			c.options[id] = options
+			c.startNode(id)
+			require.NoError(c, c.getCoordinator(1).AddMember(c.ctx, api.Member{NodeID: id, PeerAddress: host + ":1"}))
+		}
 		for id := uint64(1); id <= testNodeCount; id++ {
 			time.Sleep(startupDuration)
 			require.NoError(c, c.getCoordinator(4).RemoveMember(c.ctx, id))

@@ -87,7 +87,7 @@ func (s *Store) Append(messages []*raftpb.Message) error {
 	if batch.Empty() && s.hardState.GetTerm() == previous.GetTerm() && s.hardState.GetVote() == previous.GetVote() {
 		return s.checkResult(errors.Join(err, batch.Close()))
 	}
-	err = s.commitBatch(batch, pebble.Sync, errors.Join(err, setRecord(batch, []byte(hardStateKey), s.hardState)))
+	err = s.commitSynced(batch, errors.Join(err, setRecord(batch, []byte(hardStateKey), s.hardState)))
 	for _, message := range messages {
 		if err == nil {
 			err = s.Log.Append(message.Entries)

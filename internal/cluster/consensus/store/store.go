@@ -5,6 +5,7 @@
 //
 // Key space, format version 1 (integers are big-endian):
 //
+//	"0"              wire.Position      the index counts the synced commits; see watermark.go
 //	"a"              wire.Identity
 //	"b" raftID(8)    wire.Incarnation   the fence for a peer
 //	--- a snapshot replaces everything below ---
@@ -56,17 +57,18 @@ const (
 )
 
 const (
-	identityKey   = "a"
-	fencePrefix   = "b"
-	hardStateKey  = "c"
-	compactedKey  = "d"
-	appliedKey    = "e"
-	membershipKey = "f"
-	counterKey    = "g"
-	logPrefix     = "l"
-	logEnd        = "m"
-	statePrefix   = "s"
-	stateEnd      = "t"
+	commitCountKey = "0"
+	identityKey    = "a"
+	fencePrefix    = "b"
+	hardStateKey   = "c"
+	compactedKey   = "d"
+	appliedKey     = "e"
+	membershipKey  = "f"
+	counterKey     = "g"
+	logPrefix      = "l"
+	logEnd         = "m"
+	statePrefix    = "s"
+	stateEnd       = "t"
 )
 
 var (
@@ -83,12 +85,15 @@ type Store struct {
 	// Log mirrors the durable log. Entries are added only after their fsync.
 	Log *raft.MemoryStorage
 
-	fs        vfs.FS
-	directory string
-	options   *pebble.Options
-	db        *pebble.DB
-	cache     readCache
-	hardState *raftpb.HardState // owned by the writer of the log
+	fs             vfs.FS
+	directory      string
+	options        *pebble.Options
+	db             *pebble.DB
+	cache          readCache
+	hardState      *raftpb.HardState // owned by the writer of the log
+	commitCount    uint64            // likewise
+	hasLostCommits bool              // likewise
+	watermark      vfs.File
 
 	failure       context.Context
 	recordFailure context.CancelCauseFunc
@@ -104,8 +109,8 @@ type Contents struct {
 	Fences     map[uint64]*wire.Incarnation
 	Applied    *wire.Applied
 	Membership *wire.Membership
-	// HasBadChecksum is true from an Open that dropped a record with a bad checksum until ClearBadChecksum.
-	HasBadChecksum bool
+	// HasLostCommits is true from an Open that lacked a synced commit until ClearLostCommits.
+	HasLostCommits bool
 }
 
 // Open opens or creates the store in directory.
@@ -116,27 +121,23 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 		s.recordFailure(describeIOError(directory, err))
 	}}
 	s.options = s.buildOptions(logger)
-	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
-	if err == nil {
-		// Without its pointer to the manifest, Pebble would take the store for a new one.
-		s.options.ErrorIfNotExists, err = verifyWALMarker(s.fs, directory)
-	}
-	if err == nil {
-		s.db, err = pebble.Open(directory, s.options)
-	}
+	// Without its pointer to the manifest, Pebble would take the store for a new one.
+	_, err := s.fs.Stat(s.getWatermarkPath())
+	s.options.ErrorIfNotExists = err == nil
+	s.db, err = pebble.Open(directory, s.options)
 	if err != nil {
 		return nil, nil, s.checkResult(err)
 	}
 	contents, err := s.loadContents()
-	if err = s.checkResult(err); err == nil {
+	if err = s.checkResult(errors.Join(err, s.openWatermark())); err == nil {
 		err = checkVersion(contents.Identity)
 	}
 	if err != nil {
 		s.Close()
 		return nil, nil, err
 	}
-	if contents.HasBadChecksum = hasBadChecksum; hasBadChecksum {
-		logger.Warn("the log ended in a bad checksum, so its last records were dropped", "directory", directory)
+	if contents.HasLostCommits = s.hasLostCommits; s.hasLostCommits {
+		logger.Warn("the store has lost its last synced records", "directory", directory)
 	}
 	return s, contents, nil
 }
@@ -161,7 +162,6 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 		Logger:                      pebbleLogger{logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.checkResult(info.Details) },
-			WALCreated:     func(info pebble.WALCreateInfo) { _ = s.checkResult(s.moveWALMarker(info)) },
 		},
 	}
 	// The flush of a logged ingestion reads tables. If one is damaged, pebble.Open repeats that flush forever.
@@ -200,6 +200,9 @@ func (s *Store) Close() {
 	defer s.closeMutex.Unlock()
 	s.isClosed = true
 	s.releaseSnapshots()
+	if s.watermark != nil {
+		_, _ = s.watermark.Sync(), s.watermark.Close()
+	}
 	if err := s.db.Close(); err != nil {
 		s.options.Logger.Errorf("close: %v", err)
 	}
@@ -239,7 +242,7 @@ func (s *Store) Bootstrap(identity *wire.Identity, membership *wire.Membership) 
 	batch := s.db.NewBatch()
 	set := func(key, value []byte) error { return batch.Set(key, value, nil) }
 	identity.FormatVersion = formatVersion
-	return s.commitBatch(batch, pebble.Sync, errors.Join(
+	return s.commitSynced(batch, errors.Join(
 		setRecord(batch, []byte(identityKey), identity),
 		writeSnapshotRecords(set, hardState, &wire.Applied{Position: position}, membership)))
 }
@@ -255,9 +258,12 @@ func (s *Store) SaveFence(raftID uint64, incarnation *wire.Incarnation) error {
 	return s.saveRecord(formatNumberedKey(fencePrefix, raftID), incarnation)
 }
 
+// Sync makes the applied state durable.
+func (s *Store) Sync() error { return s.checkResult(s.db.LogData(nil, pebble.Sync)) }
+
 func (s *Store) saveRecord(key []byte, record proto.Message) error {
 	batch := s.db.NewBatch()
-	return s.commitBatch(batch, pebble.Sync, setRecord(batch, key, record))
+	return s.commitSynced(batch, setRecord(batch, key, record))
 }
 
 // commitBatch commits batch unless buildError is set, and releases it.

@@ -17,12 +17,24 @@ import (
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
+func findNewestWAL(disk vfs.FS) (path string) {
+	names := slices.DeleteFunc(require.Value(disk.List(testDirectory)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	return disk.PathJoin(testDirectory, slices.Max(names))
+}
+
+// tryOpenIntactStore is tryOpenStore, but reports lost commits as ErrDamaged.
+func tryOpenIntactStore(disk vfs.FS) (*Store, *Contents, error) {
+	s, contents, err := tryOpenStore(disk)
+	if err == nil && contents.HasLostCommits {
+		s.Close()
+		return nil, nil, ErrDamaged
+	}
+	return s, contents, err
+}
+
 // getNewestWAL returns the content of the newest WAL, which the caller may modify.
 func getNewestWAL(t *testing.T, disk *vfs.MemFS) []byte {
-	names, err := disk.List(testDirectory)
-	require.NoError(t, err)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	data, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(testDirectory, slices.Max(names)))
+	data, err := disk.UnsafeGetFileDataBuffer(findNewestWAL(disk))
 	require.NoError(t, err)
 	return data
 }
@@ -39,7 +51,7 @@ func TestBadChecksumBeforeLargeSyncedRecordsIsDamage(t *testing.T) {
 			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 			data := getNewestWAL(t, damaged)
 			data[len(data)-offsetFromEnd] ^= 0x11
-			reopened, _, err := tryOpenStore(damaged)
+			reopened, _, err := tryOpenIntactStore(damaged)
 			if err == nil {
 				t.Errorf("a bad byte %d before the end dropped %d synced entries of %d bytes without an error",
 					offsetFromEnd, s.GetLastPosition().Index-reopened.GetLastPosition().Index, entryBytes)
@@ -80,7 +92,7 @@ func TestTwoPowerLossesAreNotDamage(t *testing.T) {
 	s.Close()
 	for write, image := range images {
 		for start := range 2 {
-			s, _, err := tryOpenStore(image)
+			s, _, err := tryOpenIntactStore(image)
 			if err != nil {
 				t.Errorf("start %d after a power loss before write %s: %v", start+1, write, err)
 				break

@@ -70,7 +70,7 @@ func (m *Membership) BuildConfState() *raftpb.ConfState {
 	return state
 }
 
-// HasRaftID reports whether raftID is the voter or the learner of m, which may be nil.
-func (m *Member) HasRaftID(raftID uint64) bool {
-	return m.GetVoterId() == raftID || m.GetLearnerId() == raftID
+// IsVoter reports whether raftID votes, outside a joint configuration's outgoing half.
+func (m *Membership) IsVoter(raftID uint64) bool {
+	return slices.ContainsFunc(m.GetMembers(), func(member *Member) bool { return member.VoterId == raftID })
 }

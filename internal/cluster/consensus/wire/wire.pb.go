@@ -593,7 +593,9 @@ type Envelope struct {
 	// The sender has few requests, so each answer is worth an envelope of its own.
 	IsLightlyLoaded bool `protobuf:"varint,3,opt,name=is_lightly_loaded,json=isLightlyLoaded,proto3" json:"is_lightly_loaded,omitempty"`
 	// The sender's applied index. A heartbeat's own commit index never exceeds the receiver's log.
-	AppliedIndex  uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// With a vote or an acknowledgment: the incarnation number that the sender has fenced for each member's Raft ID.
+	Fences        map[uint64]uint64 `protobuf:"bytes,5,rep,name=fences,proto3" json:"fences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,15 +658,20 @@ func (x *Envelope) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetFences() map[uint64]uint64 {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
 // PollRequest asks a peer to fence the sender's earlier incarnations and to
 // report what it knows.
 type PollRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	RaftId      uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Incarnation *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// As applied by the sender. Release 0.3.0 sends neither this nor history.
-	Membership    *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	History       *History    `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftId        uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Incarnation   *Incarnation           `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	History       *History               `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,13 +716,6 @@ func (x *PollRequest) GetRaftId() uint64 {
 func (x *PollRequest) GetIncarnation() *Incarnation {
 	if x != nil {
 		return x.Incarnation
-	}
-	return nil
-}
-
-func (x *PollRequest) GetMembership() *Membership {
-	if x != nil {
-		return x.Membership
 	}
 	return nil
 }
@@ -790,6 +790,7 @@ func (x *History) GetConflictingRaftIds() []uint64 {
 	return nil
 }
 
+// A discovery gets only raft_id, membership, leader_node_id and history.
 type PollReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RaftId uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
@@ -805,10 +806,12 @@ type PollReply struct {
 	History      *History    `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
 	// The latest term that this incarnation has finished leading, and an upper bound of the commit index in that term.
 	FinalCommit *Position `protobuf:"bytes,9,opt,name=final_commit,json=finalCommit,proto3" json:"final_commit,omitempty"`
-	// The log ended in a bad checksum, so last may be behind an entry that this node acknowledged.
-	HasBadChecksum bool `protobuf:"varint,10,opt,name=has_bad_checksum,json=hasBadChecksum,proto3" json:"has_bad_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The store has lost synced records, so last may be behind an entry that this node acknowledged.
+	HasLostCommits bool `protobuf:"varint,10,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
+	// The memberships that the unapplied entries propose.
+	PendingMemberships []*Membership `protobuf:"bytes,11,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -904,11 +907,18 @@ func (x *PollReply) GetFinalCommit() *Position {
 	return nil
 }
 
-func (x *PollReply) GetHasBadChecksum() bool {
+func (x *PollReply) GetHasLostCommits() bool {
 	if x != nil {
-		return x.HasBadChecksum
+		return x.HasLostCommits
 	}
 	return false
+}
+
+func (x *PollReply) GetPendingMemberships() []*Membership {
+	if x != nil {
+		return x.PendingMemberships
+	}
+	return nil
 }
 
 // ProbeRequest asks for a node's Raft ID and its state hash at index.
@@ -957,11 +967,9 @@ func (x *ProbeRequest) GetIndex() uint64 {
 }
 
 type ProbeReply struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	RaftId    uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	StateHash *uint64                `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3,oneof" json:"state_hash,omitempty"`
-	// Absent in release 0.3.0.
-	Incarnation   *Incarnation `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftId        uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	StateHash     *uint64                `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3,oneof" json:"state_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,13 +1016,6 @@ func (x *ProbeReply) GetStateHash() uint64 {
 		return *x.StateHash
 	}
 	return 0
-}
-
-func (x *ProbeReply) GetIncarnation() *Incarnation {
-	if x != nil {
-		return x.Incarnation
-	}
-	return nil
 }
 
 // ChangeRequest asks the leader for a membership change.
@@ -1382,24 +1383,25 @@ const file_wire_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
 	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x12)\n" +
-	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\xa6\x01\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\x9f\x02\n" +
 	"\bEnvelope\x12-\n" +
 	"\x12incarnation_number\x18\x01 \x01(\x04R\x11incarnationNumber\x12\x1a\n" +
 	"\bmessages\x18\x02 \x03(\fR\bmessages\x12*\n" +
 	"\x11is_lightly_loaded\x18\x03 \x01(\bR\x0fisLightlyLoaded\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"\xd4\x01\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12<\n" +
+	"\x06fences\x18\x05 \x03(\v2$.acfl.consensus.Envelope.FencesEntryR\x06fences\x1a9\n" +
+	"\vFencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x01\n" +
 	"\vPollRequest\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12=\n" +
-	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\x12:\n" +
-	"\n" +
-	"membership\x18\x03 \x01(\v2\x1a.acfl.consensus.MembershipR\n" +
-	"membership\x121\n" +
-	"\ahistory\x18\x04 \x01(\v2\x17.acfl.consensus.HistoryR\ahistory\"\xae\x01\n" +
+	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\x121\n" +
+	"\ahistory\x18\x04 \x01(\v2\x17.acfl.consensus.HistoryR\ahistoryJ\x04\b\x03\x10\x04\"\xae\x01\n" +
 	"\aHistory\x122\n" +
 	"\aapplied\x18\x01 \x01(\v2\x18.acfl.consensus.PositionR\aapplied\x12*\n" +
 	"\x0eentry_checksum\x18\x02 \x01(\x06H\x00R\rentryChecksum\x88\x01\x01\x120\n" +
 	"\x14conflicting_raft_ids\x18\x03 \x03(\x04R\x12conflictingRaftIdsB\x11\n" +
-	"\x0f_entry_checksum\"\xc5\x03\n" +
+	"\x0f_entry_checksum\"\x92\x04\n" +
 	"\tPollReply\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -1412,17 +1414,17 @@ const file_wire_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\a \x01(\x04R\fleaderNodeId\x121\n" +
 	"\ahistory\x18\b \x01(\v2\x17.acfl.consensus.HistoryR\ahistory\x12;\n" +
 	"\ffinal_commit\x18\t \x01(\v2\x18.acfl.consensus.PositionR\vfinalCommit\x12(\n" +
-	"\x10has_bad_checksum\x18\n" +
-	" \x01(\bR\x0ehasBadChecksum\"$\n" +
+	"\x10has_lost_commits\x18\n" +
+	" \x01(\bR\x0ehasLostCommits\x12K\n" +
+	"\x13pending_memberships\x18\v \x03(\v2\x1a.acfl.consensus.MembershipR\x12pendingMemberships\"$\n" +
 	"\fProbeRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x97\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"^\n" +
 	"\n" +
 	"ProbeReply\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\"\n" +
 	"\n" +
-	"state_hash\x18\x02 \x01(\x06H\x00R\tstateHash\x88\x01\x01\x12=\n" +
-	"\vincarnation\x18\x03 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnationB\r\n" +
-	"\v_state_hash\"\xee\x01\n" +
+	"state_hash\x18\x02 \x01(\x06H\x00R\tstateHash\x88\x01\x01B\r\n" +
+	"\v_state_hashJ\x04\b\x03\x10\x04\"\xee\x01\n" +
 	"\rChangeRequest\x126\n" +
 	"\x04type\x18\x01 \x01(\x0e2\".acfl.consensus.ChangeRequest.TypeR\x04type\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12!\n" +
@@ -1474,7 +1476,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_proto_goTypes = []any{
 	(ChangeRequest_Type)(0), // 0: acfl.consensus.ChangeRequest.Type
 	(*Identity)(nil),        // 1: acfl.consensus.Identity
@@ -1496,14 +1498,15 @@ var file_wire_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),   // 17: acfl.consensus.SnapshotChunk
 	(*SnapshotTrailer)(nil), // 18: acfl.consensus.SnapshotTrailer
 	(*SnapshotReply)(nil),   // 19: acfl.consensus.SnapshotReply
+	nil,                     // 20: acfl.consensus.Envelope.FencesEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: acfl.consensus.Identity.incarnation:type_name -> acfl.consensus.Incarnation
 	3,  // 1: acfl.consensus.Membership.members:type_name -> acfl.consensus.Member
 	5,  // 2: acfl.consensus.Applied.position:type_name -> acfl.consensus.Position
 	8,  // 3: acfl.consensus.Batch.commands:type_name -> acfl.consensus.Command
-	2,  // 4: acfl.consensus.PollRequest.incarnation:type_name -> acfl.consensus.Incarnation
-	4,  // 5: acfl.consensus.PollRequest.membership:type_name -> acfl.consensus.Membership
+	20, // 4: acfl.consensus.Envelope.fences:type_name -> acfl.consensus.Envelope.FencesEntry
+	2,  // 5: acfl.consensus.PollRequest.incarnation:type_name -> acfl.consensus.Incarnation
 	11, // 6: acfl.consensus.PollRequest.history:type_name -> acfl.consensus.History
 	5,  // 7: acfl.consensus.History.applied:type_name -> acfl.consensus.Position
 	5,  // 8: acfl.consensus.PollReply.last:type_name -> acfl.consensus.Position
@@ -1512,7 +1515,7 @@ var file_wire_proto_depIdxs = []int32{
 	4,  // 11: acfl.consensus.PollReply.membership:type_name -> acfl.consensus.Membership
 	11, // 12: acfl.consensus.PollReply.history:type_name -> acfl.consensus.History
 	5,  // 13: acfl.consensus.PollReply.final_commit:type_name -> acfl.consensus.Position
-	2,  // 14: acfl.consensus.ProbeReply.incarnation:type_name -> acfl.consensus.Incarnation
+	4,  // 14: acfl.consensus.PollReply.pending_memberships:type_name -> acfl.consensus.Membership
 	0,  // 15: acfl.consensus.ChangeRequest.type:type_name -> acfl.consensus.ChangeRequest.Type
 	18, // 16: acfl.consensus.SnapshotChunk.trailer:type_name -> acfl.consensus.SnapshotTrailer
 	6,  // 17: acfl.consensus.SnapshotTrailer.applied:type_name -> acfl.consensus.Applied
@@ -1537,7 +1540,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,6 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const savedFenceCount = 4
@@ -39,31 +38,40 @@ func TestMissingFileIsDamageOrLosesNoRecord(t *testing.T) {
 	checkRemovalOfEachFile(t, disk, "", savedFenceCount)
 }
 
-// cloneWithoutWALMarker returns the store on disk as release 0.3.0 would have written it.
-func cloneWithoutWALMarker(t *testing.T, disk vfs.FS) vfs.FS {
-	clone := vfs.NewMem()
-	require.Value(vfs.Clone(disk, clone, testDirectory, testDirectory))
-	for _, name := range require.Value(clone.List(testDirectory)) {
-		if strings.HasPrefix(name, walMarkerPrefix) {
-			require.NoError(t, clone.Remove(clone.PathJoin(testDirectory, name)))
-		}
-	}
-	return clone
-}
-
-// tryOpenWithoutNewestWALAndMarker returns the error of Open for a copy of disk without those two files.
-func tryOpenWithoutNewestWALAndMarker(t *testing.T, disk vfs.FS) error {
-	damaged := cloneWithoutWALMarker(t, disk)
-	newestWAL := findNewestLogFiles(require.Value(damaged.List(testDirectory)))[0]
-	require.NoError(t, damaged.Remove(damaged.PathJoin(testDirectory, newestWAL.name)))
-	s, _, err := tryOpenStore(damaged)
+// tryOpenWithoutNewestWAL returns the error of Open for a copy of disk without that file.
+func tryOpenWithoutNewestWAL(t *testing.T, disk vfs.FS) error {
+	damaged := vfs.NewMem()
+	require.Value(vfs.Clone(disk, damaged, testDirectory, testDirectory))
+	require.NoError(t, damaged.Remove(findNewestWAL(damaged)))
+	s, _, err := tryOpenIntactStore(damaged)
 	if err == nil {
 		s.Close()
 	}
 	return err
 }
 
-func TestMissingWALOfStartOrFlushIsDamageWithoutMarker(t *testing.T) {
+// A flipped bit may cost the whole store, but no synced record silently.
+func TestFlippedBitAtAnyOffsetOfWALIsDamageOrLosesNoEntry(t *testing.T) {
+	const lastIndex = 4
+	disk := vfs.NewCrashableMem()
+	s, _ := createStore(t, disk)
+	for index := uint64(2); index <= lastIndex; index++ {
+		require.NoError(t, appendEntries(s, 2, index, index, 20))
+	}
+	s.Close()
+	for offset := range getNewestWAL(t, disk) {
+		damaged := vfs.NewMem()
+		require.Value(vfs.Clone(disk, damaged, testDirectory, testDirectory))
+		getNewestWAL(t, damaged)[offset] ^= 0x40
+		if reopened, _, err := tryOpenIntactStore(damaged); !errors.Is(err, ErrDamaged) {
+			require.NoError(t, err)
+			require.True(t, reopened.GetLastPosition().Index == lastIndex, "a flipped bit at offset %d silently dropped an entry", offset)
+			reopened.Close()
+		}
+	}
+}
+
+func TestMissingWALOfStartOrFlushIsDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	for _, flushCount := range []int{0, 0, 1, 2, 0} {
 		s, _ := openStore(t, disk)
@@ -73,19 +81,19 @@ func TestMissingWALOfStartOrFlushIsDamageWithoutMarker(t *testing.T) {
 			require.NoError(t, s.SaveFence(1, &wire.Incarnation{Number: 1}))
 		}
 		s.Close()
-		require.ErrorIs(t, tryOpenWithoutNewestWALAndMarker(t, disk), ErrDamaged)
+		require.ErrorIs(t, tryOpenWithoutNewestWAL(t, disk), ErrDamaged)
 	}
 }
 
 // A full memtable starts a new WAL, but Pebble flushes only several memtables together.
-func TestMissingWALAfterUnflushedWALIsDamageWithoutMarker(t *testing.T) {
+func TestMissingWALAfterUnflushedWALIsDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _ := createStore(t, disk)
 	for index, walCount := uint64(2), s.db.Metrics().WAL.Files; s.db.Metrics().WAL.Files == walCount; index++ {
 		require.NoError(t, appendEntries(s, 2, index, index, 16<<10))
 	}
 	s.Close()
-	require.ErrorIs(xfail.Mark(t), tryOpenWithoutNewestWALAndMarker(t, disk), ErrDamaged)
+	require.ErrorIs(t, tryOpenWithoutNewestWAL(t, disk), ErrDamaged)
 }
 
 func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string, expectedFenceCount int) {
@@ -96,7 +104,7 @@ func checkRemovalOfEachFile(t *testing.T, disk vfs.FS, suffix string, expectedFe
 		damaged := vfs.NewMem()
 		require.Value(vfs.Clone(disk, damaged, testDirectory, testDirectory))
 		require.NoError(t, damaged.Remove(damaged.PathJoin(testDirectory, name)))
-		s, contents, err := tryOpenStore(damaged)
+		s, contents, err := tryOpenIntactStore(damaged)
 		if errors.Is(err, ErrDamaged) {
 			continue
 		}
@@ -127,8 +135,6 @@ func TestCrashAtAnyWriteOfOpenIsNoDamageAndHidesNone(t *testing.T) {
 			s.Close()
 		}
 		checkRemovalOfEachFile(t, disk, ".log", savedFenceCount)
-		s, _ = openStore(t, cloneWithoutWALMarker(t, disk))
-		s.Close()
 		s, contents := openStore(t, disk)
 		// If this Open had no WAL to replay, the flush creates a manifest with a later number than the new WAL's.
 		require.NoError(t, s.SaveFence(0, &wire.Incarnation{Number: 1}))
