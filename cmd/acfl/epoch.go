@@ -16,7 +16,7 @@ func newEpochCommand() *cobra.Command {
 		Short: "Declare the unrecoverable updates of a stalled epoch lost",
 		Long: `Declare the unrecoverable updates of a stalled epoch lost, so that publication resumes.
 This drops acknowledged updates. It is needed only if a payload or a group's blob is permanently lost, or a sum is not finite;
-the alarm in "acfl status" names the epoch.`,
+the alarm in "acfl status" names the epoch. It is refused until every voter answers or is removed.`,
 	}, func(call operatorCall) (api.Operation, error) {
 		epoch, err := parseID("EPOCH", call.arguments[0])
 		return api.Operation{Type: api.EventDiscard, Version: epoch}, err

@@ -114,7 +114,7 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 		substitutes = slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return node == d.NodeID })
 	}
 	for ingress := range sealed.slices {
-		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, ReachableVoters: d.listReachableVoters()}
+		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, DiscardCount: sealed.countDiscards()}
 		if !slices.Contains(candidates, ingress) {
 			worker = substitutes[ingress%uint64(len(substitutes))]
 		}

@@ -173,7 +173,7 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
 	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
 	defer cancel()
-	sealed, err := d.loadSealedEpoch(ctx, number)
+	sealed, err := d.loadSealedEpoch(ctx, number, countDiscards(d.Ledger.GetView()))
 	if err != nil {
 		return err
 	}
@@ -190,11 +190,11 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		return err
 	}
 	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: view.Control.Voters, Stamp: view.GetNextStamp(), DefersAnyFailure: attempts.stepFailures.isPersistent}
-	request.IsDiscardAllowed = d.Ledger.GetView().IsDiscardAllowed()
+	request.DiscardCount = sealed.countDiscards()
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
 	fetching.Go(func() (err error) {
-		samples, err = d.fetchSamples(ctx, number, workers, timeout)
+		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
 		return err
 	})
 	advanceTime := time.Now()
@@ -202,9 +202,6 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		attempts.stepFailures.recordFailure()
 		return err
-	}
-	if !request.IsDiscardAllowed && d.Ledger.GetView().IsDiscardAllowed() {
-		return errors.New("a discard was submitted during the steps, so they are repeated to check every vector")
 	}
 	d.lastTransferDuration = time.Since(advanceTime)
 	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)

@@ -29,14 +29,10 @@ type editor struct {
 	failures  *editFailures
 	// diskPlan limits the number of groups.
 	diskPlan capacity.Plan
-	// losses are those that the steps have found.
-	losses []*epochpb.Loss
-	// resetSeedIDs are the seeds that were decoded without their lost centroid.
-	resetSeedIDs []uint64
+	// resetLearners are the groups whose step has reset their learner.
+	resetLearners []uint64
 	// groupOperations are those that the engine has carried out.
 	groupOperations []*ledgerpb.Operation
-	// discardEventSequence is the event that all discards of the epoch share, or 0 before the first.
-	discardEventSequence uint64
 }
 
 func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, findSplit engine.SplitFinder, failures *editFailures) *editor {
@@ -48,7 +44,7 @@ func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control
 		NextSeedId:   sealed.view.Catalog.NextSeedId,
 		Tallies:      advanced.Tallies,
 	}
-	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures, losses: advanced.Losses}
+	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures, resetLearners: advanced.ResetLearners}
 }
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
@@ -56,24 +52,26 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 	if err := e.addResetEvents(); err != nil {
 		return err
 	}
-	if err := e.addLossEvents(); err != nil {
-		return err
-	}
+	e.addRecoveryEvents()
 	sealed := e.sealed
 	e.diskPlan = d.Capacity.LoadPlan(ctx, sealed.state)
-	intents, _ := splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
-	// Read after the tallies were made, so that it holds the operation that allowed any discard.
-	operations := d.Ledger.GetView().Control.PendingOperations
-	if len(intents)+len(operations)+len(sealed.erasedClients) == 0 {
+	var intents []grouping.Intent
+	var operations []*ledgerpb.Operation
+	if len(sealed.discards) > 0 {
+		e.addDiscardOutcomes()
+	} else {
+		intents, _ = splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
+		// A discard that was submitted during the steps waits for the next epoch.
+		operations = slices.DeleteFunc(slices.Clone(d.Ledger.GetView().Control.PendingOperations), isDiscard)
+	}
+	if len(intents)+len(operations)+len(sealed.erasedClients)+len(sealed.state.ResetSeedIDs) == 0 {
 		return nil
 	}
 	decoded, err := d.Catalog.DecodeSeeds(ctx, e.publish.Seeds, sealed.state.Task.SignatureSize)
 	if err != nil {
 		return err
 	}
-	e.resetSeedIDs = slices.Concat(sealed.state.ResetSeedIDs, decoded.ResetSeedIDs)
-	e.addCentroidEvents()
-	d.estimateCentroids(ctx, sealed.state, decoded.Seeds, e.resetSeedIDs)
+	d.estimateCentroids(ctx, sealed.state, decoded.Seeds)
 	stepped := sealed.plan.BuildState(decoded.Seeds, decoded.Groups)
 	eraser := engine.NewEditor(stepped)
 	eraser.EraseClient(sealed.erasedClients...)
@@ -83,15 +81,12 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 			return err
 		}
 	}
-	if isReverted, err := e.revertCentroidResets(); isReverted || err != nil {
-		return err
-	}
 	if !e.settings.ReviewerPaused {
 		if err := e.applyIntents(ctx, d.reviewer.reviewedPool, intents); err != nil {
 			d.Logger.Warn("dropped intents that cannot be carried out", "epoch", sealed.number, "error", err)
 		}
 	}
-	batch, err := e.encodeSeeds(stepped)
+	batch, err := e.encodeSeeds(ctx, stepped)
 	if err != nil {
 		return err
 	}
@@ -163,17 +158,17 @@ func (e *editor) addEvents(events ...engine.Event) {
 }
 
 // encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
-func (e *editor) encodeSeeds(stepped *engine.State) (*catalog.Batch, error) {
+func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catalog.Batch, error) {
 	edited, unchangedCentroids := e.state, map[uint64][]byte{}
 	for _, record := range e.publish.Seeds {
-		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.resetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
+		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.sealed.state.ResetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid
 		}
 	}
 	e.publish.Seeds, e.publish.NextSeedId = nil, edited.NextSeedID
 	batch := &catalog.Batch{}
 	for _, seed := range edited.Pool.ListSeeds() {
-		record, err := batch.AddSeed(seed, edited.Groups[seed.ID], unchangedCentroids[seed.ID])
+		record, err := batch.AddSeed(ctx, seed, edited.Groups[seed.ID], unchangedCentroids[seed.ID])
 		if err != nil {
 			return nil, err
 		}

@@ -43,7 +43,10 @@ func planReleasingEpoch(t *testing.T) *sealedEpoch {
 }
 
 func advanceFirstGroup(t *testing.T, sealed *sealedEpoch, deltaValue float64, isDiscardAllowed bool) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	s := &stepper{sealedEpoch: sealed, batch: &catalog.Batch{}, isDiscardAllowed: isDiscardAllowed, reportDeferral: func(uint64, error) {}}
+	s := &stepper{sealedEpoch: sealed, batch: &catalog.Batch{}, reportDeferral: func(uint64, error) {}}
+	if isDiscardAllowed {
+		sealed.discards = []*ledgerpb.Operation{{DiscardEpoch: sealed.number}}
+	}
 	s.gatherSum = func(seed uint64) (*seedSum, error) {
 		sum := seedSums{}.getSum(seed)
 		for index := range sealed.updates {

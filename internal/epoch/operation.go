@@ -14,19 +14,10 @@ import (
 // applyOperation carries out an operator's request, and adds its outcome to the Publish command.
 func (e *editor) applyOperation(ctx context.Context, operation *ledgerpb.Operation) error {
 	outcome := &ledgerpb.Outcome{OperationId: operation.Id}
-	isDiscard := operation.DiscardEpoch == e.sealed.number
-	if isDiscard && e.discardEventSequence != 0 {
-		outcome.EventSequence = e.discardEventSequence
-		e.publish.Outcomes = append(e.publish.Outcomes, outcome)
-		return nil
-	}
 	nextEventSequence := e.sealed.view.Catalog.EventCount + uint64(len(e.publish.Events)) + 1
 	switch err := e.executeOperation(ctx, operation); {
 	case err == nil:
 		outcome.EventSequence = nextEventSequence
-		if isDiscard {
-			e.discardEventSequence = nextEventSequence
-		}
 	case errors.As(err, &engine.RejectionError{}):
 		outcome.Rejection = err.Error()
 	default:
@@ -63,8 +54,6 @@ func (e *editor) executeRequest(ctx context.Context, encoded []byte) error {
 	switch request.Type {
 	case api.EventSettings:
 		return e.changeSettings(request.Settings)
-	case api.EventDiscard:
-		return e.reportDiscard(request.Version)
 	default:
 		edited, events, err := e.computeEdit(func(draft *engine.Editor) ([]engine.Event, error) {
 			return draft.ApplyOperation(ctx, request, e.findSplit)
@@ -103,16 +92,4 @@ func (e *editor) changeSettings(partial json.RawMessage) error {
 	e.addEvents(engine.Event{Type: api.EventSettings, ByOperator: true, Evidence: partial})
 	e.publish.Settings, err = settings.Encode()
 	return err
-}
-
-func (e *editor) reportDiscard(epoch uint64) error {
-	var discardedCount uint64
-	for _, tally := range e.publish.Tallies {
-		discardedCount += tally.DiscardedCount
-	}
-	if epoch != e.sealed.number || discardedCount == 0 && len(e.losses) == 0 && len(e.resetSeedIDs) == 0 {
-		return engine.RejectionError{Reason: fmt.Errorf("epoch %d is not stalled by unrecoverable updates", epoch)}
-	}
-	e.addEvents(engine.Event{Type: api.EventDiscard, ByOperator: true, Evidence: fmt.Appendf(nil, `{"discarded_update_count":%d}`, discardedCount)})
-	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -47,7 +48,7 @@ func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 }
 
 func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
-	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
+	sealed, err := r.loadSealedEpoch(ctx, request.Epoch, request.DiscardCount)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func combineReplies(replies []*epochpb.AdvanceSeedsReply) *epochpb.AdvanceSeedsR
 	for _, reply := range replies {
 		combined.Seeds = append(combined.Seeds, reply.Seeds...)
 		combined.Tallies = append(combined.Tallies, reply.Tallies...)
-		combined.Losses = append(combined.Losses, reply.Losses...)
+		combined.ResetLearners = append(combined.ResetLearners, reply.ResetLearners...)
 	}
 	return combined
 }
@@ -89,20 +90,18 @@ type seedStep struct {
 	record *ledgerpb.Seed
 	tally  *ledgerpb.Tally
 	// unreplicated has the blobs of the seeds that were stepped together, until they are durable on voters.
-	unreplicated *atomic.Pointer[catalog.Batch]
-	voters       []uint64
-	stamp        uint64
-	// loss is nil unless the seed has lost vectors. Without isDiscardAllowed, the step may not have checked them.
-	loss             *epochpb.Loss
-	isDiscardAllowed bool
+	unreplicated   *atomic.Pointer[catalog.Batch]
+	voters         []uint64
+	stamp          uint64
+	isLearnerReset bool
 }
 
-// findSteps returns the earlier results of seeds for the same Voters, Stamp and IsDiscardAllowed as in request, and the seeds that have none.
+// findSteps returns the earlier results of seeds for the same Voters and Stamp as in request, and the seeds that have none.
 func (e *sealedEpoch) findSteps(seeds []uint64, request *epochpb.AdvanceSeedsRequest) (steps []seedStep, remainingSeeds []uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, seed := range seeds {
-		if step, found := e.steps[seed]; found && slices.Equal(step.voters, request.Voters) && step.stamp == request.Stamp && step.isDiscardAllowed == request.IsDiscardAllowed {
+		if step, found := e.steps[seed]; found && slices.Equal(step.voters, request.Voters) && step.stamp == request.Stamp {
 			steps = append(steps, step)
 		} else {
 			remainingSeeds = append(remainingSeeds, seed)
@@ -147,8 +146,8 @@ func (r *Runner) replicateSteps(ctx context.Context, steps []seedStep) (*epochpb
 			step.unreplicated.Store(nil)
 		}
 		reply.Seeds = append(reply.Seeds, step.record)
-		if step.loss != nil {
-			reply.Losses = append(reply.Losses, step.loss)
+		if step.isLearnerReset {
+			reply.ResetLearners = append(reply.ResetLearners, step.record.Id)
 		}
 		if step.tally.AppliedCount+step.tally.DiscardedCount > 0 {
 			reply.Tallies = append(reply.Tallies, step.tally)
@@ -169,8 +168,10 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
-		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure, isDiscardAllowed: request.IsDiscardAllowed,
-		voters: request.Voters, reachableVoters: r.listReachableVoters(), confirmBlobLoss: r.confirmBlobLoss,
+		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure,
+		isLearnerLost: func(group *engine.Group, readError error) bool {
+			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
+		},
 		gatherSum: func(seed uint64) (*seedSum, error) {
 			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
 			return sums.getSum(seed), err
@@ -185,7 +186,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		steps[id] = seedStep{record, tally, unreplicated, request.Voters, request.Stamp, s.loss, request.IsDiscardAllowed}
+		steps[id] = seedStep{record, tally, unreplicated, request.Voters, request.Stamp, s.isLearnerReset}
 	}
 	unreplicated.Store(batch)
 	sealed.saveSteps(steps)
@@ -200,7 +201,7 @@ func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, wor
 		group.Go(func() error {
 			syncutil.Sleep(ctx, time.Until(fetchTimes[ingress]))
 			var reply epochpb.GetPartialSumsReply
-			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, Ingress: ingress, Seeds: seeds}
+			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, Ingress: ingress, Seeds: seeds, DiscardCount: sealed.countDiscards()}
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}

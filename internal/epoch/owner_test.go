@@ -16,7 +16,7 @@ import (
 
 // The runner has no transport and the epoch no plan, so the seed cannot be stepped again.
 func TestRepeatedAttemptReusesAStepOnlyForTheSameVoters(t *testing.T) {
-	step := seedStep{&ledgerpb.Seed{Id: 1}, &ledgerpb.Tally{Group: 1, AppliedCount: 2}, &atomic.Pointer[catalog.Batch]{}, []uint64{1, 2, 3}, 0, nil, false}
+	step := seedStep{&ledgerpb.Seed{Id: 1}, &ledgerpb.Tally{Group: 1, AppliedCount: 2}, &atomic.Pointer[catalog.Batch]{}, []uint64{1, 2, 3}, 0, false}
 	sealed, seeds := &sealedEpoch{steps: map[uint64]seedStep{1: step}}, []uint64{1}
 	reply := require.Value(new(Runner).advanceChunk(t.Context(), sealed, &epochpb.AdvanceSeedsRequest{Voters: step.voters}, seeds, nil))
 	if !slices.Equal(reply.Seeds, []*ledgerpb.Seed{step.record}) || !slices.Equal(reply.Tallies, []*ledgerpb.Tally{step.tally}) {

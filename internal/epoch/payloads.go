@@ -50,31 +50,6 @@ func (e *sealedEpoch) listPayloadKeys(updateIndexes []int) []payload.Key {
 	return keys
 }
 
-// confirmLoss returns an error unless reachableVoters are a majority, and cannot rebuild any payload of updateIndexes.
-// A majority can rebuild every payload, so no fault of the network alone leads to a discard.
-func (r *Runner) confirmLoss(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, reachableVoters []uint64) error {
-	if err := r.checkDiscardQuorum(reachableVoters); err != nil {
-		return err
-	}
-	return r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(updateIndexes), reachableVoters)
-}
-
-// confirmBlobLoss is confirmLoss for the blob that readError names.
-func (r *Runner) confirmBlobLoss(ctx context.Context, readError error, reachableVoters []uint64) error {
-	if err := r.checkDiscardQuorum(reachableVoters); err != nil {
-		return err
-	}
-	return r.Catalog.ConfirmBlobLoss(ctx, readError, reachableVoters)
-}
-
-func (r *Runner) checkDiscardQuorum(reachableVoters []uint64) error {
-	voters := r.Ledger.GetView().Control.Voters
-	if unreachable := subtractNodes(voters, reachableVoters); 2*len(unreachable) >= len(voters) {
-		return fmt.Errorf("a discard needs a majority of the voters, but %v are unreachable", unreachable)
-	}
-	return nil
-}
-
 // visitBody returns errCorruptPayload unless the payload data holds the body that the ledger accepted at updateIndex.
 // visit must not retain body.
 func (e *sealedEpoch) visitBody(updateIndex int, data []byte, visit func(body []byte) error) error {

@@ -30,10 +30,10 @@ func decodeSignature(body []byte, size int) ([]float32, error) {
 }
 
 // fetchSamples asks one worker at a time. Raft's messages would queue behind simultaneous replies on the leader's link.
-func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[uint64]uint64, timeout time.Duration) (samples []*epochpb.Sample, err error) {
+func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, timeout time.Duration) (samples []*epochpb.Sample, err error) {
 	for ingress, worker := range workers {
 		var reply epochpb.GetSamplesReply
-		call := peerCall{worker, &epochpb.SliceRequest{Epoch: number, Ingress: ingress}, &reply}
+		call := peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, DiscardCount: sealed.countDiscards()}, &reply}
 		if err := d.callPeers(ctx, methodGetSamples, []peerCall{call}, d.suspectWorkers, timeout); err != nil {
 			return nil, fmt.Errorf("fetch samples: %w", err)
 		}
@@ -43,7 +43,7 @@ func (d *driver) fetchSamples(ctx context.Context, number uint64, workers map[ui
 }
 
 func (r *Runner) handleGetSamples(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.GetSamplesReply, error) {
-	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
+	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.Ingress)
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime t
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
 	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
 	if view.IsPrivate() {
-		state, err := d.Catalog.Load(ctx, view)
+		state, err := d.loadBaseState(ctx, view, listDiscards(view))
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -24,6 +25,8 @@ type sealedEpoch struct {
 	view   *ledger.View
 	// state is the catalog that the epoch starts from.
 	state *catalog.State
+	// discards are the operations that the epoch carries out in place of all others.
+	discards []*ledgerpb.Operation
 	// updates and view.SealedUpdates have the same order.
 	updates []grouping.Update
 	plan    *engine.Epoch
@@ -41,11 +44,13 @@ type sealedEpoch struct {
 	steps map[uint64]seedStep
 }
 
-// loadSealedEpoch returns the epoch with that number, once this node has applied its seal.
-func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpoch, error) {
+// loadSealedEpoch returns the epoch with that number, once this node has applied its seal and discardCount discards.
+func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint64) (*sealedEpoch, error) {
 	waitContext, cancel := context.WithTimeout(ctx, sealWaitTimeout)
 	defer cancel()
-	view, err := r.Ledger.WaitForView(waitContext, func(view *ledger.View) bool { return view.GetOpenEpoch() > number })
+	view, err := r.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
+		return view.Catalog.Version >= number || view.GetOpenEpoch() > number && countDiscards(view) >= discardCount
+	})
 	if err != nil {
 		return nil, fmt.Errorf("wait for the seal of epoch %d: %w", number, err)
 	}
@@ -53,10 +58,14 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 		return nil, err
 	}
 	defer r.planning.Release(1)
-	if r.sealed != nil && r.sealed.number == number {
+	if r.sealed != nil && r.sealed.number == number && r.sealed.countDiscards() == discardCount {
 		return r.sealed, nil
 	}
-	state, err := r.Catalog.Load(ctx, view)
+	if view.Catalog.Version >= number {
+		return nil, fmt.Errorf("epoch %d is already published", number)
+	}
+	discards := listDiscards(view)[:discardCount]
+	state, err := r.loadBaseState(ctx, view, discards)
 	if err != nil {
 		return nil, err
 	}
@@ -64,12 +73,12 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number uint64) (*sealedEpo
 		return nil, fmt.Errorf("epoch %d is already published", number)
 	}
 	sealed, err := planEpoch(ctx, view, state)
-	// The discard's step replaces lost row energies.
-	if errors.Is(err, blob.ErrNotFound) && r.Ledger.GetView().IsDiscardAllowed() {
+	// The plan is valid without row energies. If they are lost, the group's next release resets its learner.
+	if errors.Is(err, blob.ErrNotFound) {
 		err = nil
 	}
 	if err == nil {
-		r.sealed = sealed
+		sealed.discards, r.sealed = discards, sealed
 		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
 	}
 	return sealed, err

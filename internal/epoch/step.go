@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/epoch/epochpb"
-	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -20,35 +18,34 @@ type stepper struct {
 	*sealedEpoch
 	batch *catalog.Batch
 	// defersAnyFailure is false while another owner or a later attempt may succeed where a blob cannot be read.
-	defersAnyFailure, isDiscardAllowed bool
+	defersAnyFailure bool
 	// deferralCause, if set, is the failure of an earlier step of these seeds, which is not repeated.
 	deferralCause error
 	// gatherSum returns a seed's sum again, since a step modifies it.
-	gatherSum       func(seed uint64) (*seedSum, error)
-	reportDeferral  func(seed uint64, cause error)
-	confirmBlobLoss func(ctx context.Context, readError error, voters []uint64) error
+	gatherSum      func(seed uint64) (*seedSum, error)
+	reportDeferral func(seed uint64, cause error)
+	isLearnerLost  func(group *engine.Group, readError error) bool
 
-	voters, reachableVoters []uint64
-	// loss and isMarked are the results of findLoss for the seed of the last advanceSeed.
-	loss     *epochpb.Loss
-	isMarked bool
+	// isLearnerReset is a result of the last advanceSeed.
+	isLearnerReset bool
 }
 
 // advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
 func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	// An interrupted check is incomplete, and a later attempt would reuse its step.
-	if s.loss, s.isMarked = s.findLoss(ctx, id); s.isDiscardAllowed && ctx.Err() != nil {
-		return nil, nil, ctx.Err()
-	}
-	if s.loss != nil {
-		return s.deferStep(ctx, id, sum, fmt.Errorf("%w: vectors %q", blob.ErrNotFound, slices.Concat(s.loss.ReplacedNames, s.loss.KeptNames)))
+	s.isLearnerReset = false
+	if recovery, isRecovered := s.state.Recoveries[id]; isRecovered {
+		return s.deferStep(ctx, id, sum, fmt.Errorf("a discard has replaced the lost units %q", recovery.Units))
 	}
 	if s.deferralCause != nil {
 		return s.deferStep(ctx, id, sum, s.deferralCause)
 	}
 	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
-	if stepErr == nil || ctx.Err() != nil || !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
+	if stepErr == nil || ctx.Err() != nil {
 		return record, sum.tally, stepErr
+	}
+	s.isLearnerReset = errors.Is(stepErr, blob.ErrNotFound) && s.isLearnerLost(s.state.Groups[id], stepErr)
+	if !s.isLearnerReset && !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
+		return nil, nil, stepErr
 	}
 	return s.deferFailedStep(ctx, id, stepErr)
 }
@@ -64,33 +61,15 @@ func (s *stepper) deferFailedStep(ctx context.Context, id uint64, stepErr error)
 
 func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
 	record, err := s.bufferSeed(ctx, id, sum.vectors)
-	if err != nil && s.isDiscardAllowed {
+	if errors.Is(err, catalog.ErrNonFinite) && s.isDiscardAllowed() {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
-		record, err = s.discardUpdates(ctx, id, err)
+		record, err = s.bufferSeed(ctx, id, engine.Sums{})
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; buffer the updates instead: %w", stepErr, err)
 	}
 	s.reportDeferral(id, stepErr)
 	return record, sum.tally, nil
-}
-
-// discardUpdates returns the record of the seed id without the epoch's updates, if bufferError is permanent.
-func (s *stepper) discardUpdates(ctx context.Context, id uint64, bufferError error) (*ledgerpb.Seed, error) {
-	if errors.Is(bufferError, catalog.ErrNonFinite) {
-		return s.bufferSeed(ctx, id, engine.Sums{})
-	}
-	if !errors.Is(bufferError, blob.ErrNotFound) || !slices.ContainsFunc(s.loss.GetKeptNames(), aggregator.IsUpdateSum) {
-		return nil, bufferError
-	}
-	if err := s.confirmBlobLoss(ctx, bufferError, s.reachableVoters); err != nil {
-		return nil, err
-	}
-	seed, group, err := s.plan.SkipSeed(ctx, id, s.loss.GetReplacedNames())
-	if err != nil {
-		return nil, err
-	}
-	return s.encodeSeed(seed, group)
 }
 
 func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
@@ -110,21 +89,18 @@ func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*l
 	if err := s.batch.DeriveServedModel(ctx, s.state.Groups[id], group); err != nil && !s.defersAnyFailure {
 		return nil, err
 	}
-	return s.encodeSeed(seed, group)
+	return s.encodeSeed(ctx, seed, group)
 }
 
 func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
-	seed, group, err := s.plan.BufferSeed(ctx, id, sums, s.loss.GetReplacedNames())
+	seed, group, err := s.plan.BufferSeed(ctx, id, sums, s.isLearnerReset)
 	if err != nil {
 		return nil, err
 	}
-	return s.encodeSeed(seed, group)
+	return s.encodeSeed(ctx, seed, group)
 }
 
-func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
-	if buffer := seed.GetState().GetAggregator().GetBuffer(); buffer != nil {
-		buffer.IsLost = s.isMarked
-	}
+func (s *stepper) encodeSeed(ctx context.Context, seed *grouping.Seed, group *engine.Group) (*ledgerpb.Seed, error) {
 	if group != nil && s.view.Control.GetSealed().GetBackup() {
 		seed.GetState().Aggregator.CountBackup()
 	}
@@ -132,5 +108,5 @@ func (s *stepper) encodeSeed(seed *grouping.Seed, group *engine.Group) (*ledgerp
 	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) && !slices.Contains(s.state.ResetSeedIDs, seed.ID) {
 		centroidDigest = s.view.FindSeed(seed.ID).GetCentroid()
 	}
-	return s.batch.AddSeed(seed, group, centroidDigest)
+	return s.batch.AddSeed(ctx, seed, group, centroidDigest)
 }

@@ -77,12 +77,12 @@ func newSliceSum(sealed *sealedEpoch, updateIndexes []int) *sliceSum {
 }
 
 func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
-	sealed, err := r.loadSealedEpoch(ctx, request.Epoch)
+	sealed, err := r.loadSealedEpoch(ctx, request.Epoch, request.DiscardCount)
 	if err != nil {
 		return nil, err
 	}
 	if sealed.getSliceSum(request.Ingress) == nil {
-		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress], request.ReachableVoters)
+		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress])
 		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
@@ -103,7 +103,7 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 	return e.sums[ingress]
 }
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int, reachableVoters []uint64) (*sliceSum, error) {
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
 	sum := newSliceSum(sealed, updateIndexes)
 	isSampled := sealed.selectSamples(updateIndexes)
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups are first, and so get the memory for sums.
@@ -112,16 +112,15 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
 	})
 	pacer := sumPacer{isHeavilyLoaded: r.Transport.IsHeavilyLoaded, resumeTime: time.Now()}
-	isDiscardAllowed := r.Ledger.GetView().IsDiscardAllowed()
 	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, data []byte) error {
 		pacer.pauseIfDue()
 		return sum.addUpdate(sealed, updateIndex, data, isSampled[updateIndex])
 	})
-	if err == nil && !isDiscardAllowed {
+	if err == nil && !sealed.isDiscardAllowed() {
 		err = checkPayloads(missing, corrupt)
 	}
 	if err == nil && len(missing) > 0 {
-		err = r.confirmLoss(ctx, sealed, missing, reachableVoters)
+		err = r.Payloads.ConfirmLoss(ctx, sealed.listPayloadKeys(missing), r.Ledger.GetView().Control.Voters)
 	}
 	if err != nil {
 		return nil, err
@@ -192,8 +191,8 @@ func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader
 }
 
 // loadSliceSum returns the result of a slice that this node has summed.
-func (r *Runner) loadSliceSum(ctx context.Context, number, ingress uint64) (*sealedEpoch, *sliceSum, error) {
-	sealed, err := r.loadSealedEpoch(ctx, number)
+func (r *Runner) loadSliceSum(ctx context.Context, number, discardCount, ingress uint64) (*sealedEpoch, *sliceSum, error) {
+	sealed, err := r.loadSealedEpoch(ctx, number, discardCount)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -205,7 +204,7 @@ func (r *Runner) loadSliceSum(ctx context.Context, number, ingress uint64) (*sea
 }
 
 func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
-	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.Ingress)
+	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.Ingress)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	l.deleteSealedReports(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Sealed = nil
-		control.PendingOperations = slices.Concat(control.PendingOperations[len(publish.Outcomes):], control.DeferredOperations)
+		control.PendingOperations = slices.Concat(removeDecidedOperations(control.PendingOperations, publish.Outcomes), control.DeferredOperations)
 		control.DeferredOperations, control.MinValidatedVersion = nil, previous.GetMinValidatedVersion()
 		if len(publish.Settings) > 0 {
 			control.MinValidatedVersion = publish.Epoch
@@ -92,12 +92,22 @@ func (l *Ledger) checkPublish(publish *ledgerpb.Publish) error {
 	if publish.RestartCount != control.Sealed.RestartCount {
 		return newRejection("epoch %d has %d restarts, not %d", publish.Epoch, control.Sealed.RestartCount, publish.RestartCount)
 	}
-	for index, outcome := range publish.Outcomes {
-		if index >= len(control.PendingOperations) || !bytes.Equal(outcome.OperationId, control.PendingOperations[index].Id) {
-			return newRejection("outcome %d does not match a pending operation", index)
-		}
+	if len(removeDecidedOperations(control.PendingOperations, publish.Outcomes))+len(publish.Outcomes) != len(control.PendingOperations) {
+		return newRejection("the %d outcomes do not match pending operations in their order", len(publish.Outcomes))
 	}
 	return l.checkTallies(publish.Tallies)
+}
+
+// removeDecidedOperations returns the operations without one of outcomes, which are in the same order. A discard passes earlier operations.
+func removeDecidedOperations(operations []*ledgerpb.Operation, outcomes []*ledgerpb.Outcome) (remaining []*ledgerpb.Operation) {
+	for _, operation := range operations {
+		if len(outcomes) > 0 && bytes.Equal(outcomes[0].OperationId, operation.Id) {
+			outcomes = outcomes[1:]
+		} else {
+			remaining = append(remaining, operation)
+		}
+	}
+	return remaining
 }
 
 // checkTallies verifies that every sealed update was summed exactly once, into its group's successor.

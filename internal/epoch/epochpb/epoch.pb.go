@@ -27,10 +27,10 @@ type SliceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Ingress uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
-	// The voters that the leader reaches. A worker discards no update unless they have all answered it.
-	ReachableVoters []uint64 `protobuf:"varint,3,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of pending discards that the epoch carries out, here and in the other requests. A node's ledger can lag.
+	DiscardCount  uint64 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SliceRequest) Reset() {
@@ -77,11 +77,11 @@ func (x *SliceRequest) GetIngress() uint64 {
 	return 0
 }
 
-func (x *SliceRequest) GetReachableVoters() []uint64 {
+func (x *SliceRequest) GetDiscardCount() uint64 {
 	if x != nil {
-		return x.ReachableVoters
+		return x.DiscardCount
 	}
-	return nil
+	return 0
 }
 
 type SumSliceReply struct {
@@ -229,10 +229,9 @@ type AdvanceSeedsRequest struct {
 	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// Set once this step has failed persistently. A group whose step fails for any reason then only buffers its updates.
 	DefersAnyFailure bool `protobuf:"varint,5,opt,name=defers_any_failure,json=defersAnyFailure,proto3" json:"defers_any_failure,omitempty"`
-	// Set if the leader has applied a discard of this epoch. An owner's ledger can lag.
-	IsDiscardAllowed bool `protobuf:"varint,6,opt,name=is_discard_allowed,json=isDiscardAllowed,proto3" json:"is_discard_allowed,omitempty"`
 	// The stamp of the blobs. It changes when the epoch is restarted, which turns the earlier ones into garbage.
 	Stamp         uint64 `protobuf:"varint,10,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	DiscardCount  uint64 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,13 +301,6 @@ func (x *AdvanceSeedsRequest) GetDefersAnyFailure() bool {
 	return false
 }
 
-func (x *AdvanceSeedsRequest) GetIsDiscardAllowed() bool {
-	if x != nil {
-		return x.IsDiscardAllowed
-	}
-	return false
-}
-
 func (x *AdvanceSeedsRequest) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
@@ -316,11 +308,19 @@ func (x *AdvanceSeedsRequest) GetStamp() uint64 {
 	return 0
 }
 
+func (x *AdvanceSeedsRequest) GetDiscardCount() uint64 {
+	if x != nil {
+		return x.DiscardCount
+	}
+	return 0
+}
+
 type AdvanceSeedsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seeds         []*ledgerpb.Seed       `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
-	Tallies       []*ledgerpb.Tally      `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
-	Losses        []*Loss                `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seeds   []*ledgerpb.Seed       `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Tallies []*ledgerpb.Tally      `protobuf:"bytes,2,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// The groups whose step has reset a learner with a lost vector.
+	ResetLearners []uint64 `protobuf:"varint,4,rep,packed,name=reset_learners,json=resetLearners,proto3" json:"reset_learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,71 +369,9 @@ func (x *AdvanceSeedsReply) GetTallies() []*ledgerpb.Tally {
 	return nil
 }
 
-func (x *AdvanceSeedsReply) GetLosses() []*Loss {
+func (x *AdvanceSeedsReply) GetResetLearners() []uint64 {
 	if x != nil {
-		return x.Losses
-	}
-	return nil
-}
-
-// Loss names the vectors of a group that no reachable voter can supply.
-type Loss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ReplacedNames []string               `protobuf:"bytes,2,rep,name=replaced_names,json=replacedNames,proto3" json:"replaced_names,omitempty"`
-	// The group keeps these until every voter answers without them.
-	KeptNames     []string `protobuf:"bytes,3,rep,name=kept_names,json=keptNames,proto3" json:"kept_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Loss) Reset() {
-	*x = Loss{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Loss) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Loss) ProtoMessage() {}
-
-func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
-func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Loss) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Loss) GetReplacedNames() []string {
-	if x != nil {
-		return x.ReplacedNames
-	}
-	return nil
-}
-
-func (x *Loss) GetKeptNames() []string {
-	if x != nil {
-		return x.KeptNames
+		return x.ResetLearners
 	}
 	return nil
 }
@@ -443,13 +381,14 @@ type GetPartialSumsRequest struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Ingress       uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
 	Seeds         []uint64               `protobuf:"varint,3,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`
+	DiscardCount  uint64                 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPartialSumsRequest) Reset() {
 	*x = GetPartialSumsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +400,7 @@ func (x *GetPartialSumsRequest) String() string {
 func (*GetPartialSumsRequest) ProtoMessage() {}
 
 func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +413,7 @@ func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsRequest.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetPartialSumsRequest) GetEpoch() uint64 {
@@ -498,6 +437,13 @@ func (x *GetPartialSumsRequest) GetSeeds() []uint64 {
 	return nil
 }
 
+func (x *GetPartialSumsRequest) GetDiscardCount() uint64 {
+	if x != nil {
+		return x.DiscardCount
+	}
+	return 0
+}
+
 type GetPartialSumsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sums          []*PartialSum          `protobuf:"bytes,1,rep,name=sums,proto3" json:"sums,omitempty"`
@@ -507,7 +453,7 @@ type GetPartialSumsReply struct {
 
 func (x *GetPartialSumsReply) Reset() {
 	*x = GetPartialSumsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +465,7 @@ func (x *GetPartialSumsReply) String() string {
 func (*GetPartialSumsReply) ProtoMessage() {}
 
 func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +478,7 @@ func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsReply.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetPartialSumsReply) GetSums() []*PartialSum {
@@ -556,7 +502,7 @@ type PartialSum struct {
 
 func (x *PartialSum) Reset() {
 	*x = PartialSum{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +514,7 @@ func (x *PartialSum) String() string {
 func (*PartialSum) ProtoMessage() {}
 
 func (x *PartialSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +527,7 @@ func (x *PartialSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSum.ProtoReflect.Descriptor instead.
 func (*PartialSum) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartialSum) GetTally() *ledgerpb.Tally {
@@ -616,7 +562,7 @@ type ProbeLinksRequest struct {
 
 func (x *ProbeLinksRequest) Reset() {
 	*x = ProbeLinksRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +574,7 @@ func (x *ProbeLinksRequest) String() string {
 func (*ProbeLinksRequest) ProtoMessage() {}
 
 func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +587,7 @@ func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksRequest.ProtoReflect.Descriptor instead.
 func (*ProbeLinksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeLinksRequest) GetNodes() []uint64 {
@@ -668,7 +614,7 @@ type ProbeLinksReply struct {
 
 func (x *ProbeLinksReply) Reset() {
 	*x = ProbeLinksReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +626,7 @@ func (x *ProbeLinksReply) String() string {
 func (*ProbeLinksReply) ProtoMessage() {}
 
 func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +639,7 @@ func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksReply.ProtoReflect.Descriptor instead.
 func (*ProbeLinksReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{11}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeLinksReply) GetEchoedBytes() map[uint64]uint64 {
@@ -711,39 +657,35 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"i\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\x12)\n" +
-	"\x10reachable_voters\x18\x03 \x03(\x04R\x0freachableVoters\"\x0f\n" +
+	"\aingress\x18\x02 \x01(\x04R\aingress\x12#\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCountJ\x04\b\x03\x10\x04\"\x0f\n" +
 	"\rSumSliceReply\"?\n" +
 	"\x0fGetSamplesReply\x12,\n" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcf\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcc\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12,\n" +
-	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x12,\n" +
-	"\x12is_discard_allowed\x18\x06 \x01(\bR\x10isDiscardAllowed\x12\x14\n" +
+	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x12\x14\n" +
 	"\x05stamp\x18\n" +
-	" \x01(\x04R\x05stamp\x1a:\n" +
+	" \x01(\x04R\x05stamp\x12#\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\a\"\x97\x01\n" +
 	"\x11AdvanceSeedsReply\x12'\n" +
 	"\x05seeds\x18\x01 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12,\n" +
-	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12(\n" +
-	"\x06losses\x18\x03 \x03(\v2\x10.acfl.epoch.LossR\x06losses\"b\n" +
-	"\x04Loss\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12%\n" +
-	"\x0ereplaced_names\x18\x02 \x03(\tR\rreplacedNames\x12\x1d\n" +
-	"\n" +
-	"kept_names\x18\x03 \x03(\tR\tkeptNames\"]\n" +
+	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12%\n" +
+	"\x0ereset_learners\x18\x04 \x03(\x04R\rresetLearnersJ\x04\b\x03\x10\x04\"\x82\x01\n" +
 	"\x15GetPartialSumsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aingress\x18\x02 \x01(\x04R\aingress\x12\x14\n" +
-	"\x05seeds\x18\x03 \x03(\x04R\x05seeds\"A\n" +
+	"\x05seeds\x18\x03 \x03(\x04R\x05seeds\x12#\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\"A\n" +
 	"\x13GetPartialSumsReply\x12*\n" +
 	"\x04sums\x18\x01 \x03(\v2\x16.acfl.epoch.PartialSumR\x04sums\"\xb0\x02\n" +
 	"\n" +
@@ -778,7 +720,7 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
 	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
@@ -786,35 +728,33 @@ var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*Sample)(nil),                // 3: acfl.epoch.Sample
 	(*AdvanceSeedsRequest)(nil),   // 4: acfl.epoch.AdvanceSeedsRequest
 	(*AdvanceSeedsReply)(nil),     // 5: acfl.epoch.AdvanceSeedsReply
-	(*Loss)(nil),                  // 6: acfl.epoch.Loss
-	(*GetPartialSumsRequest)(nil), // 7: acfl.epoch.GetPartialSumsRequest
-	(*GetPartialSumsReply)(nil),   // 8: acfl.epoch.GetPartialSumsReply
-	(*PartialSum)(nil),            // 9: acfl.epoch.PartialSum
-	(*ProbeLinksRequest)(nil),     // 10: acfl.epoch.ProbeLinksRequest
-	(*ProbeLinksReply)(nil),       // 11: acfl.epoch.ProbeLinksReply
-	nil,                           // 12: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	nil,                           // 13: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 14: acfl.epoch.PartialSum.PayloadsEntry
-	nil,                           // 15: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	(*ledgerpb.Seed)(nil),         // 16: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 17: acfl.ledger.Tally
+	(*GetPartialSumsRequest)(nil), // 6: acfl.epoch.GetPartialSumsRequest
+	(*GetPartialSumsReply)(nil),   // 7: acfl.epoch.GetPartialSumsReply
+	(*PartialSum)(nil),            // 8: acfl.epoch.PartialSum
+	(*ProbeLinksRequest)(nil),     // 9: acfl.epoch.ProbeLinksRequest
+	(*ProbeLinksReply)(nil),       // 10: acfl.epoch.ProbeLinksReply
+	nil,                           // 11: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	nil,                           // 12: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 13: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 14: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 15: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 16: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
 	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	12, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	16, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	17, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	6,  // 4: acfl.epoch.AdvanceSeedsReply.losses:type_name -> acfl.epoch.Loss
-	9,  // 5: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	17, // 6: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	13, // 7: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	14, // 8: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	15, // 9: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	15, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	16, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	8,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	16, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	12, // 6: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	13, // 7: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	14, // 8: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -828,7 +768,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,8 +27,6 @@ type Aggregator interface {
 	LacksClients(state *State) bool
 	// Release empties the releasable buffer of state. The caller then drops the buffer's vectors.
 	Release(state *State, vectors Sums) *Aggregate
-	// RemoveSums counts the updates in the vectors lostNames as removed. The caller drops the vectors droppedNames.
-	RemoveSums(state *State, lostNames []string) (droppedNames []string)
 	// FoldBuffer sets the successor's buffer to (1 - foldWeight) times itself plus foldWeight times the folded one.
 	// The result is the part of that mix of the two DeltaSum vectors that the new DeltaSum lacks, or nil.
 	FoldBuffer(successor *State, successorVectors Sums, folded *State, foldedVectors Sums, foldWeight float64) (remainder []float32)
@@ -45,8 +43,6 @@ type Batch interface {
 	AddDelta(sums Sums, index int, delta Delta)
 	// Commit adds sums to the buffer's vectors, and returns the next state. Only the updates that are in sums count.
 	Commit(vectors, sums Sums) *State
-	// ExcludeSums returns a batch with the same coefficients, whose Commit starts from the state after Aggregator.RemoveSums.
-	ExcludeSums(lostNames []string) Batch
 	// BuildEvidence returns the aggregate of sums alone, or nil if they have no contributor. It fails the release
 	// condition, so it must not enter a model: it may only select among models that were already released.
 	BuildEvidence(sums Sums) *Aggregate

@@ -64,7 +64,7 @@ func (m bufferMix) addBuffer(added *Buffer, vectors Sums, weight float64) {
 	m.buffer.Mass += weight * added.Mass
 	m.buffer.CoefficientSum += weight * added.CoefficientSum
 	m.buffer.UpdateCount += added.UpdateCount
-	m.buffer.IsLost, m.buffer.HasEstimatedSlots = m.buffer.IsLost || added.IsLost, m.buffer.HasEstimatedSlots || added.HasEstimatedSlots
+	m.buffer.HasEstimatedSlots = m.buffer.HasEstimatedSlots || added.HasEstimatedSlots
 	if m.usesSketches(added) {
 		added.restartInvalidSketches(vectors, m.Geometry.Length)
 		m.buffer.SketchedUpdateCount += added.SketchedUpdateCount

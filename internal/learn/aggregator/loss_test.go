@@ -9,7 +9,7 @@ import (
 func TestEstimatedSlotSumsPermitNoAmplificationOfRow(t *testing.T) {
 	g := newTestGroup(5)
 	g.addUpdates(newUpdates(0, 5, 1)...)
-	g.vectors[SlotSums], g.state.Buffer.HasEstimatedSlots = g.state.Buffer.EstimateSlotSums(g.vectors[SquareSums]), true
+	g.state.Buffer.HasEstimatedSlots = true
 	factors := slices.Repeat([]float64{1}, testRowCount)
 	factors[0] = 100
 	g.Release(g.state, g.vectors).LimitDominance(factors)

@@ -12,7 +12,6 @@ import (
 
 // OpenSum and ClosedSum name the sums of the open window, and of the window that awaits its release. They are stored,
 // so they must never change. Each has an integer for every parameter, then one for the mass and one for the stale mass.
-// A sum that release 0.3.0 stored lacks the last.
 const OpenSum, ClosedSum = "open_window", "closed_window"
 
 const (
@@ -88,7 +87,6 @@ func (p Private) FoldBuffer(successor *State, successorVectors Sums, folded *Sta
 		successorVectors.addToWindowSum(name, limbs{foldedVectors[name], windowLowBitCount})
 	}
 	successor.Buffer.UpdateCount += folded.Buffer.UpdateCount
-	successor.Buffer.IsLost = successor.Buffer.IsLost || folded.Buffer.IsLost
 	successor.ReleasedUpdateCount += folded.ReleasedUpdateCount
 	successor.RemovedUpdateCount += folded.RemovedUpdateCount
 	successor.MeanMass += folded.MeanMass

@@ -96,7 +96,7 @@ func computeWeightedMedian(updates []*RecentUpdate, getValue func(*RecentUpdate)
 	slices.SortStableFunc(updates, func(left, right *RecentUpdate) int { return cmp.Compare(getValue(left), getValue(right)) })
 	values, weights := make([]float64, len(updates)), make([]float64, len(updates))
 	for index, update := range updates {
-		// An update that release 0.2.0 stored has the weight 0.
+		// The quantile needs a positive total weight.
 		values[index], weights[index] = float64(getValue(update)), max(float64(min(update.Weight, maxWeight)), math.SmallestNonzeroFloat32)
 	}
 	return stat.Quantile(0.5, stat.Empirical, values, weights)

@@ -54,8 +54,7 @@ func (b *Buffer) hasCompleteSketches() bool { return b.SketchedUpdateCount == b.
 
 // restartInvalidSketches calls ZeroSketches if SlotSketches lacks an update, or an erasure or a restore has removed it from vectors.
 func (b *Buffer) restartInvalidSketches(vectors Sums, modelLength int) {
-	// A node of release 0.3.0 keeps the vector when it empties the buffer.
-	if b.UpdateCount == 0 || !b.hasCompleteSketches() || vectors[SlotSketches] == nil {
+	if !b.hasCompleteSketches() || vectors[SlotSketches] == nil {
 		b.ZeroSketches(vectors, modelLength)
 	}
 }

@@ -11,19 +11,16 @@ func NewState() *State { return &State{Buffer: &Buffer{}} }
 
 // NewChild returns the state of a group that is split off. It has the parent's clipping limit, and none of its updates.
 func (s *State) NewChild() *State {
-	return proto.CloneOf(&State{Buffer: s.newEmptyBuffer(), RecentUpdates: s.RecentUpdates, TypicalNorm: s.TypicalNorm, NormCeiling: s.NormCeiling})
+	return proto.CloneOf(&State{Buffer: &Buffer{}, RecentUpdates: s.RecentUpdates, TypicalNorm: s.TypicalNorm, NormCeiling: s.NormCeiling})
 }
 
 // Restart returns the state after a rollback, which removes the buffered updates and forgets the recent ones.
 func (s *State) Restart() *State {
 	return &State{
-		Buffer: s.newEmptyBuffer(), NormCeiling: s.NormCeiling,
+		Buffer: &Buffer{}, NormCeiling: s.NormCeiling,
 		ReleasedUpdateCount: s.ReleasedUpdateCount, RemovedUpdateCount: s.RemovedUpdateCount + s.Buffer.UpdateCount,
 	}
 }
-
-// newEmptyBuffer keeps only IsLost, which also covers the group's models and checkpoints.
-func (s *State) newEmptyBuffer() *Buffer { return &Buffer{IsLost: s.Buffer.GetIsLost()} }
 
 // Counts divides the applied updates of a group and its predecessors by their outcome.
 type Counts struct{ Buffered, Released, Removed uint64 }

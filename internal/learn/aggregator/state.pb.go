@@ -37,7 +37,7 @@ type State struct {
 	// The updates of the group and its predecessors that left the buffer by a release, and by a rollback or a discard.
 	ReleasedUpdateCount uint64 `protobuf:"varint,22,opt,name=released_update_count,json=releasedUpdateCount,proto3" json:"released_update_count,omitempty"`
 	RemovedUpdateCount  uint64 `protobuf:"varint,23,opt,name=removed_update_count,json=removedUpdateCount,proto3" json:"removed_update_count,omitempty"`
-	// Only a private task has the remaining fields. Its buffer has only is_lost and update_count, which includes the closed window's.
+	// Only a private task has the remaining fields. Its buffer has only update_count, which includes the closed window's.
 	ClosedWindow *ClosedWindow `protobuf:"bytes,30,opt,name=closed_window,json=closedWindow,proto3" json:"closed_window,omitempty"`
 	// The mean of the noisy masses of the recent releases, in deviations of the noise. It can be negative.
 	MeanMass     float64 `protobuf:"fixed64,31,opt,name=mean_mass,json=meanMass,proto3" json:"mean_mass,omitempty"`
@@ -378,9 +378,7 @@ type Buffer struct {
 	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
 	// The time for which the group has had updates while the buffer lacked clients.
 	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
-	// Set by an operator's discard if a majority of the voters lacks a vector of the group. It allows a later epoch to replace that vector.
-	IsLost bool `protobuf:"varint,12,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// Set if a discard has replaced SlotSums with an estimate, or removed ParallelSums.
+	// Set only in a migrated buffer, if its SlotSums are an estimate.
 	HasEstimatedSlots bool `protobuf:"varint,20,opt,name=has_estimated_slots,json=hasEstimatedSlots,proto3" json:"has_estimated_slots,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -484,13 +482,6 @@ func (x *Buffer) GetWaitedSeconds() float64 {
 		return x.WaitedSeconds
 	}
 	return 0
-}
-
-func (x *Buffer) GetIsLost() bool {
-	if x != nil {
-		return x.IsLost
-	}
-	return false
 }
 
 func (x *Buffer) GetHasEstimatedSlots() bool {
@@ -792,7 +783,7 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fClosedWindow\x12!\n" +
 	"\fupdate_count\x18\x01 \x01(\x04R\vupdateCount\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x122\n" +
-	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xc0\x03\n" +
+	"\abackups\x18\x03 \x01(\v2\x18.acfl.aggregator.BackupsR\abackups\"\xad\x03\n" +
 	"\x06Buffer\x12\x12\n" +
 	"\x04mass\x18\x01 \x01(\x01R\x04mass\x12'\n" +
 	"\x0fcoefficient_sum\x18\x02 \x01(\x01R\x0ecoefficientSum\x12\x19\n" +
@@ -804,9 +795,8 @@ const file_internal_learn_aggregator_state_proto_rawDesc = "" +
 	"\fsquared_norm\x18\t \x01(\x01R\vsquaredNorm\x122\n" +
 	"\x15sketched_update_count\x18\n" +
 	" \x01(\x04R\x13sketchedUpdateCount\x12%\n" +
-	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\x12\x17\n" +
-	"\ais_lost\x18\f \x01(\bR\x06isLost\x12.\n" +
-	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlotsJ\x04\b\x05\x10\x06\"\xce\x02\n" +
+	"\x0ewaited_seconds\x18\v \x01(\x01R\rwaitedSeconds\x12.\n" +
+	"\x13has_estimated_slots\x18\x14 \x01(\bR\x11hasEstimatedSlotsJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xce\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12.\n" +

@@ -11,31 +11,18 @@ import (
 
 // BufferSeed replaces a StepSeed that has failed. It only adds sums to the group's buffer, so the updates stay due for a later release.
 // The group's models and its trial do not change, and the epoch's reports on them are not counted.
-//
-// It first replaces the vectors lostNames. The plan has counted the clients of a lost sum, so such an epoch must not release the group.
-func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums, lostNames []string) (*grouping.Seed, *Group, error) {
-	return e.bufferBatch(ctx, id, sums, e.batchIndexes, lostNames)
-}
-
-// SkipSeed is BufferSeed for a group whose updates of this epoch are all discarded. It does not read the buffer.
-func (e *Epoch) SkipSeed(ctx context.Context, id uint64, lostNames []string) (*grouping.Seed, *Group, error) {
-	return e.bufferBatch(ctx, id, Sums{}, nil, lostNames)
-}
-
-func (e *Epoch) bufferBatch(ctx context.Context, id uint64, sums Sums, batchIndexes map[uint64][]int, lostNames []string) (*grouping.Seed, *Group, error) {
+// If resetsLearner is set, the trial ends, with the rest of the group's derived state.
+func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums, resetsLearner bool) (*grouping.Seed, *Group, error) {
 	seed := e.plan.AdvanceSeed(id, sums[centroidSum])
 	if seed.Spare {
 		return seed, nil, nil
 	}
 	group := e.beginStep(id)
-	withoutReleases := &Epoch{previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: batchIndexes, batches: e.batches}
-	if len(lostNames) > 0 {
-		batch, err := e.replaceLostVectors(ctx, seed, group, lostNames)
-		if err != nil {
-			return nil, nil, err
-		}
-		withoutReleases.batches = map[uint64]aggregator.Batch{id: batch}
-		defer func() { recordLoss(seed.GetState().Aggregator, group, lostNames) }()
+	if resetsLearner {
+		group.resetLearner(seed.GetState())
+	}
+	withoutReleases := &Epoch{
+		previous: e.previous, version: e.version, taskTime: e.taskTime, plan: e.plan, updates: e.updates, batchIndexes: e.batchIndexes, batches: e.batches,
 	}
 	if e.previous.Privacy == nil {
 		err := withoutReleases.stepModel(ctx, seed, group, sums)

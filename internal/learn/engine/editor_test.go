@@ -13,10 +13,10 @@ import (
 func TestEditsFollowThePolicyOfEachVector(t *testing.T) {
 	originalPolicies := maps.Clone(vectorPolicies)
 	t.Cleanup(func() { vectorPolicies = originalPolicies })
-	vectorPolicies["mixed"] = vectorPolicy{startsAsModel: true, foldVectors: mixVectors}
+	vectorPolicies["mixed"] = vectorPolicy{foldVectors: mixVectors}
 	vectorPolicies["kept"] = vectorPolicy{isInherited: true, foldVectors: keepSuccessorVector}
 	c := newTestTask(t, Values{2}, []float32{0}, []float32{9})
-	maps.Copy(c.Groups[1].Vectors, map[string]Vector{"kept": Values{1, 2, 3}, "unlisted": Values{4}})
+	maps.Copy(c.Groups[1].Vectors, map[string]Vector{"kept": Values{1, 2, 3}, "mixed": Values{2}, "unlisted": Values{4}})
 	maps.Copy(c.Groups[2].Vectors, map[string]Vector{"kept": Values{7, 8, 9}, "mixed": Values{6}})
 	c.runEpoch(nil)
 	beforeMerge := *c
@@ -29,12 +29,12 @@ func TestEditsFollowThePolicyOfEachVector(t *testing.T) {
 	beforeMerge.expectVector(1, "mixed", 2)
 	beforeMerge.expectVector(1, "unlisted", 4)
 
-	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{4}, []float32{-20})
+	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{4}, []float32{5})
 	c.expectVector(3, "mixed")
 	c.expectVector(3, "kept", 1, 2, 3)
 
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: mergeVersion})
-	c.expectVector(1, "mixed", 2)
+	c.expectVector(1, "mixed")
 	c.expectVector(1, "kept")
 }
 

@@ -14,6 +14,9 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
+// ServedModel is the name by which readVector returns the model of the head.
+const ServedModel = "served"
+
 // testTask drives the engine as a node does.
 type testTask struct {
 	*State
@@ -70,11 +73,11 @@ func (c *testTask) planEpoch(updates []testUpdate, reports ...check.Report) *Epo
 }
 
 func (c *testTask) runEpoch(updates []testUpdate, reports ...check.Report) {
-	c.runEpochWithLoss(updates, nil, reports...)
+	c.runEpochAfterRecovery(updates, nil, reports...)
 }
 
-// runEpochWithLoss replaces the vectors in lostNames, which is keyed by group, as a discard does.
-func (c *testTask) runEpochWithLoss(updates []testUpdate, lostNames map[uint64][]string, reports ...check.Report) {
+// runEpochAfterRecovery only buffers the updates of the groups in recoveries, as the epoch of a discard does.
+func (c *testTask) runEpochAfterRecovery(updates []testUpdate, recoveries map[uint64]Recovery, reports ...check.Report) {
 	epoch, groups := c.planEpoch(updates, reports...), map[uint64]*Group{}
 	var seeds []*grouping.Seed
 	for id := range c.Groups {
@@ -85,9 +88,9 @@ func (c *testTask) runEpochWithLoss(updates []testUpdate, lostNames map[uint64][
 			}
 		}
 		stepSeed := epoch.StepSeed
-		if len(lostNames[id]) > 0 {
+		if _, isRecovered := recoveries[id]; isRecovered {
 			stepSeed = func(ctx context.Context, id uint64, sums Sums) (*grouping.Seed, *Group, error) {
-				return epoch.BufferSeed(ctx, id, sums, lostNames[id])
+				return epoch.BufferSeed(ctx, id, sums, false)
 			}
 		}
 		seed, group, err := stepSeed(c.t.Context(), id, sums)
@@ -120,7 +123,10 @@ func newSplitIntent(parent *grouping.Seed, parentCentroid, childCentroid []float
 
 // readVector returns nil for an absent vector.
 func (c *testTask) readVector(group uint64, name string) []float32 {
-	if vector := c.Groups[group].ListStoredVectors()[name]; vector != nil {
+	if name == ServedModel {
+		return require.Value(c.Groups[group].Head.Model.ReadValues(c.t.Context()))
+	}
+	if vector := c.Groups[group].Vectors[name]; vector != nil {
 		return require.Value(vector.ReadValues(c.t.Context()))
 	}
 	return nil

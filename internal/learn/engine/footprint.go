@@ -16,7 +16,9 @@ type Footprint struct {
 	DownloadableBytes, OwnedBytes, FormerBytes int64
 
 	vectorBytes, rowSumBytes, signatureBytes int64
-	maxReleaseCount, spareCount              int
+	// closedWindowBytes is what a private group that awaits a release writes again with its open window, beyond the model that no trial releases.
+	closedWindowBytes           int64
+	maxReleaseCount, spareCount int
 }
 
 // GetFootprint depends only on the layout, the settings and the privacy of s.
@@ -32,6 +34,9 @@ func (s *State) GetFootprint() Footprint {
 	}
 	f.DownloadableBytes, f.FormerBytes = downloadableVectorCount*f.vectorBytes, formerVectorCount*f.vectorBytes
 	f.OwnedBytes = ownedVectorCount*f.vectorBytes + f.rowSumBytes
+	if s.Privacy != nil {
+		f.closedWindowBytes = f.vectorBytes
+	}
 	return f
 }
 
@@ -43,5 +48,6 @@ func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
 	vectorCount := releasedVectorCount*releaseCount + (bufferedVectorCount-1)*(groupCount-releaseCount) + bufferCount +
 		2*(groupCount/EpochsPerArchivedCheckpoint+1)
 	// Each seed has a centroid, and each group can get a region of twice that length.
-	return int64(vectorCount)*f.vectorBytes + int64(releaseCount+bufferCount)*f.rowSumBytes + int64(3*groupCount+f.spareCount)*f.signatureBytes
+	return int64(vectorCount)*f.vectorBytes + int64(releaseCount+bufferCount)*f.rowSumBytes + int64(bufferCount)*f.closedWindowBytes +
+		int64(3*groupCount+f.spareCount)*f.signatureBytes
 }

@@ -1,25 +1,16 @@
 package engine
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
 // A group's learner is the state that training derives again: the optimizer's scalars and vectors, the snapshots, and the trial.
 // Its parts refer to each other, so they are only reset together.
 
-// isLearnerVector reports whether the vector with that name belongs to the learner.
-func isLearnerVector(name string) bool {
-	names := []string{frozenModel, secondMoments, trailingModel, priorModel, velocityVector, servedVelocity, rowEnergies}
-	return IsSnapshot(name) || slices.Contains(names, name)
-}
-
 // resetLearner is the constructor of the learner of the mutable group and state. It slows the group's
 // training, so it is only for a rollback and for a loss.
 func (g *Group) resetLearner(state *grouping.SeedState) {
-	maps.DeleteFunc(g.Vectors, func(name string, _ Vector) bool { return isLearnerVector(name) })
+	g.deleteVectors(UnitLearner)
 	state.Optimizer = state.Optimizer.Restart()
 	g.Check.Trial, g.Check.LaggingSnapshots = nil, nil
 }

@@ -105,11 +105,10 @@ func (e *Epoch) closeWindow(seed *grouping.Seed, group *Group) {
 }
 
 // findRelative returns the nearest other group whose mass is eligible for that of the group id, if it is nearer than the origin, and otherwise 0.
-// It skips a group with lost vectors, whose model would stall the release of the group id.
 func (s *State) findRelative(id uint64, isEligible func(relativeMass, mass float64) bool) uint64 {
 	centroid, mass := s.Pool.GetSeed(id).GetCentroid(), s.Pool.GetSeed(id).GetState().Aggregator.MeanMass
 	relative := s.Pool.FindNearestGroup(centroid, func(seed *grouping.Seed) bool {
-		return seed.ID != id && !seed.HasLostVectors() && isEligible(seed.GetState().Aggregator.MeanMass, mass)
+		return seed.ID != id && isEligible(seed.GetState().Aggregator.MeanMass, mass)
 	})
 	if relative == nil || tensor.SquaredDistance(centroid, relative.GetCentroid()) >= tensor.Dot(centroid, centroid) {
 		return 0
@@ -131,7 +130,7 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 		Velocity: reader.readVector(velocity, make(Values, e.previous.Layout.ParameterCount)),
 		Backoff:  state.Backoff, NoiseEnergy: state.NoiseEnergy,
 	}
-	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil {
+	if parent := e.previous.Groups[state.ClosedWindow.Parent]; parent != nil && group.Vectors[formerParentModel] != nil {
 		step.ParentModel, step.FormerParentModel = reader.readVector(parent.Head.Model), reader.readVector(group.Vectors[formerParentModel])
 	} else if peer := e.previous.Groups[e.previous.findRelative(seed.ID, privacy.CanBePeer)]; peer != nil {
 		step.PeerModel = reader.readVector(peer.Head.Model)

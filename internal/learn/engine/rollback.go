@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
 )
 
@@ -42,7 +41,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	}
 	events = slices.Concat(events, restorations, otherRollbacks)
 	for _, event := range events {
-		if err := draft.checkRestoredHead(ctx, cmp.Or(event.Child, event.Group), e.state.Pool.GetSeed(id).HasLostVectors()); err != nil {
+		if err := draft.checkRestoredHead(ctx, cmp.Or(event.Child, event.Group)); err != nil {
 			return nil, err
 		}
 	}
@@ -132,11 +131,7 @@ func (g *Group) addWithdrawals(withdrawals ...registry.Withdrawal) {
 }
 
 // checkRestoredHead returns an error if the head of the group id is unreadable, since check-ins would then fail.
-// If isMarked, that entry is from the checkpoint of a group with lost vectors, and the group id gets the same mark.
-func (e *Editor) checkRestoredHead(ctx context.Context, id uint64, isMarked bool) error {
-	if isMarked {
-		e.editSeed(id, func(state *grouping.SeedState) { state.Aggregator.Buffer.IsLost = true })
-	}
+func (e *Editor) checkRestoredHead(ctx context.Context, id uint64) error {
 	reader, head := vectorReader{ctx: ctx}, e.state.Groups[id].Head
 	reader.readVector(head.Model)
 	reader.readVector(head.Coverage.Region)

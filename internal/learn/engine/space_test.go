@@ -47,7 +47,7 @@ func TestStepComputesNoMoreVectorsThanTheBoundCounts(t *testing.T) {
 
 func TestBoundCountsTheCoverageOfALargeSignature(t *testing.T) {
 	c := newTrainedGroups(t, append([]float32{10}, make([]float32, 16*trainingParameterCount)...))
-	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, ServedModel+regionSuffix))); byteCount > int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)) {
+	if byteCount := 4 * (c.Layout.SignatureSize + len(c.readVector(1, "entry vector 1"))); byteCount > int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)) {
 		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)))
 	}
 }

@@ -19,13 +19,13 @@ import (
 func TestRandomOperationsDuringTrialsKeepTheStateConsistent(t *testing.T) {
 	for randomSeed := range uint64(6) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
-			runRandomHistory(t, randomSeed, func(*checkedTraining) map[uint64][]string { return nil })
+			runRandomHistory(t, randomSeed, func(*checkedTraining) map[uint64]Recovery { return nil })
 		})
 	}
 }
 
-// runRandomHistory passes the result of drawLostNames to each runEpochWithLoss.
-func runRandomHistory(t *testing.T, randomSeed uint64, drawLostNames func(*checkedTraining) map[uint64][]string) {
+// runRandomHistory calls loseVectors before each epoch.
+func runRandomHistory(t *testing.T, randomSeed uint64, loseVectors func(*checkedTraining) map[uint64]Recovery) {
 	c := newCheckedTraining(t, []float32{10, 0}, []float32{10, 1}, []float32{-10, 0})
 	c.random = rand.New(rand.NewPCG(randomSeed, 0))
 	var delayed []testUpdate
@@ -48,7 +48,7 @@ func runRandomHistory(t *testing.T, randomSeed uint64, drawLostNames func(*check
 		}
 		delayed, appliedCount = delayed[:len(delayed)/3], appliedCount+uint64(len(updates))
 		c.TaskTime += drawChoice[float64](c.random, 2, 300, 300, 4000)
-		c.runEpochWithLoss(updates, drawLostNames(c), c.reports[c.Version]...)
+		c.runEpochAfterRecovery(updates, loseVectors(c), c.reports[c.Version]...)
 		c.applyRandomOperations(drawChoice(c.random, 0, 0, 0, 0, 1, 4), updates)
 		c.expectConsistentState(c.random, appliedCount)
 	}

@@ -119,9 +119,6 @@ func (s *Seed) GetState() *SeedState { return s.state }
 // that is trained from that model counts from it.
 func (s *Seed) GetReleasedMass() float64 { return s.state.Optimizer.ReleasedMass }
 
-// HasLostVectors reports whether a discard has marked the group, because it could not ask every voter for a lost vector.
-func (s *Seed) HasLostVectors() bool { return s.state.GetAggregator().GetBuffer().GetIsLost() }
-
 // Summarize returns the statistics that operators see.
 func (s *Seed) Summarize(now float64) api.GroupStatistics {
 	return api.GroupStatistics{

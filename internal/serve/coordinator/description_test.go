@@ -63,6 +63,10 @@ func TestOperatorEventsStateTheirEffect(t *testing.T) {
 		{api.EventRollback, `{"restored_group":2}`, "A rollback returned group 1 (Scots) to the model that group 2 had before the merge."},
 		{api.EventDiscard, `{"discarded_update_count":3}`, "An operator discarded 3 unrecoverable updates to publish a stalled epoch."},
 		{api.EventDiscard, `{"lost_vectors":["prior","slots"]}`, "An operator discarded the lost vectors of group 1 (Scots): prior, slots."},
+		{
+			api.EventDiscard, `{"lost_units":["candidate","buffer"],"removed_update_count":2,"dropped_update_count":3}`,
+			"An operator replaced the lost state of group 1 (Scots) (candidate, buffer), without 5 unserved updates.",
+		},
 		{api.EventDiscard, `{"centroid_reset":true}`, "An operator reset the lost centroid of group 1 (Scots)."},
 		{api.EventDiscard, `{"removed_update_count":2}`, "An operator discarded the lost buffer of group 1 (Scots), with 2 unreleased updates."},
 		{api.EventRestore, `{"backup_version":7}`, "An operator restored the backup of version 7."},

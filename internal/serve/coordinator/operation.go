@@ -30,7 +30,7 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 	if err != nil {
 		return api.Event{}, err
 	}
-	// The catalog is not decoded: after the loss of a centroid, that needs a pending operation.
+	// The catalog is not decoded: after the loss of a centroid, that needs a discard.
 	settings, err := catalog.ReadSettings(view)
 	if err != nil {
 		return api.Event{}, err
@@ -45,6 +45,9 @@ func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.E
 	}
 	if request.Type == api.EventDiscard {
 		operation.DiscardEpoch = request.Version
+		if operation.LostBlobs, err = c.findDiscardedBlobs(ctx, view, request.Version); err != nil {
+			return api.Event{}, err
+		}
 	}
 	if _, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SubmitOperation{SubmitOperation: operation}}); err != nil {
 		return api.Event{}, err

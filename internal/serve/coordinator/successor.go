@@ -65,7 +65,7 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, attempt creationAtte
 		}
 		settings.Grouping = state.Pool.GetConfig()
 		evidence := fmt.Appendf(nil, `{"predecessor":%q,"group_count":%d}`, predecessor.TaskName, len(clientCounts))
-		create, batch, err := c.buildCreateTask(definition, body, settings, state)
+		create, batch, err := c.buildCreateTask(ctx, definition, body, settings, state)
 		if err != nil {
 			return err
 		}

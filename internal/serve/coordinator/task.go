@@ -158,7 +158,7 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 	if hasAudit {
 		state.StartAudit()
 	}
-	create, batch, err := c.buildCreateTask(definition, body, settings, state)
+	create, batch, err := c.buildCreateTask(ctx, definition, body, settings, state)
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 }
 
 // buildCreateTask returns the command that installs state, and its blobs.
-func (c *Coordinator) buildCreateTask(definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
+func (c *Coordinator) buildCreateTask(ctx context.Context, definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
 	encodedSettings, err := settings.Encode()
 	if err != nil {
 		return nil, nil, api.NewProblem(api.CodeInvalidSettings, "%v", err)
@@ -174,7 +174,7 @@ func (c *Coordinator) buildCreateTask(definition *task.Task, body []byte, settin
 	batch := &catalog.Batch{}
 	initial := &ledgerpb.Catalog{Version: state.Version, Settings: encodedSettings, SettingsVersion: state.Version, NextSeedId: state.NextSeedID}
 	for _, seed := range state.Pool.ListSeeds() {
-		record, err := batch.AddSeed(seed, state.Groups[seed.ID], nil)
+		record, err := batch.AddSeed(ctx, seed, state.Groups[seed.ID], nil)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -10,17 +10,15 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-func TestRejectedRetirementDoesNotResetLostCentroid(t *testing.T) {
+func TestOnlyDiscardResetsLostCentroid(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.restartWithoutCentroid()
 		expected := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid
-		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 1000}), string(api.CodeOperationRejected))
+		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 1000}), context.DeadlineExceeded)
 		actual := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid
 		require.True(c, bytes.Equal(actual, expected), "the centroid of group %d has the digest %x, expected %x", group, actual, expected)
-		c.expectDiscardEvidence()
 		require.NoError(c, c.discardNextEpoch())
 		require.NoError(c, c.tryBackup())
 	})
@@ -46,7 +44,7 @@ func (c *testCluster) readModelsAroundCentroidReset(deletesSamples bool) (before
 	}
 	c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
 	require.NoError(c, c.discardNextEpoch())
-	c.expectDiscardEvidence(`{"centroid_reset":true}`, `{"discarded_update_count":0}`)
+	c.expectDiscardEvidence(`{"lost_units":["centroid"]}`, `{"discarded_update_count":0}`)
 	c.flushEpoch(1)
 	return before, readNonZeroParameters()
 }
@@ -61,7 +59,7 @@ func TestClientKeepsTrainedModelAfterCentroidReset(t *testing.T) {
 func TestClientKeepsTrainedModelAfterCentroidResetWithoutSamples(t *testing.T) {
 	runWithFormat3(t, func(c *testCluster) {
 		expected, actual := c.readModelsAroundCentroidReset(true)
-		require.True(xfail.Mark(c.T), maps.Equal(actual, expected), "the client's model has the non-zero parameters %v, expected %v", actual, expected)
+		require.True(c, maps.Equal(actual, expected), "the client's model has the non-zero parameters %v, expected %v", actual, expected)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -31,10 +32,14 @@ func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
 		time.Sleep(2 * time.Second)
 
 		_, err := c.getCoordinator(leader).Operate(c.ctx, api.Operation{Type: api.EventDiscard, Version: receipt.Epoch})
+		c.expectCode(err, api.CodeOperationRejected)
+		// The links can also fail just after a discard was accepted.
+		discard := &ledgerpb.Operation{Id: []byte("discard"), DiscardEpoch: receipt.Epoch}
+		require.Value(c.getCoordinator(leader).Ledger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SubmitOperation{SubmitOperation: discard}}))
+		require.Value(c.getCoordinator(leader).Flush(c.ctx, api.FlushRequest{}))
 		if status := c.getCoordinator(leader).GetStatus(); status.DiscardedUpdateCount != 0 || status.AppliedUpdateCount != 1 {
 			c.Errorf("%d updates are discarded and %d applied, expected 0 and 1", status.DiscardedUpdateCount, status.AppliedUpdateCount)
 		}
-		c.expectCode(err, api.CodeOperationRejected)
 	})
 }
 
@@ -64,9 +69,10 @@ func TestDiscardFinishesDespiteOneCutLink(t *testing.T) {
 				c.network.Partition([]string{fmt.Sprint("host", nodes[link[0]])}, []string{fmt.Sprint("host", nodes[link[1]])})
 				time.Sleep(2 * time.Second)
 
-				_, err := c.getCoordinator(leader).Operate(c.ctx, api.Operation{Type: api.EventDiscard, Version: receipt.Epoch})
-				require.NoError(c, err)
-				count := c.getCoordinator(leader).GetStatus().DiscardedUpdateCount
+				// Only the third node reaches every voter.
+				connected := c.getCoordinator(nodes[3-link[0]-link[1]])
+				require.Value(connected.Operate(c.ctx, api.Operation{Type: api.EventDiscard, Version: receipt.Epoch}))
+				count := connected.GetStatus().DiscardedUpdateCount
 				require.True(c, count == 3, "%d updates are discarded, expected 3", count)
 			})
 		})

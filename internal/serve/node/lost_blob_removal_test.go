@@ -10,30 +10,22 @@ import (
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The buffer's removal waits for the voter, so the voter's removal must not wait for the lost blob.
-func TestDeadVoterCanBeRemovedAfterDiscardOfLostBuffer(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		_, epoch, _ := c.stallByLostBuffer()
-		c.stopNode(3)
-		time.Sleep(startupDuration)
-		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
-		c.flushEpoch(1)
-		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Minute)
-		defer cancel()
-		require.NoError(c, c.getCoordinator(1).RemoveMember(ctx, 3))
-	})
-}
-
-// The reset of the centroid waits for the voter, and the voter's removal for the stalled epoch.
-func TestDeadVoterCanBeRemovedAfterLossOfCentroid(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		c.restartWithoutCentroid()
-		c.stopNode(3)
-		time.Sleep(startupDuration)
-		discardErr := c.discardNextEpoch()
-		ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
-		defer cancel()
-		err := c.getCoordinator(1).RemoveMember(ctx, 3)
-		require.True(xfail.Mark(c.T), err == nil, "the removal has the error %v after a discard with the error %v", err, discardErr)
-	})
+// The discard waits for the voter, so the voter's removal must wait neither for the stalled epoch nor for the lost blob.
+func TestDeadVoterCanBeRemovedBeforeDiscard(t *testing.T) {
+	for name, loseBlob := range map[string]func(*testCluster){
+		"buffer":   func(c *testCluster) { c.stallByLostBuffer() },
+		"centroid": func(c *testCluster) { c.restartWithoutCentroid() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(c *testCluster) {
+				loseBlob(c)
+				c.stopNode(3)
+				time.Sleep(startupDuration)
+				c.expectCode(c.discardNextEpoch(), api.CodeOperationRejected)
+				ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+				defer cancel()
+				require.NoError(xfail.Mark(c.T), c.getCoordinator(1).RemoveMember(ctx, 3))
+			})
+		})
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // deleteBuffer deletes a group's buffer of one update, or in a private task its open window's sum.
@@ -52,27 +51,25 @@ func (c *testCluster) tryFlush(request api.FlushRequest) error {
 	return err
 }
 
-func TestDiscardEndsStallOfLostBuffer(t *testing.T) {
+// The stopped voter may hold the last copy, and here a copy returns.
+func TestDiscardIsRefusedWhileVoterIsDown(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group, epoch, restoreBlob := c.stallByLostBuffer()
 		c.stopNode(3)
 		time.Sleep(startupDuration)
-		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-		defer cancel()
-		require.Value(c.getCoordinator(1).Operate(ctx, api.Operation{Type: api.EventDiscard, Version: epoch}))
-		// Without node 3 the discard does not change the buffer, so a copy that returns is valid.
+		err := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		c.expectCode(err, api.CodeOperationRejected)
+		require.ErrorContains(c, err, "nodes [3] do not answer")
 		restoreBlob()
 		c.startNode(3)
 		time.Sleep(startupDuration)
-		c.contributeUpdate(1, 0, 2)
 		c.flushEpoch(1)
-		counters := c.getCoordinator(1).Ledger.GetView().Counters
-		require.True(c, counters.Applied == 2 && counters.Discarded == 1, "%d updates are applied and %d discarded, expected 2 and 1", counters.Applied, counters.Discarded)
-		c.expectMarkers(1, group, 0, 2)
+		c.expectMarkers(1, group, 0, 1)
+		c.expectDiscardEvidence()
 	})
 }
 
-func TestRollbackWithDiscardReplacesLostBuffer(t *testing.T) {
+func TestDiscardPrecedesPendingRollback(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		// The group's first release adds a checkpoint.
 		for marker := range 8 {
@@ -89,10 +86,13 @@ func TestRollbackWithDiscardReplacesLostBuffer(t *testing.T) {
 			rollbackResult <- err
 		}()
 		time.Sleep(time.Second)
-		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
+		discard := c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		require.NoError(c, <-rollbackResult)
+		events := require.Value(c.getCoordinator(1).ListEvents(c.ctx, api.EventQuery{After: discard.Sequence, Limit: 1})).Events
+		require.True(c, events[0].Type == api.EventRollback && events[0].Version > epoch, "%+v follows the discard of epoch %d", events[0], epoch)
+		c.contributeUpdate(1, 0, 11)
 		c.flushEpoch(1)
-		c.expectMarkers(1, group, 2)
+		c.expectMarkers(1, group, 11)
 	})
 }
 
@@ -127,33 +127,10 @@ func (c *testCluster) expectDiscardEvidence(expected ...string) {
 	require.True(c, slices.Equal(actual, expected), "the discard events have the evidence %v, expected %v", actual, expected)
 }
 
-// expectRemovalOfBuffer expects the events of one discard after deleteBuffer. The sketch of one short delta is the same blob as its buffer.
+// expectRemovalOfBuffer expects the events of one discard after deleteBuffer.
 func (c *testCluster) expectRemovalOfBuffer() {
 	c.Helper()
-	c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"lost_vectors":["sketches"]}`, `{"discarded_update_count":0}`)
-}
-
-// The buffer stays for the stopped voter's copy, and a group has no second one.
-func TestDiscardKeepsStalledUpdateOfLostBufferWhileVoterIsDown(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		c.stallByLostBuffer()
-		c.stopNode(3)
-		time.Sleep(startupDuration)
-		require.NoError(c, c.discardNextEpoch())
-		discardedCount := c.getCoordinator(1).Ledger.GetView().Counters.Discarded
-		require.True(xfail.Mark(c.T), discardedCount == 0, "%d intact updates are discarded, expected 0", discardedCount)
-	})
-}
-
-func TestLostBufferIsKeptUntilEveryVoterAnswers(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		_, epoch, _ := c.stallByLostBuffer()
-		c.stopNode(3)
-		time.Sleep(30 * time.Second)
-		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
-		c.flushEpoch(1)
-		c.expectDiscardEvidence(`{"discarded_update_count":1}`)
-	})
+	c.expectDiscardEvidence(`{"lost_units":["buffer"],"removed_update_count":1}`, `{"discarded_update_count":0}`)
 }
 
 // corruptBlobCopies flips a bit in every whole copy of data on the stopped nodes. Unlike deleteLiveBlob, that outlasts a restart.
@@ -199,7 +176,7 @@ func TestPrivateWindowsEndAfterDiscardOfLostSum(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		c.closeWindows(1)
 		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
-		c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"discarded_update_count":0}`)
+		c.expectRemovalOfBuffer()
 	})
 }
 
@@ -214,7 +191,7 @@ func TestLostSumOfClosedWindowRaisesAlarmUntilDiscard(t *testing.T) {
 		c.flushEpoch(1)
 		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
 		require.True(c, !c.hasAlarmWithText("is unreleased"), "the alarm remains after the discard")
-		c.expectDiscardEvidence(`{"removed_update_count":1}`, `{"discarded_update_count":0}`)
+		c.expectRemovalOfBuffer()
 	})
 }
 
@@ -238,10 +215,11 @@ func TestRepeatedDiscardHasOneEvent(t *testing.T) {
 	})
 }
 
+// No epoch stalls, so the one that the operator names may be published first.
 func TestDiscardRemovesLostBufferOfIdleGroup(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group, _ := c.deleteBuffer()
-		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version})
 		c.flushEpoch(1)
 		c.expectRemovalOfBuffer()
 		c.expectMarkers(1, group)

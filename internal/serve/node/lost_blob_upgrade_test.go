@@ -40,7 +40,6 @@ func (c *testCluster) corruptDispersedBlob(digest []byte) {
 	}
 }
 
-// The discard's epoch is sealed in format 3.
 func TestLostBufferStallsOnlyOneEpochAfterUpgrade(t *testing.T) {
 	runWithFormat3(t, func(c *testCluster) {
 		group := c.contributeUpdate(1, 1, 11).Group

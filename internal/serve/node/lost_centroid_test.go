@@ -18,15 +18,6 @@ func (c *testCluster) restartWithoutCentroid() (group uint64) {
 	return group
 }
 
-func TestRetirementEndsStallOfLostCentroid(t *testing.T) {
-	runWithCluster(t, func(c *testCluster) {
-		group := c.restartWithoutCentroid()
-		require.NoError(c, c.tryOperation(api.Operation{Type: api.EventRetire, Group: group}))
-		c.contributeUpdate(1, 0, 2)
-		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-	})
-}
-
 func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.restartWithoutCentroid()
@@ -34,27 +25,26 @@ func TestDiscardResetsLostCentroidOnceEveryVoterAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.ErrorIs(c, c.tryFlush(api.FlushRequest{}), context.DeadlineExceeded)
 		require.True(c, c.hasAlarmWithText("is unpublished"), "no alarm names the stalled epoch")
-		require.ErrorIs(c, c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch}), context.DeadlineExceeded)
+		c.expectCode(c.discardNextEpoch(), api.CodeOperationRejected)
 		c.startNode(3)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.discardNextEpoch())
 		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-		c.expectDiscardEvidence(`{"centroid_reset":true}`, `{"discarded_update_count":0}`)
+		c.expectDiscardEvidence(`{"lost_units":["centroid"]}`, `{"discarded_update_count":0}`)
 		c.stopNodes()
 		c.startNodes()
 		c.expectMarkers(1, group, 0)
 	})
 }
 
-func TestResetReplacesCentroidOfMergeCheckpoint(t *testing.T) {
+func TestDiscardDropsCheckpointWithLostCentroid(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.contributeUpdate(1, 0, 0).Group
 		c.flushEpoch(1)
 		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group%2 + 1, Successor: group})
 		c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
-		for _, checkpoint := range c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints {
-			_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, checkpoint.Successor.Centroid)
-			require.NoError(c, err)
-		}
-		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
+		require.NoError(c, c.tryBackup())
+		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version}), "no checkpoint")
 	})
 }

@@ -5,40 +5,22 @@
 package node
 
 import (
+	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
-	"github.com/acfl/acfl/internal/learn/aggregator"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
-
-// listDigestsByKind returns one blob of group for each name of a vector, without the name's numeric suffix.
-func (c *testCluster) listDigestsByKind(group uint64) map[string][]byte {
-	record := c.getCoordinator(1).Ledger.GetView().FindSeed(group)
-	digests := map[string][]byte{"centroid": record.Centroid, engine.ReleasedSum: record.WorkingModel, engine.ServedModel: record.ServedModel}
-	for _, vector := range record.Vectors {
-		digests[strings.TrimRight(vector.Name, "0123456789")] = vector.Digest
-	}
-	digests["served_region"] = record.Head.GetRegion()
-	for _, former := range record.FormerEntries {
-		digests["former_model_"], digests["former_region"] = former.Model, former.Entry.Region
-	}
-	for _, checkpoint := range record.Checkpoints {
-		if digests["checkpoint_model_"] = checkpoint.ServedModel; checkpoint.Merged != nil {
-			digests["checkpoint_folded_model_"], digests["checkpoint_folded_centroid_"] = checkpoint.Merged.ServedModel, checkpoint.Merged.Centroid
-			digests["checkpoint_centroid_"] = checkpoint.Successor.Centroid
-		}
-	}
-	return digests
-}
 
 // contributeUpdates uploads count updates of community, from firstMarker on, and returns their group.
 func (c *testCluster) contributeUpdates(community, firstMarker, count int) (group uint64) {
@@ -48,10 +30,9 @@ func (c *testCluster) contributeUpdates(community, firstMarker, count int) (grou
 	return group
 }
 
-// lossScenario builds a group that has the vectors kinds. It uses only markers below firstUnusedMarker.
+// lossScenario builds a group with some kinds of vector. It uses only markers below firstUnusedMarker.
 type lossScenario struct {
 	isPrivate  bool
-	kinds      string
 	buildGroup func(*testCluster) (group uint64)
 }
 
@@ -59,8 +40,6 @@ const firstUnusedMarker = 22
 
 var lossScenarios = map[string]lossScenario{
 	"unchecked": {
-		kinds: "centroid working served buffer squares slots parallel sketches moments trailing prior snapshot_ " +
-			"checkpoint_model_ checkpoint_folded_model_ checkpoint_folded_centroid_ checkpoint_centroid_",
 		buildGroup: func(c *testCluster) uint64 {
 			group, folded := c.contributeUpdates(0, 0, 6), c.contributeUpdates(1, 6, 6)
 			c.flushEpoch(1)
@@ -71,35 +50,26 @@ var lossScenarios = map[string]lossScenario{
 			return group
 		},
 	},
-	"trial": {kinds: "served candidate frozen", buildGroup: (*testCluster).openTrial},
+	"trial": {buildGroup: (*testCluster).openTrial},
 	"checked": {
-		kinds:      "served candidate served_region lagging_",
 		buildGroup: func(c *testCluster) uint64 { return c.passFirstTrial() },
 	},
 	"retaining": {
-		kinds: "former_model_ former_region",
 		buildGroup: func(c *testCluster) uint64 {
 			folded := c.passFirstTrial()
 			return c.applyOperation(api.Operation{Type: api.EventMerge, Group: folded, Successor: folded%2 + 1}).Successor
 		},
 	},
 	"paused": {
-		kinds: "passed",
 		buildGroup: func(c *testCluster) uint64 {
 			c.applyOperation(api.Operation{Type: api.EventPause})
 			return c.releaseSixUpdates(0)
 		},
 	},
 	"private": {
-		isPrivate: true, kinds: "centroid working served candidate velocity served_velocity row_energies open_window checkpoint_model_",
-		buildGroup: func(c *testCluster) uint64 {
+		isPrivate: true, buildGroup: func(c *testCluster) uint64 {
 			for _, firstMarker := range []int{0, 10} {
-				for marker := range 10 {
-					// Only the signatures of the cohort locate a centroid.
-					request := c.prepareUpload(1, 0, firstMarker+marker)
-					request.IsCohortMember = marker < 5
-					c.sendUpload(1, request)
-				}
+				c.contributeWithCohort(firstMarker)
 				c.closeWindows(1)
 				c.flushEpoch(1)
 				c.applyOperation(api.Operation{Type: api.EventPause})
@@ -108,13 +78,22 @@ var lossScenarios = map[string]lossScenario{
 		},
 	},
 	"closed window": {
-		isPrivate: true, kinds: "closed_window",
-		buildGroup: func(c *testCluster) uint64 {
-			group := c.contributeUpdates(0, 0, privateClientCount)
+		isPrivate: true, buildGroup: func(c *testCluster) uint64 {
+			group := c.contributeWithCohort(0)
 			c.closeWindows(1)
 			return group
 		},
 	},
+}
+
+// contributeWithCohort uploads 10 updates, and returns their group. Only the signatures of the cohort locate a centroid.
+func (c *testCluster) contributeWithCohort(firstMarker int) (group uint64) {
+	for marker := range 10 {
+		request := c.prepareUpload(1, 0, firstMarker+marker)
+		request.IsCohortMember = marker < 5
+		group = c.sendUpload(1, request).Group
+	}
+	return group
 }
 
 func (c *testCluster) passFirstTrial() (group uint64) {
@@ -126,69 +105,90 @@ func (c *testCluster) passFirstTrial() (group uint64) {
 	return group
 }
 
-func TestOneDiscardRecoversFromLossOfAnyVector(t *testing.T) {
+var lossSubsetCount = flag.Uint64("loss-subsets", 4, "number of random sets of lost blobs for each scenario, besides each single blob")
+
+// Any blobs are lost, before the seal of an epoch with an update or after it. One discard then removes only the updates of lost
+// buffers, applies the intact payload, and leaves a catalog that can be backed up, restarted and trained.
+func TestOneDiscardRecoversFromLossOfAnyBlobs(t *testing.T) {
+	const maxBlobCount = 24
 	for _, name := range slices.Sorted(maps.Keys(lossScenarios)) {
 		scenario := lossScenarios[name]
-		for kind := range strings.FieldsSeq(scenario.kinds) {
-			for _, fault := range []vectorLoss{{kind, false, false}, {kind, true, false}, {kind, false, true}, {kind, true, true}} {
-				// TestDiscardResetsLostCentroidOnceEveryVoterAnswers covers this case.
-				if kind == "centroid" && fault.isVoterDown {
-					continue
-				}
-				t.Run(fmt.Sprintf("%s/%+v", name, fault), func(t *testing.T) {
-					t.Parallel()
-					test := func(c *testCluster) { c.checkRecovery(scenario.buildGroup(c), fault) }
-					if scenario.isPrivate {
-						runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, test)
-					} else {
-						runWithCluster(t, test)
+		for caseIndex := range maxBlobCount + *lossSubsetCount {
+			t.Run(fmt.Sprint(name, "/", caseIndex), func(t *testing.T) {
+				t.Parallel()
+				test := func(c *testCluster) {
+					group, random := scenario.buildGroup(c), rand.New(rand.NewPCG(caseIndex, 0))
+					if counters := c.getCoordinator(1).Ledger.GetView().Counters; counters.Applied < counters.Accepted {
+						c.flushEpoch(1)
 					}
-				})
-			}
+					digests := c.listGroupDigests(group)
+					require.True(c, len(digests) <= maxBlobCount, "group %d has %d blobs, expected at most %d", group, len(digests), maxBlobCount)
+					if caseIndex >= maxBlobCount {
+						random.Shuffle(len(digests), func(left, right int) { digests[left], digests[right] = digests[right], digests[left] })
+						c.checkRecovery(group, digests[random.IntN(len(digests)):], random)
+					} else if caseIndex < uint64(len(digests)) {
+						c.checkRecovery(group, digests[caseIndex:][:1], random)
+					}
+				}
+				if scenario.isPrivate {
+					runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, test)
+				} else {
+					runWithCluster(t, test)
+				}
+			})
 		}
 	}
 }
 
-type vectorLoss struct {
-	kind string
-	// isActive gives the group an unpublished update at the time of the loss.
-	isActive, isVoterDown bool
+// listGroupDigests returns the distinct blobs of group and of its checkpoints.
+func (c *testCluster) listGroupDigests(group uint64) (digests []blob.Digest) {
+	record := c.getCoordinator(1).Ledger.GetView().FindSeed(group)
+	view := &ledger.View{Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{record}}}
+	for _, digest := range catalog.ListDigests(view) {
+		if !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
 }
 
-func (c *testCluster) checkRecovery(group uint64, loss vectorLoss) {
+func (c *testCluster) checkRecovery(group uint64, lost []blob.Digest, random *rand.Rand) {
 	getView := func() *ledger.View { return c.getCoordinator(1).Ledger.GetView() }
-	if counters := getView().Counters; counters.Applied < counters.Accepted {
-		c.flushEpoch(1)
-	}
-	digests := c.listDigestsByKind(group)
-	require.True(c, digests[loss.kind] != nil, "group %d has only the vectors %q", group, slices.Sorted(maps.Keys(digests)))
-	var expectedRemovedCount, expectedDiscardedCount uint64
-	if aggregator.IsUpdateSum(loss.kind) {
-		expectedRemovedCount = getView().FindSeed(group).BufferedUpdateCount
-		// See TestDiscardKeepsStalledUpdateOfLostBufferWhileVoterIsDown.
-		if loss.isActive && loss.isVoterDown && loss.kind != aggregator.ClosedSum {
-			expectedDiscardedCount = 1
+	var expectedRemovedCount uint64
+	for _, vector := range getView().FindSeed(group).Vectors {
+		if engine.IsBufferPart(vector.Name) && slices.Contains(lost, blob.Digest(vector.Digest)) {
+			expectedRemovedCount = getView().FindSeed(group).BufferedUpdateCount
 		}
 	}
-	if loss.isActive {
+	var contents [][]byte
+	for _, digest := range lost {
+		contents = append(contents, require.Value(c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digest[:])))
+	}
+	if random.IntN(3) > 0 {
 		actual := c.contributeUpdates(0, firstUnusedMarker, 1)
 		require.True(c, actual == group, "the update is in group %d, expected %d", actual, group)
 		// The third voter gets its fragment after the receipt.
 		time.Sleep(time.Second)
 	}
-	c.restartWithoutBlob(digests[loss.kind])
-	_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digests[loss.kind])
-	require.ErrorIs(c, err, blob.ErrNotFound)
-	if loss.isVoterDown {
-		c.stopNode(3)
-		time.Sleep(startupDuration)
+	c.stopNodes()
+	for _, content := range contents {
+		c.corruptBlobCopies(content)
 	}
-	require.NoError(c, c.discardNextEpoch())
+	c.startNodes()
+	for _, digest := range lost {
+		_, err := c.getCoordinator(1).Catalog.ReadBlob(c.ctx, digest[:])
+		require.ErrorIs(c, err, blob.ErrNotFound)
+	}
+	// The flush seals the epoch, which then stalls, defers the group's step or resets its learner.
+	if random.IntN(2) == 0 {
+		_ = c.tryFlush(api.FlushRequest{})
+	}
+	isLive := func(digest blob.Digest) bool { return slices.Contains(lost, digest) }
+	if err := c.discardNextEpoch(); err != nil && slices.ContainsFunc(c.listGroupDigests(group), isLive) {
+		// An epoch can store the same content again.
+		require.ErrorContains(c, err, "no blob is lost")
+	}
 	require.NoError(c, c.tryFlush(api.FlushRequest{}))
-	if loss.isVoterDown {
-		c.startNode(3)
-		time.Sleep(startupDuration)
-	}
 	require.NoError(c, c.tryBackup())
 
 	c.stopNodes()
@@ -199,8 +199,8 @@ func (c *testCluster) checkRecovery(group uint64, loss vectorLoss) {
 		c.closeWindows(1)
 	}
 	require.NoError(c, c.tryBackup())
-	record, discardedCount := getView().FindSeed(group), getView().Counters.Discarded
-	require.True(c, record.BufferedUpdateCount == 0 && record.RemovedUpdateCount == expectedRemovedCount && discardedCount == expectedDiscardedCount,
-		"%d updates are buffered, %d removed and %d discarded, expected 0, %d and %d",
-		record.BufferedUpdateCount, record.RemovedUpdateCount, discardedCount, expectedRemovedCount, expectedDiscardedCount)
+	record, counters := getView().FindSeed(group), getView().Counters
+	require.True(c, record.BufferedUpdateCount == 0 && record.RemovedUpdateCount == expectedRemovedCount && counters.Applied == counters.Accepted,
+		"%d updates are buffered, %d removed and %d of %d applied, expected 0, %d and all",
+		record.BufferedUpdateCount, record.RemovedUpdateCount, counters.Applied, counters.Accepted, expectedRemovedCount)
 }

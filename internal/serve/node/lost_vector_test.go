@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -16,44 +17,44 @@ func (c *testCluster) restartWithoutVector(group uint64, name string) {
 	c.restartWithoutBlob(vectors[index].Digest)
 }
 
-// checkDiscardAfterLossOfVector corrupts every copy of a group's vector, and expects a discard to end any stall.
-func (c *testCluster) checkDiscardAfterLossOfVector(group uint64, name string) {
-	c.flushEpoch(1)
-	request := c.prepareUpload(1, 0, 20)
-	c.restartWithoutVector(group, name)
-	// A node that cannot decode the catalog refuses the update.
-	_, _ = c.getCoordinator(1).Upload(c.ctx, request)
-	if c.tryFlush(api.FlushRequest{}) != nil {
-		_ = c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch})
+// The learner is derived, so its reset needs neither an operator nor every voter, and no attempt waits for a timeout.
+func TestMajorityResetsLostLearner(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.releaseSixUpdates(0)
+		c.restartWithoutVector(group, "moments")
+		c.stopNode(3)
+		time.Sleep(startupDuration)
+		for marker := range 8 {
+			c.contributeUpdate(1, 0, 6+marker)
+		}
+		startTime := time.Now()
+		c.flushEpoch(1)
+		c.flushEpoch(1)
+		require.True(c, time.Since(startTime) < 5*time.Second, "two epochs took %v of simulated time", time.Since(startTime))
+		c.expectDiscardEvidence(`{"lost_units":["learner"]}`)
+		releasedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).ReleasedUpdateCount
+		require.True(c, releasedCount == 14, "group %d has released %d updates, expected 14", group, releasedCount)
+	})
+}
+
+func TestPrivateWindowIsReleasedAfterLossOfLearner(t *testing.T) {
+	for _, name := range []string{"velocity", "row_energies"} {
+		runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
+			var group uint64
+			for marker := range privateClientCount {
+				group = c.contributeUpdate(1, 0, marker).Group
+			}
+			c.closeWindows(1)
+			c.flushEpoch(1)
+			c.restartWithoutVector(group, name)
+			c.contributeUpdate(1, 0, privateClientCount)
+			require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
+			require.NoError(c, c.tryFlush(api.FlushRequest{}))
+			require.NoError(c, c.tryFlush(api.FlushRequest{}))
+			record := c.getCoordinator(1).Ledger.GetView().FindSeed(group)
+			require.True(c, record.BufferedUpdateCount+record.RemovedUpdateCount == 0, "without %s, %d updates are buffered and %d removed",
+				name, record.BufferedUpdateCount, record.RemovedUpdateCount)
+			c.expectDiscardEvidence(`{"lost_units":["learner"]}`)
+		})
 	}
-	require.NoError(c, c.tryFlush(api.FlushRequest{}))
-}
-
-func TestDiscardEndsStallOfLostRowEnergies(t *testing.T) {
-	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
-		var group uint64
-		for marker := range privateClientCount {
-			group = c.contributeUpdate(1, 0, marker).Group
-		}
-		c.closeWindows(1)
-		c.checkDiscardAfterLossOfVector(group, "row_energies")
-	})
-}
-
-func TestDiscardReleasesWindowAfterLossOfVelocity(t *testing.T) {
-	runWithPrivateCluster(t, 2, api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}, func(c *testCluster) {
-		var group uint64
-		for marker := range privateClientCount {
-			group = c.contributeUpdate(1, 0, marker).Group
-		}
-		c.closeWindows(1)
-		c.flushEpoch(1)
-		c.restartWithoutVector(group, "velocity")
-		require.NoError(c, c.tryFlush(api.FlushRequest{AdvanceSeconds: testWindowSeconds}))
-		require.NoError(c, c.tryFlush(api.FlushRequest{}))
-		require.True(c, c.hasAlarmWithText("is unreleased"), "no alarm names the unreleased window")
-		err := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
-		c.flushEpoch(1)
-		require.True(c, !c.hasAlarmWithText("is unreleased"), "the alarm remains after a discard with the error %v", err)
-	})
 }

@@ -19,10 +19,14 @@ func TestLossIsNotConfirmedForBlobOfUnreachableNodes(t *testing.T) {
 			store := c.Nodes[5].Store
 			_, readError := store.Get(t.Context(), ComputeDigest(data), c.Voters)
 			require.ErrorIs(t, readError, ErrNotFound)
-			require.ErrorContains(t, store.ConfirmLoss(t.Context(), readError, c.Voters[1:]), "node 2 may hold")
-			require.NoError(t, store.ConfirmLoss(t.Context(), readError, []uint64{5}))
+			digests := []Digest{ComputeDigest(data)}
+			_, err := store.FindLostBlobs(t.Context(), digests, c.Voters[1:])
+			require.ErrorContains(t, err, "nodes [2 3 4] do not answer")
+			require.True(t, !store.IsLostOnMajority(t.Context(), readError, digests[0], c.Voters), "one of 5 nodes confirms the loss")
+			require.True(t, len(require.Value(store.FindLostBlobs(t.Context(), digests, []uint64{5}))) == 1, "node 5 supplies the blob")
 			c.StartNodes(2, 3, 4)
-			require.ErrorContains(t, store.ConfirmLoss(t.Context(), readError, c.Voters[1:]), "readable again")
+			require.True(t, len(require.Value(store.FindLostBlobs(t.Context(), digests, c.Voters[1:]))) == 0, "the blob is still lost")
+			require.True(t, !store.IsLostOnMajority(t.Context(), readError, digests[0], c.Voters), "a majority still confirms the loss")
 		})
 	}
 }
@@ -35,7 +39,9 @@ func TestLossIsConfirmedForCorruptCopy(t *testing.T) {
 		c.StartNodes(1)
 		c.Nodes[1].Disk.FlipBit(t, blobs[0], 5)
 		_, readError := c.Nodes[1].Store.Get(t.Context(), digests[0], c.Voters)
-		require.NoError(t, c.Nodes[1].Store.ConfirmLoss(t.Context(), readError, c.Voters))
+		require.True(t, c.Nodes[1].Store.IsLostOnMajority(t.Context(), readError, digests[0], c.Voters), "no majority confirms the loss")
+		lost := require.Value(c.Nodes[1].Store.FindLostBlobs(t.Context(), digests, c.Voters))
+		require.True(t, len(lost) == 1 && lost[0] == digests[0], "the lost blobs are %v, expected only %v", lost, digests[0])
 	})
 }
 
@@ -51,7 +57,10 @@ func TestLossIsNotConfirmedAfterReadError(t *testing.T) {
 				for _, id := range c.Voters {
 					c.Nodes[id].Disk.FailOperations(errorfs.OpOpen)
 				}
-				require.ErrorContains(t, c.Nodes[1].Store.ConfirmLoss(t.Context(), notFoundError{ComputeDigest(data)}, c.Voters), "may hold")
+				digest := ComputeDigest(data)
+				require.True(t, !c.Nodes[1].Store.IsLostOnMajority(t.Context(), notFoundError{digest}, digest, c.Voters), "a majority confirms the loss")
+				lost, _ := c.Nodes[1].Store.FindLostBlobs(t.Context(), []Digest{digest}, c.Voters)
+				require.True(t, len(lost) == 0, "the blob counts as lost")
 			})
 		})
 	}

@@ -151,12 +151,7 @@ func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 		if err != nil {
 			return nil, err
 		}
-		// The replacement of a discarded blob waits for a dead voter, so that voter's removal must not wait for the blob.
-		var discarded []blob.Digest
-		if goal != blob.GoalOwnShare {
-			discarded = s.listDiscardedDigests(ctx, latest)
-		}
-		return slices.DeleteFunc(ListDigests(latest), func(digest blob.Digest) bool { return slices.Contains(discarded, digest) }), nil
+		return ListDigests(latest), nil
 	}
 	common, dispersed := listDigests(view)
 	if err := s.blobs.EnsureLive(ctx, view.GetSettledStamp(), dispersed, view.Control.Voters, goal, listLive); err != nil {

@@ -23,9 +23,14 @@ type blobVector struct {
 	digest []byte
 	// originalDigest is set in an archived checkpoint, whose digest has changed.
 	originalDigest []byte
+	// part is zero unless the vector is a part of a buffer.
+	part vectorRange
 }
 
 func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
+	if v.part.length > 0 {
+		return v.store.readRange(ctx, v.digest, v.part)
+	}
 	return v.store.ReadVector(ctx, v.digest)
 }
 
@@ -41,26 +46,28 @@ func (v blobVector) getIdentity() []byte {
 type DecodedSeeds struct {
 	Seeds  []*grouping.Seed
 	Groups map[uint64]*engine.Group
-	// ResetSeedIDs are the seeds whose lost centroid was replaced. Their next record must store the replacement.
-	ResetSeedIDs []uint64
 }
 
 // DecodeSeeds returns the seeds and the groups of records. It reads no blob but their centroids.
 func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signatureSize int) (*DecodedSeeds, error) {
+	return s.decodeSeeds(ctx, records, signatureSize, nil)
+}
+
+// decodeSeeds gives the seeds resetSeedIDs a random centroid.
+func (s *Store) decodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signatureSize int, resetSeedIDs []uint64) (*DecodedSeeds, error) {
 	groups, err := s.decodeGroups(records)
 	if err != nil {
 		return nil, err
 	}
 	seeds := make([]*grouping.Seed, len(records))
-	resetSeedIDs := make([]uint64, len(records))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReadCount)
 	for index, record := range records {
 		reads.Go(func() (err error) {
-			if seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx); err != nil && s.canResetCentroid(ctx, record, err) {
-				s.logger.Error("resetting a lost centroid", "seed", record.Id, "error", err)
-				resetSeedIDs[index] = record.Id
+			if slices.Contains(resetSeedIDs, record.Id) {
 				seeds[index], err = grouping.UnmarshalSeedWithoutCentroid(record.Id, record.State, signatureSize)
+			} else {
+				seeds[index], err = s.decodeSavedSeed(record).LoadSeed(ctx)
 			}
 			if err != nil {
 				return fmt.Errorf("decode seed %d: %w", record.Id, err)
@@ -71,7 +78,7 @@ func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signa
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	return &DecodedSeeds{Seeds: seeds, Groups: groups, ResetSeedIDs: slices.DeleteFunc(resetSeedIDs, func(id uint64) bool { return id == 0 })}, nil
+	return &DecodedSeeds{Seeds: seeds, Groups: groups}, nil
 }
 
 func (s *Store) decodeGroups(records []*ledgerpb.Seed) (map[uint64]*engine.Group, error) {
@@ -103,9 +110,7 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	s.decodeEntries(record, group)
 	// A record omits a candidate that is the served model.
 	group.Vectors[engine.CandidateModel] = group.Head.Model
-	for _, vector := range record.Vectors {
-		group.Vectors[vector.Name] = blobVector{store: s, digest: vector.Digest}
-	}
+	s.decodeVectors(record, group.Vectors)
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
 			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
@@ -125,7 +130,7 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 
 // AddSeed returns the record of a seed and its group, which is nil for a spare, and adds the vectors that the engine computed.
 // centroidDigest is the digest of seed.Centroid if that is already replicated, and otherwise nil.
-func (b *Batch) AddSeed(seed *grouping.Seed, group *engine.Group, centroidDigest []byte) (*ledgerpb.Seed, error) {
+func (b *Batch) AddSeed(ctx context.Context, seed *grouping.Seed, group *engine.Group, centroidDigest []byte) (*ledgerpb.Seed, error) {
 	saved := engine.SaveSeed(seed)
 	if centroidDigest != nil {
 		saved.Centroid = blobVector{digest: centroidDigest}
@@ -133,7 +138,7 @@ func (b *Batch) AddSeed(seed *grouping.Seed, group *engine.Group, centroidDigest
 	encoder := recordEncoder{batch: b}
 	record := encoder.encodeSavedSeed(saved)
 	if record.Spare = seed.Spare; !seed.Spare {
-		encoder.encodeGroup(record, group)
+		encoder.encodeGroup(ctx, record, group)
 		counts := seed.GetState().Aggregator.CountUpdates()
 		record.BufferedUpdateCount, record.ReleasedUpdateCount, record.RemovedUpdateCount = counts.Buffered, counts.Released, counts.Removed
 	}
@@ -174,14 +179,20 @@ func (e *recordEncoder) encodeSavedSeed(seed engine.SavedSeed) *ledgerpb.Seed {
 	return &ledgerpb.Seed{Id: seed.ID, State: seed.State, Centroid: e.addCommonVector("centroid", seed.Centroid)}
 }
 
-func (e *recordEncoder) encodeGroup(record *ledgerpb.Seed, group *engine.Group) {
+func (e *recordEncoder) encodeGroup(ctx context.Context, record *ledgerpb.Seed, group *engine.Group) {
 	if e.err = cmp.Or(e.err, group.CheckRequiredModels()); e.err != nil {
+		return
+	}
+	if record.Vectors, e.err = e.batch.addBuffer(ctx, group.Vectors); e.err != nil {
 		return
 	}
 	record.CreatedVersion, record.ReleasedVersion = group.CreatedVersion, group.ReleasedVersion
 	record.Check = check.MarshalState(group.Check)
 	e.encodeEntries(record, group)
 	for _, name := range slices.Sorted(maps.Keys(group.Vectors)) {
+		if engine.IsBufferPart(name) {
+			continue
+		}
 		if engine.IsDownloadable(name) {
 			e.addCommonVector(name, group.Vectors[name])
 		}

@@ -40,7 +40,7 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 		}},
 	}
 	var batch, laterBatch Batch
-	record := require.Value(batch.AddSeed(seeds[0], group, nil))
+	record := require.Value(batch.AddSeed(t.Context(), seeds[0], group, nil))
 	retained := ListDigests(&ledger.View{Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{record}}})
 	for digest, data := range batch.blobs {
 		if !slices.Contains(retained, digest) {
@@ -62,7 +62,7 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 	if mass := decoded.Checkpoints[0].ServedMass; mass == nil || *mass != 0 {
 		t.Errorf("the checkpoint's ServedMass is %v, expected a pointer to 0", mass)
 	}
-	laterRecord := require.Value(laterBatch.AddSeed(seeds[0], decoded, record.Centroid))
+	laterRecord := require.Value(laterBatch.AddSeed(t.Context(), seeds[0], decoded, record.Centroid))
 	if !proto.Equal(laterRecord, record) || len(laterBatch.blobs) > 0 {
 		t.Errorf("an unchanged group has the record %v and %d new blobs, expected %v and none", laterRecord, len(laterBatch.blobs), record)
 	}
@@ -72,7 +72,7 @@ func TestNonFiniteVectorIsRefusedByName(t *testing.T) {
 	seed := grouping.NewInitialSeeds(grouping.DefaultConfig(), 4, 1)[0]
 	group := newMinimalGroup()
 	group.Vectors["moment"] = engine.Values{float32(math.NaN())}
-	_, err := new(Batch).AddSeed(seed, group, nil)
+	_, err := new(Batch).AddSeed(t.Context(), seed, group, nil)
 	require.ErrorContains(t, err, "moment: vector has a non-finite value")
 }
 
@@ -81,7 +81,7 @@ func TestGroupWithoutRequiredModelIsRefused(t *testing.T) {
 	for name := range newMinimalGroup().Vectors {
 		group := newMinimalGroup()
 		delete(group.Vectors, name)
-		_, err := new(Batch).AddSeed(seed, group, nil)
+		_, err := new(Batch).AddSeed(t.Context(), seed, group, nil)
 		require.ErrorContains(t, err, fmt.Sprintf("the required model %q is absent", name))
 	}
 }

@@ -64,8 +64,9 @@ type State struct {
 	Task     *task.Task
 	Settings Settings
 	Router   *engine.Router
-	// ResetSeedIDs is that of DecodedSeeds.
+	// Only LoadRecovered sets these. ResetSeedIDs have a random centroid in place of a lost one, which their next record must store.
 	ResetSeedIDs []uint64
+	Recoveries   map[uint64]engine.Recovery
 
 	releasedModels map[string]releasedModel
 }
@@ -124,7 +125,8 @@ func ReadSettings(view *ledger.View) (Settings, error) {
 	return settings, err
 }
 
-func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *State) (*State, error) {
+// decodeRecords returns a State without a Router.
+func (s *Store) decodeRecords(ctx context.Context, view *ledger.View, previous *State, isLost func(engine.Vector) bool) (*State, error) {
 	settings, err := ReadSettings(view)
 	if err != nil {
 		return nil, err
@@ -135,11 +137,15 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	} else if state.Task, err = s.ReadTask(ctx, view.Control.Task); err != nil {
 		return nil, err
 	}
-	decoded, err := s.DecodeSeeds(ctx, view.Catalog.Seeds, state.Task.SignatureSize)
+	for _, record := range view.Catalog.Seeds {
+		if isLost(s.decodeSavedSeed(record).Centroid) {
+			state.ResetSeedIDs = append(state.ResetSeedIDs, record.Id)
+		}
+	}
+	decoded, err := s.decodeSeeds(ctx, view.Catalog.Seeds, state.Task.SignatureSize, state.ResetSeedIDs)
 	if err != nil {
 		return nil, err
 	}
-	state.ResetSeedIDs = decoded.ResetSeedIDs
 	state.State = &engine.State{
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds), Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
@@ -148,7 +154,15 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 		state.Privacy = privacy.NewMechanism(*state.Task.Privacy)
 		state.Privacy.Schedule = ledger.DecodeSchedule(view.Control.Task.Windows)
 	}
-	if state.Router, err = s.buildRouter(ctx, state.State); err != nil {
+	return state, nil
+}
+
+func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *State) (*State, error) {
+	state, err := s.decodeRecords(ctx, view, previous, func(engine.Vector) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	if state.Router, err = state.NewRouter(ctx); err != nil {
 		return nil, err
 	}
 	if state.releasedModels, err = s.listRetainedModels(state, previous); err != nil {
@@ -160,11 +174,6 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 // ReadBlob returns a blob from this node or a peer. The caller must not modify it.
 func (s *Store) ReadBlob(ctx context.Context, digest []byte) ([]byte, error) {
 	return s.blobs.Get(ctx, blob.Digest(digest), s.ledger.GetView().Control.Voters)
-}
-
-// ConfirmBlobLoss is blob.Store.ConfirmLoss for an error of ReadBlob.
-func (s *Store) ConfirmBlobLoss(ctx context.Context, readError error, nodes []uint64) error {
-	return s.blobs.ConfirmLoss(ctx, readError, nodes)
 }
 
 // ReadUncachedBlob is blob.Store.ReadUncached.

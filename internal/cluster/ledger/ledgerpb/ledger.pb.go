@@ -2029,6 +2029,8 @@ type Operation struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// If not 0, the epoch that may be published without its unrecoverable payloads.
 	DiscardEpoch uint64 `protobuf:"varint,3,opt,name=discard_epoch,json=discardEpoch,proto3" json:"discard_epoch,omitempty"`
+	// Opaque to the ledger: the digests of the blobs that a discard gives up.
+	LostBlobs [][]byte `protobuf:"bytes,20,rep,name=lost_blobs,json=lostBlobs,proto3" json:"lost_blobs,omitempty"`
 	// If set, no update is accepted between the seal and the Publish of the operation's epoch.
 	Exclusive     bool `protobuf:"varint,10,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2084,6 +2086,13 @@ func (x *Operation) GetDiscardEpoch() uint64 {
 		return x.DiscardEpoch
 	}
 	return 0
+}
+
+func (x *Operation) GetLostBlobs() [][]byte {
+	if x != nil {
+		return x.LostBlobs
+	}
+	return nil
 }
 
 func (x *Operation) GetExclusive() bool {
@@ -3160,7 +3169,7 @@ type Seed struct {
 	Checkpoints []*Checkpoint `protobuf:"bytes,9,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Set by the ledger.
 	AppliedUpdateCount uint64 `protobuf:"varint,10,opt,name=applied_update_count,json=appliedUpdateCount,proto3" json:"applied_update_count,omitempty"`
-	// The group's vectors other than its working and served model, in order of name.
+	// The group's vectors other than its working and served model: the parts of its buffer and then the rest, each in order of name.
 	Vectors []*NamedVector `protobuf:"bytes,11,rep,name=vectors,proto3" json:"vectors,omitempty"`
 	// Set by the ledger.
 	ReleaseCount uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
@@ -3593,9 +3602,12 @@ func (x *Withdrawal) GetLast() *EntryID {
 
 // NamedVector refers to a blob whose meaning only the engine knows.
 type NamedVector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If length is not 0, the vector is that many values of the blob, from offset on. The parts of a buffer share one blob.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3642,6 +3654,20 @@ func (x *NamedVector) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *NamedVector) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *NamedVector) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
 }
 
 type Checkpoint struct {
@@ -4215,11 +4241,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12#\n" +
 	"\rapplied_count\x18\x02 \x01(\x04R\fappliedCount\x12'\n" +
 	"\x0fdiscarded_count\x18\x03 \x01(\x04R\x0ediscardedCount\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"x\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x97\x01\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12#\n" +
-	"\rdiscard_epoch\x18\x03 \x01(\x04R\fdiscardEpoch\x12\x1c\n" +
+	"\rdiscard_epoch\x18\x03 \x01(\x04R\fdiscardEpoch\x12\x1d\n" +
+	"\n" +
+	"lost_blobs\x18\x14 \x03(\fR\tlostBlobs\x12\x1c\n" +
 	"\texclusive\x18\n" +
 	" \x01(\bR\texclusive\"\x87\x01\n" +
 	"\aOutcome\x12!\n" +
@@ -4355,10 +4383,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12*\n" +
 	"\x05after\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x05after\x12(\n" +
-	"\x04last\x18\x02 \x01(\v2\x14.acfl.ledger.EntryIDR\x04last\"9\n" +
+	"\x04last\x18\x02 \x01(\v2\x14.acfl.ledger.EntryIDR\x04last\"i\n" +
 	"\vNamedVector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xe2\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xe2\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +

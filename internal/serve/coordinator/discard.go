@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+)
+
+// findDiscardedBlobs returns the digests that a discard of epoch gives up, or the reason to refuse it.
+// A lost blob need not stall the task, so the epoch may have been published since the operator read its number.
+func (c *Coordinator) findDiscardedBlobs(ctx context.Context, view *ledger.View, epoch uint64) ([][]byte, error) {
+	nextEpoch := view.Catalog.Version + 1
+	if epoch > nextEpoch {
+		return nil, api.NewProblem(api.CodeOperationRejected, "epoch %d is not stalled; the next epoch is %d", epoch, nextEpoch)
+	}
+	digests, err := c.Catalog.FindLostBlobs(ctx, view)
+	if err != nil {
+		return nil, cmp.Or[error](ctx.Err(), api.NewProblem(api.CodeOperationRejected, "a discard needs every voter, since any may hold "+
+			`the last copy: %v; start each, or remove it with "acfl member remove --lost"`, err))
+	}
+	if len(digests) == 0 && epoch < nextEpoch {
+		return nil, api.NewProblem(api.CodeOperationRejected, "epoch %d is not stalled by unrecoverable updates, and no blob is lost", epoch)
+	}
+	return digests, nil
+}
