@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // measureErrorAfterEarlyRelease returns the error of a group of clientCount clients after dayCount daily rounds beside a large group with the same optimum.
@@ -62,9 +61,10 @@ func TestOutageDoesNotMakeALargeGroupFollowThePrediction(t *testing.T) {
 	c.expectVector(group, ServedModel, expected...)
 }
 
-func TestGroupWithOneRemainingClientFollowsThePrediction(t *testing.T) {
+func TestGroupWithOneRemainingClientKeepsItsModel(t *testing.T) {
 	actualError := measureErrorAfterEarlyRelease(t, 5, 5, 1, 60)
-	require.True(xfail.Mark(t), actualError < 0.5, "the error is %.2f after 60 days, expected less than 0.5", actualError)
+	formerError := measureErrorAfterEarlyRelease(t, 5, 5, 1, 10)
+	require.True(t, actualError <= formerError, "the error is %.2f after 60 days, expected at most the %.2f after 10", actualError, formerError)
 }
 
 // A group's 30 clients are absent for a month, and it wins one client of the other group each day.

@@ -120,12 +120,12 @@ func (h *registryHistory) runRandomEpoch() {
 
 func (h *registryHistory) recordVote(report check.Report) {
 	if report.Trial != 0 {
-		gains := slices.Clone(report.Losses[:len(check.Fractions)])
-		for index := range gains {
-			gains[index] -= report.ServedLoss
+		differences := slices.Clone(report.Losses[:len(check.Fractions)])
+		for index := range differences {
+			differences[index] -= report.ServedLoss
 		}
 		key := [2]uint64{report.Group, report.Trial}
-		h.voteDifferences[key] = append(h.voteDifferences[key], gains)
+		h.voteDifferences[key] = append(h.voteDifferences[key], differences)
 		if report.IncludesHead {
 			h.eventCounts["trial with another offer"]++
 		}
@@ -180,7 +180,7 @@ func (h *registryHistory) checkStepRemovesOnlySupersededEntries(before *State) {
 	}
 }
 
-// checkEvidence verifies that most voters of a trial that has released an entry prefer it to their offer.
+// checkEvidence verifies that the voters of a trial that has released an entry prefer it to their offers, on average.
 func (h *registryHistory) checkEvidence(before *State) {
 	for id, group := range h.Groups {
 		result := group.Check.LastResult
@@ -188,17 +188,18 @@ func (h *registryHistory) checkEvidence(before *State) {
 			continue
 		}
 		require.True(h.t, result.GetVersion() == h.Version && result.Verdict == check.Result_VERDICT_PASSED, "no trial has passed entry %v", group.Head.ID)
-		var gains []float64
-		for _, vote := range h.voteDifferences[[2]uint64{id, result.TrialVersion}] {
-			gains = append(gains, float64(vote[slices.Index(check.Fractions[:], result.Fraction)]))
+		var differences []float64
+		// The latest votes can still await the median latency.
+		for _, vote := range h.voteDifferences[[2]uint64{id, result.TrialVersion}][:result.ClientCount] {
+			differences = append(differences, float64(vote[slices.Index(check.Fractions[:], result.Fraction)]))
 		}
 		// The estimate may exclude a quarter of the votes as outliers.
-		slices.Sort(gains)
+		slices.Sort(differences)
 		var sum float64
-		for _, gain := range gains[:len(gains)-len(gains)/4] {
-			sum += gain
+		for _, difference := range differences[:len(differences)-len(differences)/4] {
+			sum += difference
 		}
-		require.True(h.t, sum < 0, "entry %v has passed with the losses %v above its voters' offers", group.Head.ID, gains)
+		require.True(h.t, sum < 0, "entry %v has passed with the losses %v above its voters' offers", group.Head.ID, differences)
 	}
 }
 

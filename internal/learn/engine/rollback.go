@@ -85,8 +85,7 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 		if e.state.isWithdrawn(head.ID) {
 			head = e.state.Groups[id].Head // The folded group was a child of this one, and had released nothing.
 		}
-		folded.ID, folded.Pinned = e.state.NextSeedID, true
-		e.replacePool(e.state.Pool.AddGroup(folded))
+		e.replacePool(e.state.Pool.RestoreGroup(folded, e.state.NextSeedID))
 		e.state.Groups[folded.ID] = &Group{
 			Head: head, Vectors: newVectors(head.Model), Check: e.state.Groups[id].Check.Restart(version),
 			CreatedVersion: version, ReleasedVersion: version,

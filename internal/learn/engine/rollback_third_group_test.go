@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRollbackRestoresBoundaryOfThirdGroup(t *testing.T) {
@@ -20,5 +19,5 @@ func TestRollbackRestoresBoundaryOfThirdGroup(t *testing.T) {
 
 	c.applyOperation(c.mergeGroups(1, 2))
 	actualGroup = c.Pool.Compete(signature).Group
-	require.True(xfail.Mark(t), actualGroup == dialectGroup, "the client is in group %d after the rollback, expected group %d", actualGroup, dialectGroup)
+	require.True(t, actualGroup == dialectGroup, "the client is in group %d after the rollback, expected group %d", actualGroup, dialectGroup)
 }

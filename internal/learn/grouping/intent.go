@@ -217,7 +217,7 @@ func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
 		index := slices.IndexFunc(seed.state.Boundaries, func(b *Boundary) bool { return b.Neighbor == mergedID })
 		if index >= 0 && seed.ID != successorID {
 			next := seed.clone()
-			next.state.Boundaries[index].Neighbor = successorID
+			next.state.Boundaries[index].Neighbor, next.state.Boundaries[index].MergedNeighbor = successorID, mergedID
 			p = p.replaceSeeds(0, next)
 		}
 	}

@@ -58,8 +58,14 @@ func (p *Pool) EditSeed(id uint64, edit func(*SeedState)) *Pool {
 	return p.replaceSeeds(0, next)
 }
 
-// AddGroup returns the pool with seed, which was folded earlier and now has an unused ID.
-func (p *Pool) AddGroup(seed *Seed) *Pool {
+// RestoreGroup returns the pool with seed, which was folded earlier. It modifies seed, which gets the unused ID id and a pin.
+func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
+	for _, other := range p.seeds {
+		if index := slices.IndexFunc(other.state.Boundaries, func(b *Boundary) bool { return b.MergedNeighbor == seed.ID }); index >= 0 {
+			p = p.EditSeed(other.ID, func(state *SeedState) { state.Boundaries[index].Neighbor = id })
+		}
+	}
+	seed.ID, seed.Pinned = id, true
 	// The successor of the seed's fold holds these.
 	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.

@@ -858,12 +858,14 @@ func (x *StatisticsRound) GetContributors() []uint64 {
 // the nearer centroid, the log-odds of the group are (discriminant . x - offset) / r2 + log_prior.
 // The discriminants follow the centroid in the seed's vector state, in order.
 type Boundary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Neighbor      uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
-	Offset        float64                `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	LogPrior      float64                `protobuf:"fixed64,3,opt,name=log_prior,json=logPrior,proto3" json:"log_prior,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Neighbor uint64                 `protobuf:"varint,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	Offset   float64                `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	LogPrior float64                `protobuf:"fixed64,3,opt,name=log_prior,json=logPrior,proto3" json:"log_prior,omitempty"`
+	// The group that the boundary was against until its merge into neighbor, or 0.
+	MergedNeighbor uint64 `protobuf:"varint,4,opt,name=merged_neighbor,json=mergedNeighbor,proto3" json:"merged_neighbor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Boundary) Reset() {
@@ -913,6 +915,13 @@ func (x *Boundary) GetOffset() float64 {
 func (x *Boundary) GetLogPrior() float64 {
 	if x != nil {
 		return x.LogPrior
+	}
+	return 0
+}
+
+func (x *Boundary) GetMergedNeighbor() uint64 {
+	if x != nil {
+		return x.MergedNeighbor
 	}
 	return 0
 }
@@ -1241,11 +1250,12 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x0fStatisticsRound\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\"\n" +
-	"\fcontributors\x18\x03 \x03(\x06R\fcontributors\"[\n" +
+	"\fcontributors\x18\x03 \x03(\x06R\fcontributors\"\x84\x01\n" +
 	"\bBoundary\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x01R\x06offset\x12\x1b\n" +
-	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\"m\n" +
+	"\tlog_prior\x18\x03 \x01(\x01R\blogPrior\x12'\n" +
+	"\x0fmerged_neighbor\x18\x04 \x01(\x04R\x0emergedNeighbor\"m\n" +
 	"\vRunningMean\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x12\n" +
 	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12.\n" +

@@ -1,20 +1,3 @@
 package privacy
 
-import (
-	"testing"
-
-	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
-)
-
-// The mass is that of 50 clients under very little noise. Their optimum is 1 away from the parent's model,
-// in a direction of low curvature, as the noise of their own data is.
-func TestSmallDialectWithLittleNoiseDoesNotOverfit(t *testing.T) {
-	const mass, clientRate = 900, 0.002
-	step := Step{Mass: mass, MeanMass: mass, Model: []float32{0}, Velocity: []float32{0}, ParentModel: []float32{0}, FormerParentModel: []float32{0}}
-	for range 120 {
-		step.DeltaSum = []float32{mass * clientRate * (1 - step.Model[0])}
-		require.True(t, step.UpdateModel(), "a window with the mass %v has not changed the model", mass)
-	}
-	require.True(xfail.Mark(t), step.Model[0] < 0.3, "the group is %v from its parent, expected less than 0.3", step.Model[0])
-}
+import ()

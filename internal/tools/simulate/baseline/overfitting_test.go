@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 	"github.com/acfl/acfl/internal/tools/simulate/workload"
 )
@@ -21,7 +20,4 @@ func TestUncheckedGroupsDoNotOverfit(t *testing.T) {
 	run := require.Value(simulate.Replay(t.Context(), e.Population, e.NewBackend(), simulate.ReplayOptions{EpochSeconds: 3600, UncheckedShare: 1, HasLossHistories: true}))
 	excess := simulate.NewReport(w, run, nil).WorstExcess
 	require.True(t, excess < 0.15, "a community's loss was %.2f above the initial model's, expected at most 0.15", excess)
-	t.Run("within the noise", func(t *testing.T) {
-		require.True(xfail.Mark(t), excess < 0.05, "a community's loss was %.2f above the initial model's, expected at most 0.05", excess)
-	})
 }

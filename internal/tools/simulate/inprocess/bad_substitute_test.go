@@ -3,7 +3,6 @@ package inprocess
 import (
 	"testing"
 
-	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -19,6 +18,6 @@ func TestBadEntryDoesNotReachDevicesThatItCovers(t *testing.T) {
 	language.optimum = f.drawPoint(language.optimum, 4)
 	f.runRounds(8, 0.5, language)
 	offer := f.getAssignment(dialect.devices[0]).Parameters
-	require.True(t, tensor.SquaredDistance(offer, dialect.optimum) > fleetParameterCount, "the dialect is offered no bad model")
+	require.True(t, dialect.measureDistance(offer) > 1, "the dialect is offered no bad model")
 	requireBetterThanLocalOnly(t, f.measureError(dialect))
 }

@@ -194,11 +194,15 @@ func (f *fleet) findGroup(community *fleetCommunity) uint64 {
 	return f.getAssignment(community.devices[0]).Group
 }
 
+func (c *fleetCommunity) measureDistance(model []float32) float64 {
+	return math.Sqrt(float64(tensor.SquaredDistance(model, c.optimum)) / fleetParameterCount)
+}
+
 // measureError returns the median root mean square distance of the devices' deployed models from the community's optimum.
 func (f *fleet) measureError(community *fleetCommunity) float64 {
 	var distances []float64
 	for _, device := range community.devices {
-		distances = append(distances, math.Sqrt(float64(tensor.SquaredDistance(device.deployModel(f.getAssignment(device)), community.optimum))/fleetParameterCount))
+		distances = append(distances, community.measureDistance(device.deployModel(f.getAssignment(device))))
 	}
 	slices.Sort(distances)
 	return distances[len(distances)/2]

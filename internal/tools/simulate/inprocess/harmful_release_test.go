@@ -1,0 +1,62 @@
+package inprocess
+
+import (
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/tools/simulate"
+)
+
+// Each case makes the cluster offer a harmful model to a trained community, whose devices must keep their own.
+func TestDevicesKeepTheirModelWhateverIsOffered(t *testing.T) {
+	for name, test := range map[string]struct {
+		evaluatorCount int
+		causeHarm      func(f *fleet, honest *fleetCommunity)
+	}{
+		"false reports pass bad candidates":      {30, passBadCandidates},
+		"biased deltas move an unchecked model":  {0, sendBiasedDeltas},
+		"a pause leaves them with another model": {0, moveToPausedGroup},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDecidingFleet(t)
+			honest := f.addCommunity(f.drawPoint(nil, 1), 30, test.evaluatorCount)
+			f.trainUntilGrouped(honest)
+			f.runRounds(20, 1, honest)
+			formerError := f.measureError(honest)
+			test.causeHarm(f, honest)
+
+			device := honest.devices[0]
+			offer := require.Value(f.backend.CheckIn(t.Context(), simulate.CheckIn{Client: device.Client, Signature: device.Signature})).Parameters
+			offerError := honest.measureDistance(offer)
+			require.True(t, offerError > formerError+0.2, "the offer has the error %.2f, expected a rise from %.2f", offerError, formerError)
+			actualError := f.measureError(honest)
+			require.True(t, actualError < formerError+0.05, "the deployed error rose from %.2f to %.2f", formerError, actualError)
+		})
+	}
+}
+
+// addImpostors returns devices with the signatures of honest, which train and report for another optimum.
+func (f *fleet) addImpostors(honest *fleetCommunity, deviceCount, evaluatorCount int) *fleetCommunity {
+	impostors := f.addCommunity(f.drawPoint(honest.optimum, 2), deviceCount, evaluatorCount)
+	for index, device := range impostors.devices {
+		device.Signature = honest.devices[index].Signature
+	}
+	return impostors
+}
+
+func passBadCandidates(f *fleet, honest *fleetCommunity) {
+	f.runRounds(20, 1, f.addImpostors(honest, 12, 12))
+}
+
+func sendBiasedDeltas(f *fleet, honest *fleetCommunity) {
+	f.runRounds(40, 1, honest, f.addImpostors(honest, 8, 0))
+}
+
+func moveToPausedGroup(f *fleet, honest *fleetCommunity) {
+	other := f.addCommunity(f.drawPoint(honest.optimum, 0.7), 12, 0)
+	f.trainUntilGrouped(honest, other)
+	f.runRounds(3, 1, honest, other)
+	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventPause}))
+	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(honest), Successor: f.findGroup(other)}))
+}
