@@ -35,6 +35,9 @@ lags at index 0, which all code must already survive. Only the abort of abandone
   waits for every voter in that case, and only then.
 - Centroids that can be one client's are reset, not rebuilt from the reviewer's samples. A backup has no samples, so the reset was needed anyway, and
   it only affects seeds with no release, no review and no recent client.
+- Deleting the losses of histories before format 4 looked sufficient. But a ledger that went from 0.3.0 to 0.3.1 has format 4, and no record
+  shows where its history began. Deleting all losses would cost every user their charts, so a history of format 4 keeps them until the task has an erasure.
+- The first procedure stopped the nodes with SIGTERM. On 12 nodes that took 20 s, against 0.06 s for SIGKILL on 5, because the last nodes wait for a majority.
 
 ## Evidence
 

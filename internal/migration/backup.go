@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/migration/format4pb"
-	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -18,14 +17,14 @@ type Backup struct {
 	FormatVersion uint32
 
 	mutex sync.Mutex
-	// timelessBlocks are the blocked clients of a format that stored no time of a block.
-	timelessBlocks []*ledgerpb.ClientEntry
+	old   oldTask
+	// deferred holds the records whose conversion depends on later ones: the samples, and the blocks without a time.
+	deferred ledgerpb.Import
 	// lastUnixMilliseconds is the latest wall time in the events and histories.
-	lastUnixMilliseconds        int64
-	hasChangedMinReleaseClients bool
+	lastUnixMilliseconds int64
 }
 
-// ConvertEntries returns the records to import in place of entries. It holds back some of them for ListRemainingClients.
+// ConvertEntries returns the records to import in place of entries. ConvertState returns those that it defers.
 func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 	if b.FormatVersion == ledger.FormatVersion {
 		return entries
@@ -35,38 +34,43 @@ func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 	old := format4pb.Transcode[format4pb.Import](entries)
 	for _, event := range old.Events {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, event.UnixMilliseconds)
-		b.hasChangedMinReleaseClients = b.hasChangedMinReleaseClients || setsMinReleaseClients(event)
+		b.old.hasChangedMinReleaseClients = b.old.hasChangedMinReleaseClients || setsMinReleaseClients(event)
 	}
 	for _, sample := range old.Samples {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, sample.UnixMilliseconds)
-		replay.ConvertSample(sample, b.FormatVersion)
+	}
+	for _, entry := range old.Clients {
+		b.old.hasErasedClient = b.old.hasErasedClient || wasErased(entry.Client)
 	}
 	entries = format4pb.Transcode[ledgerpb.Import](old)
+	b.deferred.Samples, entries.Samples = append(b.deferred.Samples, entries.Samples...), nil
 	entries.Clients = slices.DeleteFunc(entries.Clients, func(entry *ledgerpb.ClientEntry) bool {
-		isTimeless := entry.Client.GetBlocked() && entry.Client.BlockChangeUnixMilliseconds == 0
-		if isTimeless {
-			b.timelessBlocks = append(b.timelessBlocks, entry)
+		lacksTime := entry.Client.GetBlocked() && entry.Client.BlockChangeUnixMilliseconds == 0
+		if lacksTime {
+			b.deferred.Clients = append(b.deferred.Clients, entry)
 		}
-		return isTimeless
+		return lacksTime
 	})
 	return entries
 }
 
-// ListRemainingClients returns the clients that ConvertEntries has held back, once it has seen every record.
-// Their blocks get the time of the backup, so that an unblock after it stays in effect.
-func (b *Backup) ListRemainingClients() []*ledgerpb.ClientEntry {
-	for _, entry := range b.timelessBlocks {
+// ConvertState converts the last record in place, once store has every blob of the backup. It writes new blobs to voters, with stamp.
+// It returns the records that remain to be imported.
+func (b *Backup) ConvertState(ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64) (_ *ledgerpb.Import, err error) {
+	if b.FormatVersion == ledger.FormatVersion {
+		return &b.deferred, nil
+	}
+	old := format4pb.Transcode[format4pb.CreateTask](state)
+	b.old.formatVersion, b.old.record, b.old.catalog = b.FormatVersion, old.Task, old.Catalog
+	// With the time of the backup, an unblock after it stays in effect.
+	for _, entry := range b.deferred.Clients {
 		entry.Client.BlockChangeUnixMilliseconds = max(b.lastUnixMilliseconds, 1)
 	}
-	return b.timelessBlocks
-}
-
-// ConvertState converts the last record, once store has every blob of the backup. It writes new blobs to voters, with stamp.
-func (b *Backup) ConvertState(ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64) (err error) {
-	if b.FormatVersion != ledger.FormatVersion {
-		old := format4pb.Transcode[format4pb.CreateTask](state)
-		blobs := clusterBlobs{store: store, stamp: stamp, voters: voters}
-		state.Task, state.Catalog, err = convertTask(ctx, blobs, oldTask{old.Task, old.Catalog, b.hasChangedMinReleaseClients})
+	if b.old.getMaxPersonalSampleVersion() == 0 {
+		for _, sample := range b.deferred.Samples {
+			ledger.ClearLosses(sample)
+		}
 	}
-	return err
+	state.Task, state.Catalog, err = convertTask(ctx, clusterBlobs{store: store, stamp: stamp, voters: voters}, b.old)
+	return &b.deferred, err
 }

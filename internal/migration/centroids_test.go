@@ -73,8 +73,8 @@ func TestCheckpointKeepsOnlyCentroidOfSeveralClients(t *testing.T) {
 func TestBackupFindsChangeOfMinReleaseClients(t *testing.T) {
 	backup := &Backup{FormatVersion: 3}
 	for _, evidence := range []string{`{"grouping":{"max_groups":9}}`, `{"grouping":{"min_release_clients":5}}`} {
-		require.True(t, !backup.hasChangedMinReleaseClients, "the setting counts as changed before %s", evidence)
+		require.True(t, !backup.old.hasChangedMinReleaseClients, "the setting counts as changed before %s", evidence)
 		backup.ConvertEntries(&ledgerpb.Import{Events: []*ledgerpb.Event{{Type: "settings", Evidence: []byte(evidence)}}})
 	}
-	require.True(t, backup.hasChangedMinReleaseClients, "the setting does not count as changed")
+	require.True(t, backup.old.hasChangedMinReleaseClients, "the setting does not count as changed")
 }

@@ -60,16 +60,20 @@ func (c *conversion) addVector(values []float32) ([]byte, error) {
 
 // oldTask is a task of a data directory or of a backup.
 type oldTask struct {
-	record  *format4pb.Task
-	catalog *format4pb.Catalog
+	formatVersion uint32
+	record        *format4pb.Task
+	catalog       *format4pb.Catalog
 	// hasChangedMinReleaseClients is set if any event satisfies setsMinReleaseClients.
 	hasChangedMinReleaseClients bool
+	// hasErasedClient is set if any client satisfies wasErased.
+	hasErasedClient bool
 }
 
 // convertTask modifies old.catalog.
 func convertTask(ctx context.Context, blobs blobStore, old oldTask) (*ledgerpb.Task, *ledgerpb.Catalog, error) {
 	c := &conversion{ctx: ctx, blobs: blobs, oldCatalog: old.catalog, task: format4pb.Transcode[ledgerpb.Task](old.record)}
 	c.didReleasesNeedSeveralClients = !old.hasChangedMinReleaseClients && decodeMinReleaseClients(old.catalog.Settings) != 1
+	c.task.MaxPersonalSampleVersion = old.getMaxPersonalSampleVersion()
 	var err error
 	if c.definition, err = blobs.readDefinition(ctx, c.task); errors.Is(err, errLost) {
 		// No release can load this task, which must not keep the others from running.

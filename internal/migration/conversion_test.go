@@ -176,3 +176,23 @@ func TestCheckpointOfFormat2LosesClientKeys(t *testing.T) {
 	seed, _ := blobs.convertSeed(t, record)
 	require.True(t, len(seed.Checkpoints) == 1 && !hasClientKey(format4pb.Encode(seed)), "the record is %v, expected a checkpoint without the client's key", seed)
 }
+
+func TestOnlyHistoryOfFormat4WithoutErasureKeepsItsLosses(t *testing.T) {
+	for _, test := range []struct {
+		formatVersion uint32
+		client        *ledgerpb.Client
+		expected      uint64
+	}{
+		{3, &ledgerpb.Client{Sequence: 1, Index: 1}, 0},
+		{4, &ledgerpb.Client{Sequence: 1, Index: 1}, 9},
+		{4, &ledgerpb.Client{Blocked: true}, 9},
+		{4, &ledgerpb.Client{Sequence: 1}, 0},
+		{4, &ledgerpb.Client{Sequence: 2, Index: 5, ErasedEpoch: 3}, 0},
+	} {
+		backup := &Backup{FormatVersion: test.formatVersion, old: newOldTask(nil, "{}")}
+		backup.old.formatVersion = test.formatVersion
+		backup.ConvertEntries(&ledgerpb.Import{Clients: []*ledgerpb.ClientEntry{{Client: test.client}}})
+		actual := backup.old.getMaxPersonalSampleVersion()
+		require.True(t, actual == test.expected, "%+v: MaxPersonalSampleVersion is %d", test, actual)
+	}
+}

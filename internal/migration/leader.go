@@ -13,6 +13,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,8 +22,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
@@ -66,21 +69,9 @@ func (l Leader) migrateCluster(ctx context.Context) error {
 		return err
 	}
 	startTime := time.Now()
-	snapshot, err := l.Ledger.Replica.NewSnapshot()
+	command, err := l.convertTasks(ctx)
 	if err != nil {
 		return err
-	}
-	old, err := replay.LoadOldState(snapshot)
-	if err = errors.Join(err, snapshot.Close()); err != nil || old == nil {
-		return err
-	}
-	command := &ledgerpb.Migration{Generation: old.GetLedger(replay.DefaultTaskNumber).GetView().Control.Generation}
-	for _, task := range append([]*format4pb.NamedTask{{Number: replay.DefaultTaskNumber}}, old.GetTaskList().Tasks...) {
-		migrated, err := l.migrateTask(ctx, format4pb.Transcode[ledgerpb.NamedTask](task), old.GetLedger(task.Number).GetView())
-		if err != nil {
-			return fmt.Errorf("task %d %s: %w", task.Number, task.Name, err)
-		}
-		command.Tasks = append(command.Tasks, migrated)
 	}
 	for _, part := range ledger.SplitCommand([]byte(rand.Text()), format4pb.Encode(command), consensus.MaxCommandBytes/4) {
 		if _, err := l.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_MigrationPart{MigrationPart: part}}); err != nil {
@@ -91,7 +82,29 @@ func (l Leader) migrateCluster(ctx context.Context) error {
 	return nil
 }
 
-func (l Leader) migrateTask(ctx context.Context, task *ledgerpb.NamedTask, view *replay.View) (*ledgerpb.MigratedTask, error) {
+func (l Leader) convertTasks(ctx context.Context) (_ *ledgerpb.Migration, err error) {
+	snapshot, err := l.Ledger.Replica.NewSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	old, err := replay.LoadOldState(snapshot)
+	if old == nil || err != nil {
+		return nil, cmp.Or(err, errors.New("another leader has migrated the data"))
+	}
+	command := &ledgerpb.Migration{Generation: old.GetLedger(replay.DefaultTaskNumber).GetView().Control.Generation}
+	for _, task := range append([]*format4pb.NamedTask{{Name: api.DefaultTaskName}}, old.GetTaskList().Tasks...) {
+		view, reader := old.GetLedger(task.Number).GetView(), replay.GetKeyPrefix(task.Number).WrapReader(snapshot)
+		migrated, err := l.migrateTask(ctx, format4pb.Transcode[ledgerpb.NamedTask](task), view, reader)
+		if err != nil {
+			return nil, fmt.Errorf("task %q: %w", task.Name, err)
+		}
+		command.Tasks = append(command.Tasks, migrated)
+	}
+	return command, nil
+}
+
+func (l Leader) migrateTask(ctx context.Context, task *ledgerpb.NamedTask, view *replay.View, reader kv.Reader) (*ledgerpb.MigratedTask, error) {
 	migrated := &ledgerpb.MigratedTask{Number: task.Number, Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: &ledgerpb.Catalog{}}
 	if migrated.Control.FormatVersion = ledger.FormatVersion; !view.HasTask() {
 		return migrated, nil
@@ -102,7 +115,14 @@ func (l Leader) migrateTask(ctx context.Context, task *ledgerpb.NamedTask, view 
 	}
 	// With the stamp of the next version, the blobs of an interrupted migration become garbage under either release.
 	blobs := clusterBlobs{store: store, stamp: view.Catalog.Version + 1, voters: view.Control.Voters}
-	old := oldTask{view.Control.Task, view.Catalog, slices.ContainsFunc(view.SettingsEvents, setsMinReleaseClients)}
+	old := oldTask{formatVersion: view.Control.FormatVersion, record: view.Control.Task, catalog: view.Catalog}
+	old.hasChangedMinReleaseClients = slices.ContainsFunc(view.SettingsEvents, setsMinReleaseClients)
+	if err := view.ScanClients(reader, func(entry *format4pb.ClientEntry) bool {
+		old.hasErasedClient = wasErased(entry.Client)
+		return !old.hasErasedClient
+	}); err != nil {
+		return nil, err
+	}
 	migrated.Control.Task, migrated.Catalog, err = convertTask(ctx, blobs, old)
 	return migrated, err
 }

@@ -17,3 +17,19 @@ func dropClientLosses(state *format4pb.SeedState) {
 		}
 	}
 }
+
+// A history before format 4 has the losses of single clients. One of format 4 does too if an earlier release began it,
+// which no record shows. So the first is converted without its losses, and the second keeps them until an erasure.
+const firstFormatOfMeanHistory = 4
+
+func wasErased(client *format4pb.Client) bool {
+	return client.GetErasedEpoch() != 0 || client.GetSequence() > 0 && client.Index == 0
+}
+
+// getMaxPersonalSampleVersion returns the value of that field of the converted task. With 0, the history loses its losses at once.
+func (t oldTask) getMaxPersonalSampleVersion() uint64 {
+	if t.formatVersion < firstFormatOfMeanHistory || t.hasErasedClient {
+		return 0
+	}
+	return t.catalog.Version
+}

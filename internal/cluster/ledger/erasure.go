@@ -29,7 +29,28 @@ func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client
 		l.view.Counters.Activity.RemoveClient(client.Index)
 		writeRecord(store, countersKey, l.view.Counters.Encode())
 	}
-	return erased, nil
+	return erased, l.erasePersonalSamples(store)
+}
+
+// erasePersonalSamples carries out Task.MaxPersonalSampleVersion.
+func (l *Ledger) erasePersonalSamples(store kv.Store) error {
+	maxVersion := l.view.Control.Task.GetMaxPersonalSampleVersion()
+	if maxVersion == 0 {
+		return nil
+	}
+	l.updateControl(store, func(control *ledgerpb.Control) { control.Task.MaxPersonalSampleVersion = 0 })
+	return l.view.ScanSamples(store, func(sample *ledgerpb.GroupSample) bool {
+		if sample.Version <= maxVersion {
+			ClearLosses(sample)
+			writeSample(store, l.view.getNamespace(), sample)
+		}
+		return true
+	})
+}
+
+// ClearLosses removes from sample the values that clients reported.
+func ClearLosses(sample *ledgerpb.GroupSample) {
+	sample.ServedLoss, sample.LocalLoss, sample.WorseThanLocalShare = nil, nil, nil
 }
 
 // ListSealedErasures returns the erasures that the next Publish carries out. They are a prefix of the pending ones.

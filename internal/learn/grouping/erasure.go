@@ -1,13 +1,7 @@
 package grouping
 
-import "math"
-
-const (
-	// minDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
-	minDominantShare = 0.9
-	// unknownClient dominates a centroid of release 0.3.0 that can be the signature of one client. Any erasure removes that centroid.
-	unknownClient = math.MaxUint64
-)
+// minDominantShare is the share of a mean's weight from which the mean counts as one client's own value.
+const minDominantShare = 0.9
 
 // addValue returns the main client after a value of client has entered the mean with share. The receiver may be nil.
 func (m *MainClient) addValue(client uint64, share float64) *MainClient {
@@ -29,37 +23,15 @@ func (m *MainClient) mixWith(other *MainClient, share float64) *MainClient {
 
 func (m *MainClient) isDominant() bool { return m.GetShare() >= minDominantShare }
 
-// inferMainClient sets the main client of an initial group or a spare that release 0.3.0 stored with the updates of one client.
-// Any other group has a revision, a boundary or a pin, and its recent updates can lack clients.
-func (s *Seed) inferMainClient() {
-	state, client := s.state, uint64(unknownClient)
-	if state.CentroidClient != nil || state.CentroidMass == 0 {
-		return
-	}
-	recent, hasOneSignature := state.Aggregator.GetRecentUpdates(), state.SquaredRadius.GetCount() == 1
-	isInitial := state.Aggregator.GetReleasedUpdateCount() == 0 && state.Revision == 0 && len(state.Boundaries) == 0 && !s.Pinned
-	if len(recent) == 1 && (isInitial || hasOneSignature) {
-		client = recent[0].Client
-	} else if !hasOneSignature {
-		return
-	}
-	state.setOnlyClient(client)
-}
-
-func (s *SeedState) setOnlyClient(client uint64) {
-	s.CentroidClient = &MainClient{Client: client, Share: 1}
-}
-
 // HasDominantClient reports whether the centroid is essentially one client's signature. No copy of it may then outlive the seed's own.
 func (s *Seed) HasDominantClient() bool { return s.state.CentroidClient.isDominant() }
 
 // EraseMainClients removes the references to clients from the seed's centroid, and the centroid if one of them dominates it.
 // It modifies the seed, which must not be in a pool, and leaves Centroid to the caller if isCentroidErased is set.
 func (s *Seed) EraseMainClients(clients []ClientKey) (isChanged, isCentroidErased bool) {
-	s.inferMainClient()
 	isErased := func(main *MainClient) bool {
 		for _, client := range clients {
-			if main != nil && (main.Client == client.GetContributorID() || main.Client == unknownClient) {
+			if main != nil && main.Client == client.GetContributorID() {
 				isChanged = true
 				return true
 			}

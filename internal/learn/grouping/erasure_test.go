@@ -3,8 +3,6 @@ package grouping
 import (
 	"slices"
 	"testing"
-
-	"github.com/acfl/acfl/internal/learn/aggregator"
 )
 
 func TestErasureResetsOnlyACentroidOfThatClientAlone(t *testing.T) {
@@ -13,8 +11,8 @@ func TestErasureResetsOnlyACentroidOfThatClientAlone(t *testing.T) {
 	for index, clients := range [][]ClientKey{{{1}}, {{1}, {2}}, {{2}}} {
 		state := seeds[index].state
 		seeds[index].Centroid, state.CentroidMass = signature, 1
-		for _, client := range clients {
-			state.Aggregator.RecentUpdates = append(state.Aggregator.RecentUpdates, &aggregator.RecentUpdate{Client: client.GetContributorID()})
+		for count, client := range clients {
+			state.CentroidClient = state.CentroidClient.addValue(client.GetContributorID(), 1/float64(count+1))
 		}
 	}
 	for _, seed := range NewPool(config, seeds).EraseClient(ClientKey{1}).ListSeeds()[:3] {

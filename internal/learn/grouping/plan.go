@@ -131,7 +131,6 @@ func (p *Plan) planPull(seed *seedPlan) {
 	if len(seed.won) == 0 {
 		return
 	}
-	seed.next.inferMainClient()
 	state := seed.next.state
 	state.SquaredRadius = state.SquaredRadius.addBatch(measureMedianDistance(p.updates, seed.won))
 	computeWeight := func(update *Update) float64 { return computePullWeight(update, state.SquaredRadius.Value) }

@@ -90,7 +90,6 @@ func (s *Seed) clone() *Seed {
 // Only the main clients remain, for EraseMainClients.
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
-	stripped.inferMainClient()
 	stripped.state.stripLocaleClients()
 	stripped.state.eraseLossRows(func(*ClientValue) bool { return true })
 	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Traffic = nil, nil, nil

@@ -134,8 +134,7 @@ func (m *Machine) applyMigration(store kv.Store, command *ledgerpb.Migration) (*
 		return buildRejection("the voters have changed during the migration"), nil
 	}
 	for _, task := range command.Tasks {
-		formatVersion := m.old.GetLedger(task.Number).view.Control.FormatVersion
-		if err := rewriteTask(GetKeyPrefix(task.Number).WrapStore(store), task, formatVersion); err != nil {
+		if err := rewriteTask(GetKeyPrefix(task.Number).WrapStore(store), task); err != nil {
 			return nil, fmt.Errorf("migrate task %d: %w", task.Number, err)
 		}
 	}

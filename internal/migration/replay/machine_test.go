@@ -18,6 +18,8 @@ type testMachine struct {
 	*testing.T
 	Machine
 	store *kv.Memory
+	// maxPersonalSampleVersion is that of the migrated task.
+	maxPersonalSampleVersion uint64
 }
 
 // newTestMachine returns a replica whose voters this release has stored, as after the loss of its unsynced state.
@@ -48,7 +50,7 @@ func (m *testMachine) publishOldEpoch(formatVersion uint32) {
 func (m *testMachine) buildParts(commandID string) []*ledgerpb.Part {
 	view := m.old.GetLedger(DefaultTaskNumber).GetView()
 	task := &ledgerpb.MigratedTask{Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: format4pb.Transcode[ledgerpb.Catalog](view.Catalog)}
-	task.Control.FormatVersion = ledger.FormatVersion
+	task.Control.FormatVersion, task.Control.Task.MaxPersonalSampleVersion = ledger.FormatVersion, m.maxPersonalSampleVersion
 	command := &ledgerpb.Migration{Generation: view.Control.Generation, Tasks: []*ledgerpb.MigratedTask{task}}
 	return ledger.SplitCommand([]byte(commandID), format4pb.Encode(command), 8)
 }
@@ -110,15 +112,16 @@ func TestMigrationIsRejectedAfterChangeOfVotersOrParts(t *testing.T) {
 	require.True(t, slices.Equal(m.loadMigratedView().Control.Voters, []uint64{1, 2}), "the migration reverted the voters")
 }
 
-func TestMigrationDeletesLossesOfHistoryBeforeFormat4(t *testing.T) {
-	for formatVersion, isLossExpected := range map[uint32]bool{format2: false, format3: false, format4: true} {
+func TestMigrationDeletesLossesThatItLeavesToNoErasure(t *testing.T) {
+	for _, maxPersonalSampleVersion := range []uint64{0, 1} {
 		m := newTestMachine(t)
-		m.publishOldEpoch(formatVersion)
+		m.publishOldEpoch(format3)
+		m.maxPersonalSampleVersion = maxPersonalSampleVersion
 		require.NoError(t, m.applyParts(m.buildParts("a")))
 		samples, _, err := m.loadMigratedView().ReadHistory(m.store, 1)
 		require.NoError(t, err)
-		require.True(t, len(samples) == 1 && samples[0].Support == 7 && (samples[0].ServedLoss != nil) == isLossExpected,
-			"the history of format %d is %v, expected one sample, with a loss: %t", formatVersion, samples, isLossExpected)
+		require.True(t, len(samples) == 1 && samples[0].Support == 7 && (samples[0].ServedLoss != nil) == (maxPersonalSampleVersion != 0),
+			"with MaxPersonalSampleVersion %d, the history is %v", maxPersonalSampleVersion, samples)
 	}
 }
 

@@ -114,8 +114,8 @@ func (v *View) readClient(reader getter, client []byte) (*format4pb.Client, erro
 	return record, readRecord(reader, buildKey(clientPrefix, v.getNamespace(), client), record)
 }
 
-// scanClients visits every client until visit returns false.
-func (v *View) scanClients(reader kv.Reader, visit func(*format4pb.ClientEntry) bool) error {
+// ScanClients visits every client until visit returns false.
+func (v *View) ScanClients(reader kv.Reader, visit func(*format4pb.ClientEntry) bool) error {
 	prefix := buildKey(clientPrefix, v.getNamespace(), nil)
 	return scanRecords(reader, prefix, nil, func(key []byte, client *format4pb.Client) bool {
 		return visit(&format4pb.ClientEntry{Key: slices.Clone(key[len(prefix):]), Client: client})

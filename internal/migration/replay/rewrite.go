@@ -6,13 +6,15 @@ import (
 	"fmt"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/migration/format4pb"
 )
 
-// rewriteTask replaces the records in store, which has the keys of one task of formatVersion.
+// rewriteTask replaces the records in store, which has the keys of one task.
 // The records of clients, events, outcomes and reports need no conversion.
-func rewriteTask(store kv.Store, task *ledgerpb.MigratedTask, formatVersion uint32) error {
+// The histories keep their losses only if task leaves them to the next erasure.
+func rewriteTask(store kv.Store, task *ledgerpb.MigratedTask) error {
 	writeRecord(store, controlKey, task.Control)
 	writeRecord(store, catalogKey, task.Catalog)
 	var updateErr error
@@ -23,11 +25,14 @@ func rewriteTask(store kv.Store, task *ledgerpb.MigratedTask, formatVersion uint
 		writeRecord(store, key, batch)
 		return updateErr == nil
 	})
-	samplesErr := scanRecords(store, []byte{historyPrefix}, nil, func(key []byte, sample *format4pb.GroupSample) bool {
-		ConvertSample(sample, formatVersion)
-		writeRecord(store, key, sample)
-		return true
-	})
+	var samplesErr error
+	if task.Control.Task.GetMaxPersonalSampleVersion() == 0 {
+		samplesErr = scanRecords(store, []byte{historyPrefix}, nil, func(key []byte, sample *ledgerpb.GroupSample) bool {
+			ledger.ClearLosses(sample)
+			writeRecord(store, key, sample)
+			return true
+		})
+	}
 	return errors.Join(updateErr, updatesErr, samplesErr, deleteParts(store))
 }
 
@@ -46,11 +51,4 @@ func convertUpdate(update *format4pb.Update) error {
 	}
 	update.Statistics = append(converted, tail...)
 	return nil
-}
-
-// ConvertSample deletes the losses of a history before format 4, each of which can be one client's.
-func ConvertSample(sample *format4pb.GroupSample, formatVersion uint32) {
-	if formatVersion < format4 {
-		sample.ServedLoss, sample.LocalLoss, sample.WorseThanLocalShare = nil, nil, nil
-	}
 }

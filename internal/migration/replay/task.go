@@ -73,7 +73,7 @@ func (l *Ledger) createTask(store kv.Store, create *format4pb.CreateTask, taskNu
 // copyBlocks repeats in namespace the blocks, and from format4 the unblocks, that were applied while the ledger had no task.
 // The default ledger's unblocks can precede an imported block, whereas a named ledger is added for the import.
 func (l *Ledger) copyBlocks(store kv.Store, taskNumber uint64, namespace, formatVersion uint32) (err error) {
-	scanErr := l.view.scanClients(store, func(entry *format4pb.ClientEntry) bool {
+	scanErr := l.view.ScanClients(store, func(entry *format4pb.ClientEntry) bool {
 		if !entry.Client.Blocked && formatVersion < format4 {
 			return true
 		}

@@ -72,3 +72,15 @@ func TestMigrationKeepsHistoryAndBlocks(t *testing.T) {
 		c.expectCode(err, api.CodeClientBlocked)
 	})
 }
+
+// No record shows whether release 0.3.0, which sampled the losses of single clients, wrote a part of a history.
+func TestErasureRemovesLossesFromMigratedHistory(t *testing.T) {
+	runWithSealedFixture(t, func(c *testCluster, manifest sealedManifest, _ bool) {
+		require.NoError(c, c.nodes[1].EraseClient(c.ctx, "reporter0"))
+		expected := manifest.History.Samples
+		for index, sample := range require.Value(c.getCoordinator(1).GetGroupHistory(c.ctx, manifest.History.Group.ID)).Samples[:len(expected)] {
+			require.True(c, expected[index].ServedLoss != nil && sample.Support == expected[index].Support &&
+				sample.ServedLoss == nil && sample.LocalLoss == nil && sample.WorseThanLocalShare == nil, "the sample is %+v, expected one without losses", sample)
+		}
+	})
+}

@@ -75,13 +75,19 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	if state.Task == nil || state.Catalog == nil {
 		return 0, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
 	}
-	for clients := range slices.Chunk(converter.ListRemainingClients(), maxClientsPerRecord) {
+	remaining, err := converter.ConvertState(ctx, state, store, stamp, control.Voters)
+	if err != nil {
+		return 0, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
+	}
+	for clients := range slices.Chunk(remaining.Clients, maxClientsPerRecord) {
 		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
 			return 0, err
 		}
 	}
-	if err := converter.ConvertState(ctx, state, store, stamp, control.Voters); err != nil {
-		return 0, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
+	for samples := range slices.Chunk(remaining.Samples, maxSamplesPerRecord) {
+		if err := importEntries(ctx, &ledgerpb.Import{Samples: samples}); err != nil {
+			return 0, err
+		}
 	}
 	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
 	record := &ledgerpb.Restore{BackupVersion: restored.Version}

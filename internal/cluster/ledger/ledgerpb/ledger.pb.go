@@ -962,9 +962,11 @@ type Task struct {
 	Predecessor        string `protobuf:"bytes,80,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	PredecessorVersion uint64 `protobuf:"varint,81,opt,name=predecessor_version,json=predecessorVersion,proto3" json:"predecessor_version,omitempty"`
 	// The latest restores, oldest first.
-	Restores      []*Restore `protobuf:"bytes,20,rep,name=restores,proto3" json:"restores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restores []*Restore `protobuf:"bytes,20,rep,name=restores,proto3" json:"restores,omitempty"`
+	// If not 0, a GroupSample up to this version can hold the losses of one client. The next erasure deletes all their losses.
+	MaxPersonalSampleVersion uint64 `protobuf:"varint,100,opt,name=max_personal_sample_version,json=maxPersonalSampleVersion,proto3" json:"max_personal_sample_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1065,6 +1067,13 @@ func (x *Task) GetRestores() []*Restore {
 		return x.Restores
 	}
 	return nil
+}
+
+func (x *Task) GetMaxPersonalSampleVersion() uint64 {
+	if x != nil {
+		return x.MaxPersonalSampleVersion
+	}
+	return 0
 }
 
 // Restore describes a restore of the task. It discarded the models of the versions between backup_version and version.
@@ -4140,7 +4149,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
 	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x14\n" +
-	"\x05stamp\x18\a \x01(\x04R\x05stampJ\x04\b\x06\x10\a\"\xfc\x02\n" +
+	"\x05stamp\x18\a \x01(\x04R\x05stampJ\x04\b\x06\x10\a\"\xbb\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4153,7 +4162,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\awindows\x182 \x01(\v2\x14.acfl.ledger.WindowsR\awindows\x12 \n" +
 	"\vpredecessor\x18P \x01(\tR\vpredecessor\x12/\n" +
 	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\x120\n" +
-	"\brestores\x18\x14 \x03(\v2\x14.acfl.ledger.RestoreR\brestores\"}\n" +
+	"\brestores\x18\x14 \x03(\v2\x14.acfl.ledger.RestoreR\brestores\x12=\n" +
+	"\x1bmax_personal_sample_version\x18d \x01(\x04R\x18maxPersonalSampleVersion\"}\n" +
 	"\aRestore\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
