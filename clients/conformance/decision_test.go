@@ -165,19 +165,31 @@ func checkOfflineRound(_ *testing.T, d *device) {
 	g.requireModel("deployed", "deployed %g", 2)
 }
 
-// checkDeviceRuleOnNode has no fault. The peer's updates make the group's model worse for the device.
+// checkDeviceRuleOnNode injects no fault. A peer's updates raise w[0], and a rollback withdraws them.
 func checkDeviceRuleOnNode(t *testing.T, d *device) {
 	g, admin := newRegistry(d), d.createOwnTask()
-	require.Value(admin.Operate(t.Context(), api.Operation{Type: "settings", Settings: []byte(`{"grouping":{"min_release_clients":1}}`)}))
+	require.Value(admin.Operate(t.Context(), api.Operation{
+		Type: "settings", Settings: []byte(`{"grouping":{"min_release_clients":1}}`),
+	}))
 	g.requireDecision("served", 0, 0, 0)
 	peer := newRegistry(newDevice(t, d.cluster, d.command))
 	peer.taskName = d.taskName
-	var servedValue float64
-	require.WaitUntil(t, time.Minute, "the peer's updates are served", func() bool {
-		peer.sendCommand("decide NaN 1")
-		require.Value(fmt.Sscanf(peer.readReply(), "deployed served %g", &servedValue))
+	readValue := func(d registry, command string) (value float64) {
+		d.sendCommand(command)
+		var source string
+		require.Value(fmt.Sscanf(d.readReply(), "deployed %s %g", &source, &value))
+		return value
+	}
+	require.WaitUntil(t, time.Minute, "the peer deploys its own updates", func() bool {
 		require.Value(admin.Flush(t.Context(), api.FlushRequest{}))
-		return servedValue > g.initialValue+0.05
+		return readValue(peer, "decide 5 1") > g.initialValue+0.2
 	})
 	g.requireDecision("incumbent", 0, 0, 0)
+
+	groups := require.Value(admin.ListGroups(t.Context())).Groups
+	group := groups[slices.IndexFunc(groups, func(group api.Group) bool { return group.AppliedUpdateCount > 0 })]
+	require.True(t, len(group.Checkpoints) > 0, "group %d has no checkpoint", group.ID)
+	require.Value(admin.Operate(t.Context(), api.Operation{Type: "rollback", Group: group.ID, Version: group.Checkpoints[0].Version}))
+	value := readValue(peer, "decide 5 0")
+	require.True(t, math.Abs(value-g.initialValue) < 1e-4, "w[0] is %g after the rollback, expected %g", value, g.initialValue)
 }

@@ -94,6 +94,7 @@ final class Decision {
   }
 
   private static boolean hasEqualValues(Map<String, float[]> first, Map<String, float[]> second) {
-    return first.keySet().stream().allMatch(name -> Arrays.equals(first.get(name), second.get(name)));
+    return first.keySet().stream()
+        .allMatch(name -> Arrays.equals(first.get(name), second.get(name)));
   }
 }

@@ -49,7 +49,7 @@ public interface Learner {
 
   /**
    * Returns the model's mean loss on all of the device's data, training and held-out, which selects
-   * the model to deploy. The default is evaluateModel. With NaN a round deploys the offer unchecked.
+   * the model to deploy. The default is evaluateModel. NaN deploys the offer unchecked.
    */
   default double computeLoss() {
     return evaluateModel();

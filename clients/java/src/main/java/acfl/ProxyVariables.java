@@ -26,7 +26,8 @@ record ProxyVariables(Map<String, String> environment) {
     String host = endpoint.getHost().toLowerCase(Locale.ROOT);
     InetAddress address = parseAddress(host);
     int port = endpoint.getPort() >= 0 ? endpoint.getPort() : isEncrypted ? 443 : 80;
-    if (value.isEmpty() || host.equals("localhost") || (address != null && address.isLoopbackAddress())) {
+    boolean isLoopback = address == null ? host.equals("localhost") : address.isLoopbackAddress();
+    if (value.isEmpty() || isLoopback) {
       return Proxy.NO_PROXY;
     }
     for (String entry : getVariable("NO_PROXY").toLowerCase(Locale.ROOT).split(",")) {

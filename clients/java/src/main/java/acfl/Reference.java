@@ -49,9 +49,11 @@ public final class Reference {
     return task.id().equals(other.task.id())
         && file.data().equals(other.file.data())
         && frozenTensors.keySet().stream()
-            .allMatch(
-                name ->
-                    frozenTensors.get(name).getData().equals(other.frozenTensors.get(name).getData()));
+            .allMatch(name -> getFrozenData(name).equals(other.getFrozenData(name)));
+  }
+
+  private ByteBuffer getFrozenData(String name) {
+    return frozenTensors.get(name).getData();
   }
 
   /** Returns the frozen tensors, which all models of the task share. */

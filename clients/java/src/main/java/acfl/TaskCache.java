@@ -56,7 +56,7 @@ final class TaskCache {
     return reference;
   }
 
-  /** Replaces an unverified reference. A signature that was computed from a wrong one is refused. */
+  /** Replaces an unverified reference. A signature from a wrong one is refused. */
   void verifyReference() throws IOException {
     Reference cached = getReference();
     if (!isVerified) {
