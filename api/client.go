@@ -126,7 +126,12 @@ type Task struct {
 	SettingsVersion uint64          `json:"settings_version"`
 	// Privacy is nil unless the task is differentially private.
 	Privacy *PrivacyOptions `json:"privacy,omitempty"`
+	// Format is the value of MetadataFormat in the initial model, if it had one.
+	Format string `json:"format,omitempty"`
 }
+
+// MetadataFormat is the safetensors metadata key in which Hugging Face's libraries name a model's framework, such as "pt".
+const MetadataFormat = "format"
 
 // TensorSchema describes one tensor of the model.
 type TensorSchema struct {

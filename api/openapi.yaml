@@ -657,6 +657,7 @@ components:
         client_config: {description: Any JSON value; see TaskOptions}
         settings_version: {type: integer}
         privacy: {$ref: "#/components/schemas/PrivacyOptions"}
+        format: {type: string, description: The safetensors metadata "format" of the initial model}
     TensorSchema:
       type: object
       properties:

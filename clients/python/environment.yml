@@ -7,6 +7,7 @@ dependencies:
   - httpx=0.28
   - pytorch-cpu=2.13
   - safetensors=0.8
+  - ml_dtypes
   - pytest=9
   - ruff=0.16.9
   - mypy=1.20.0

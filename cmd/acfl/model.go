@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 type exportResult struct {
@@ -43,7 +45,13 @@ If FILE is -, the model goes to standard output and the result to standard error
 		if err != nil {
 			return exportResult{}, err
 		}
-		body, err := overrideTaskOptions(model.Body, getTaskOptions(schema))
+		file, err := tensor.Parse(model.Body)
+		if err != nil {
+			return exportResult{}, err
+		}
+		// Accelerate refuses metadata without a format, and takes a file without metadata for PyTorch's.
+		file.Metadata = map[string]string{api.MetadataFormat: cmp.Or(schema.Format, "pt")}
+		body, err := overrideTaskOptions(file, getTaskOptions(schema))
 		if err != nil {
 			return exportResult{}, err
 		}

@@ -64,6 +64,7 @@ func checkExportedOptions(t *testing.T, extraArguments ...any) {
 	arguments := []any{"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`}
 	expected := queryCluster[api.Task](source, append(arguments, extraArguments...)...)
 	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
+	expected.Format = "pt"
 	if created := queryCluster[api.Task](target, "task", "create", exported.File); !reflect.DeepEqual(created, expected) {
 		t.Errorf("the exported model created %+v, expected %+v", created, expected)
 	}

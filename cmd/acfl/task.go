@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +20,7 @@ func newTaskCommand() *cobra.Command {
 		Use:   "create MODEL_FILE",
 		Short: "Create a task from an initial model in safetensors format",
 		Long: `Create a task from an initial model in safetensors format: the default task, or the one that --task names.
+MODEL_FILE can also be the index of a sharded checkpoint, or a directory with one checkpoint.
 If the task exists, the same model again succeeds, and a different one is refused.
 The flags override the options in the file's metadata.
 With --from, the model is a new base model for the groups of another task, which keeps serving its own clients.
@@ -55,11 +55,12 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 				return created, fmt.Errorf("--client-config: %w", err)
 			}
 		}
-		body, err := os.ReadFile(call.arguments[0])
+		file, err := task.ReadCheckpoint(call.arguments[0])
 		if err != nil {
 			return created, err
 		}
-		if body, err = overrideTaskOptions(body, options); err != nil {
+		body, err := overrideTaskOptions(file, options)
+		if err != nil {
 			return created, fmt.Errorf("%s: %w", call.arguments[0], err)
 		}
 		var createOptions []api.CreateOption
@@ -138,12 +139,8 @@ func printTaskList(output io.Writer, list api.TaskList) {
 	}
 }
 
-// overrideTaskOptions returns the safetensors file body with the non-zero fields of overrides in its metadata.
-func overrideTaskOptions(body []byte, overrides api.TaskOptions) ([]byte, error) {
-	file, err := tensor.Parse(body)
-	if err != nil {
-		return nil, err
-	}
+// overrideTaskOptions encodes file with the non-zero fields of overrides in its metadata.
+func overrideTaskOptions(file *tensor.File, overrides api.TaskOptions) ([]byte, error) {
 	// A flag for one privacy option must not reset the file's epsilon to the default.
 	var stored api.TaskOptions
 	if privacy := overrides.Privacy; privacy != nil && json.Unmarshal([]byte(file.Metadata[api.MetadataTaskOptions]), &stored) == nil && stored.Privacy != nil {

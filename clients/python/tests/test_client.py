@@ -128,7 +128,7 @@ def test_indefinite_replies_cause_unchanged_resends(cluster, client, proxy):
     proxy.faults = [
         proxy.drop_reply,
         lambda _: httpx.Response(200, text="<html>Sign in to this network</html>"),
-        lambda _: httpx.Response(404, text="no such backend"),
+        lambda _: httpx.Response(403, text="gateway policy"),
         create_problem_fault(408, "body_timeout"),
         create_problem_fault(400, "truncated_body"),
     ]
@@ -172,16 +172,12 @@ def test_outbox_is_kept_until_a_definite_reply(cluster, client, proxy, state_fil
         assert assignment.ticket.encode() not in path.read_bytes()
 
 
-@pytest.mark.parametrize(
-    ("status", "code", "is_outbox_kept"),
-    [(413, "body_too_large", False), (403, "proxy_refused", True)],
-)
-def test_permanent_refusal_by_proxy_is_not_retried(client, proxy, status, code, is_outbox_kept):
+def test_body_that_proxy_refuses_as_too_large_is_dropped(client, proxy):
     assignment = client.check_in(SIGNATURE)
-    proxy.faults = [lambda _: httpx.Response(status, text="gateway policy")]
-    with pytest.raises(acfl.RefusedError, match=f"{code}.*gateway policy"):
+    proxy.faults = [lambda _: httpx.Response(413, text="gateway policy")]
+    with pytest.raises(acfl.RefusedError, match=r"body_too_large.*gateway policy"):
         client.upload(assignment, TRAINED, 1)
-    assert client.has_pending_upload() == is_outbox_kept
+    assert not client.has_pending_upload()
 
 
 @pytest.mark.parametrize("length", [4, 20, -1])
@@ -335,16 +331,15 @@ def test_quantization_does_not_hide_nan_in_signature(cluster):
     [(0, "served", 0), (2, "fine_tuned", 1)],
 )
 def test_round_keeps_best_model_and_reports_losses(
-    cluster, client, held_out_target, expected_source, expected_model
+    proxy, client, held_out_target, expected_source, expected_model
 ):
     learner = MeanLearner([2] * 4, held_out_target)
     result = acfl.run_round(client, learner)
     assert result.best_source == expected_source
     np.testing.assert_array_equal(learner.model["mean"], [expected_model] * 4)
-    cluster.flush()
-    (group,) = (group for group in cluster.list_groups() if group["applied_update_count"])
-    assert group["served_loss"] == pytest.approx(2 * held_out_target**2)
-    assert group["local_loss"] == pytest.approx(2)
+    upload = next(request for request in proxy.requests if request.method == "PUT")
+    losses = {key: float(text) for key, text in decode_tensors(upload.content)[1].items()}
+    assert losses == pytest.approx({"served_loss": 2 * held_out_target**2, "local_loss": 2})
 
 
 def test_round_keeps_local_model_when_group_model_is_harmful(cluster, client):

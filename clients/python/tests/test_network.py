@@ -1,6 +1,7 @@
 """Slow links, TCP load balancers and forward proxies between a client and real nodes."""
 
 import itertools
+import json
 import os
 import select
 import socket
@@ -14,6 +15,7 @@ import numpy as np
 import pytest
 
 import acfl
+from acfl._endpoint import _get_proxy_url
 from mean_learner import TASK_FILE, MeanLearner
 
 
@@ -109,6 +111,14 @@ def test_loopback_request_bypasses_proxy(node_url, forward_proxy, host):
 
 def test_remote_request_uses_proxy(node_url, forward_proxy, monkeypatch):
     monkeypatch.setattr("acfl._endpoint._is_loopback", lambda _: False)
-    with pytest.raises(acfl.RefusedError, match="proxy_refused"):
+    with pytest.raises(acfl.UnavailableError, match="HTTP 40"):
         acfl.Cluster(node_url, retry_timeout=0).get_task()
     assert forward_proxy.requests[0].url == f"{node_url}/v1/task"
+
+
+def test_proxy_variables_match_shared_vectors(repository, monkeypatch):
+    for case in json.loads((repository / "api/testdata/proxy.json").read_text()):
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "environ", case["environment"])
+            proxy_url = _get_proxy_url(httpx.URL(case["url"]))
+        assert (proxy_url or "") == case["proxy"], case["name"]

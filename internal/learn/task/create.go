@@ -80,6 +80,11 @@ func parseWithAliases(body []byte, aliases map[string]string) (_ *Task, definiti
 	if err := ValidateClientConfig(options.ClientConfig, nil); err != nil {
 		return nil, nil, api.NewProblem(api.CodeInvalidMetadata, "%v", err)
 	}
+	for _, source := range file.Tensors {
+		if source.DType == "C64" && !slices.Contains(options.Frozen, source.Name) {
+			return nil, nil, api.NewProblem(api.CodeUnsupportedDType, "tensor %.200q is complex; freeze it, or train its two real parts", source.Name)
+		}
+	}
 	addedMetadata := map[string]string{}
 	// The encoding of parsed options and of strings cannot fail.
 	if len(aliases) > 0 {

@@ -64,6 +64,8 @@ type Task struct {
 	Statistics []StatisticRange
 	// Privacy is nil unless the task is differentially private.
 	Privacy *api.PrivacyOptions
+	// Format is the value of api.MetadataFormat in the definition.
+	Format string
 
 	// earlierIDs are the other IDs that earlier releases gave to the body of ParseNew.
 	earlierIDs []string
@@ -106,7 +108,7 @@ func Parse(body []byte) (*Task, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Task{SignatureSize: options.SignatureSize, ClientConfig: options.ClientConfig}
+	t := &Task{SignatureSize: options.SignatureSize, ClientConfig: options.ClientConfig, Format: file.Metadata[api.MetadataFormat]}
 	var scales []tensor.Tensor
 	for _, source := range file.Tensors {
 		if strings.HasPrefix(source.Name, api.SignatureScalePrefix) {

@@ -46,6 +46,7 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 		ClientConfig:    state.Settings.ClientConfig,
 		SettingsVersion: state.View.Catalog.SettingsVersion,
 		Privacy:         state.Task.Privacy,
+		Format:          state.Task.Format,
 	}, nil
 }
 

@@ -1,14 +1,8 @@
 """Signatures of a learner that exposes training and evaluation, but no gradient.
 
-The result of training depends on its number of steps, so a signature made from it also reflects a
-client's amount of data. BlackBoxLearner uses the first of these that applies:
-
-1. The gradients that PyTorch computes during training, at constant weights.
-2. Finite differences of the held-out loss. They have the same mean, but see fewer examples.
-3. The direction of training.
-
-The first two would bypass a training's noise, so they need the declaration adds_noise=False.
-
+The result of training depends on its number of steps, so it also reflects a client's amount of
+data. Recorded gradients and finite differences of the held-out loss do not, but they would bypass
+a training's noise, so they need the declaration adds_noise=False.
 journal/flower-signature.md compares the alternatives.
 """
 
@@ -94,21 +88,12 @@ class BlackBoxLearner(acfl.Learner):
     def _measure_derivative(
         self, reference: acfl.Reference, direction: acfl.Parameters, loss: float, config: Any
     ) -> float:
-        length = _compute_length(direction)
+        length = math.hypot(*(np.linalg.norm(values.ravel()) for values in direction.values()))
         if length == 0:
             return 0.0
-        change = self._evaluate_step(reference, direction, _STEP_LENGTH, config) - loss
-        return change * length / _STEP_LENGTH
-
-    def _evaluate_step(
-        self, reference: acfl.Reference, direction: acfl.Parameters, length: float, config: Any
-    ) -> float:
-        """Return the loss at distance length from the reference model, along direction."""
-        factor = length / _compute_length(direction)
-        shifted = {
-            name: reference.parameters[name] + factor * values for name, values in direction.items()
-        }
-        return self._require_loss({**reference.parameters, **shifted}, config)
+        factor, start = _STEP_LENGTH / length, reference.parameters
+        shifted = {name: start[name] + factor * values for name, values in direction.items()}
+        return (self._require_loss({**start, **shifted}, config) - loss) / factor
 
     def _require_loss(self, parameters: acfl.Parameters, config: Any) -> float:
         loss = self.evaluate(parameters, config)
@@ -126,7 +111,3 @@ def _generate_directions(reference: acfl.Reference) -> Iterator[acfl.Parameters]
             weights[name] = weights[name] * (values >= _STEP_LENGTH)
     for bucket in range(reference.signature_size):
         yield {name: weights[name] * (reference.buckets[name] == bucket) for name in weights}
-
-
-def _compute_length(direction: acfl.Parameters) -> float:
-    return math.hypot(*(np.linalg.norm(values.ravel()) for values in direction.values()))

@@ -4,7 +4,6 @@ import io
 import logging
 from itertools import count
 
-from acfl._errors import AcflError
 from acfl._state import ChecksumError, State
 
 _logger = logging.getLogger("acfl")
@@ -45,13 +44,6 @@ class Cache:
             self._state.set_values({}, deleted_namespaces=[name])
             return None
         return buffer.getvalue()
-
-    def save_optional_body(self, name: str, body: bytes, fingerprint: str) -> None:
-        """Call save_body, and only log its failure."""
-        try:
-            self.save_body(name, body, fingerprint)
-        except AcflError as error:
-            _logger.warning("not caching the body %r: %s", name, error)
 
     def save_body(self, name: str, body: bytes, fingerprint: str = "") -> None:
         if self.get_fingerprint(name) is None:

@@ -248,8 +248,12 @@ class Client:
                 break
         if evaluate is None:
             return assignment
-        served_loss = self._report_losses(assignment, evaluate)
-        return replace(assignment, served_loss=served_loss, _evaluate=evaluate)
+        loss, get_model = None, partial(self._get_model, assignment)
+        if (request := assignment._evaluation_request) is not None:
+            loss = compute_loss(evaluate, assignment.parameters)
+            if loss is not None and math.isfinite(loss):
+                request.send_report(self.cluster.connection, self._path, loss, get_model, evaluate)
+        return replace(assignment, served_loss=loss, _evaluate=evaluate)
 
     def get_group_model(self, group: int) -> Model:
         """Return the model of group, or of its successor if it was merged away or retired."""
@@ -344,9 +348,8 @@ class Client:
 
     def save_signature(self, fingerprint: str, signature: Signature) -> None:
         """Store signature. fingerprint must change whenever the device's data does."""
-        self._cache.save_optional_body(
-            "signature", np.asarray(signature, "<f4").tobytes(), fingerprint
-        )
+        with suppress(AcflError):
+            self._cache.save_body("signature", np.asarray(signature, "<f4").tobytes(), fingerprint)
 
     def _write_local_tensors(self, tensors: Parameters) -> None:
         self._state.set_values({"local_tensors": encode_tensors(tensors)})
@@ -391,16 +394,6 @@ class Client:
             {**dict.fromkeys(_TASK_KEYS), "client_id": client_id, "task_id": task_id},
             deleted_namespaces=CACHE_NAMES,
         )
-
-    def _report_losses(self, assignment: Assignment, evaluate: EvaluateFunction) -> float | None:
-        """Answer the assignment's evaluation request, and return the served model's loss."""
-        if (request := assignment._evaluation_request) is None:
-            return None
-        get_model = partial(self._get_model, assignment)
-        loss = compute_loss(evaluate, assignment.parameters)
-        if loss is not None and math.isfinite(loss):
-            request.send_report(self.cluster.connection, self._path, loss, get_model, evaluate)
-        return loss
 
     def _request_model(
         self,

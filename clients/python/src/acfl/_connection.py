@@ -13,7 +13,7 @@ import httpx
 
 from acfl._endpoint import Endpoint
 from acfl._errors import UnavailableError
-from acfl._refusals import RetryableReplyError, check_tunnel_failure, convert_error_reply
+from acfl._refusals import RetryableReplyError, convert_error_reply
 
 Result = TypeVar("Result")
 Token = str | Callable[[], str]
@@ -114,7 +114,6 @@ class Connection:
                 is_outcome_unknown |= error.is_outcome_unknown
             # The JSON parser raises RecursionError for deep nesting.
             except (httpx.RequestError, KeyError, RecursionError, TypeError, ValueError) as error:
-                check_tunnel_failure(error)
                 failure = f"{type(error).__name__}: {error}"
                 is_outcome_unknown |= not isinstance(
                     error, httpx.ConnectError | httpx.ConnectTimeout | httpx.ProxyError

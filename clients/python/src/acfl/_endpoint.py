@@ -1,12 +1,13 @@
 """One node or load balancer: its URL, its proxy and its idle connections."""
 
+import os
+import re
 import socket
 import ssl
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from ipaddress import ip_address
-from urllib.request import getproxies, proxy_bypass
+from ipaddress import IPv4Address, IPv6Address, ip_address, ip_network
 
 import httpx
 
@@ -63,16 +64,48 @@ class Endpoint:
 
 
 def _get_proxy_url(url: httpx.URL) -> str | None:
-    """Return the environment's proxy for url. A loopback host never has one."""
-    if _is_loopback(url.host) or proxy_bypass(url.netloc.decode()):
+    """Return the environment's proxy for url, by the rules of Go's package httpproxy."""
+    host, port = url.raw_host.decode(), str(url.port or (443 if url.scheme == "https" else 80))
+    proxy, exclusions = (
+        os.environ.get(name.upper()) or os.environ.get(name, "")
+        for name in (f"{url.scheme}_proxy", "no_proxy")
+    )
+    # A CGI server sets HTTP_PROXY from a request's header.
+    if proxy and url.scheme == "http" and os.environ.get("REQUEST_METHOD"):
+        raise ValueError("HTTP_PROXY is not trusted if REQUEST_METHOD is set")
+    entries = [entry.strip() for entry in exclusions.lower().split(",")]
+    if not proxy or _is_loopback(host) or any(_is_excluded(host, port, item) for item in entries):
         return None
-    proxies = getproxies()
-    proxy = proxies.get(url.scheme) or proxies.get("all")
-    return proxy if proxy is None or "://" in proxy else f"http://{proxy}"
+    return proxy if "://" in proxy else f"http://{proxy}"
+
+
+def _is_excluded(host: str, port: str, entry: str) -> bool:
+    """Match an entry of NO_PROXY: *, an address range, or an address or domain with any port."""
+    address = _parse_address(host)
+    if "/" in entry:
+        with suppress(ValueError):
+            return address is not None and address in ip_network(entry, strict=False)
+    match = re.fullmatch(r"(?:\[(.*)]|([^:]*)):([^:]*)", entry)
+    name, entry_port = (match[1] or match[2] or "", match[3]) if match else (entry, "")
+    if entry == "*" or not name or entry_port not in ("", port):
+        return entry == "*"
+    if address is not None:
+        return address == _parse_address(name)
+    with suppress(UnicodeError):
+        name = ".".join(label.encode("idna").decode() for label in name.split("."))
+    if name.startswith((".", "*.")):
+        return host.endswith(name.removeprefix("*"))
+    return f".{host}".endswith(f".{name}")
+
+
+def _parse_address(host: str) -> IPv4Address | IPv6Address | None:
+    try:
+        address = ip_address(host)
+    except ValueError:
+        return None
+    return getattr(address, "ipv4_mapped", None) or address
 
 
 def _is_loopback(host: str) -> bool:
-    try:
-        return ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+    address = _parse_address(host)
+    return host == "localhost" if address is None else address.is_loopback

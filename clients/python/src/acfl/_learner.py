@@ -7,6 +7,7 @@ from typing import Any
 from acfl._encoding import Parameters
 from acfl._evaluation import compute_loss
 from acfl._parameters import copy_parameters
+from acfl._safetensors import convert_array
 from acfl._signature import Reference, Signature
 
 
@@ -70,7 +71,8 @@ class Learner(ABC):
 def train_copy(learner: Learner, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
     """Call learner.train. Neither parameters nor the result shares memory with learner."""
     trained, example_count = learner.train(copy_parameters(parameters), config)
-    return copy_parameters(trained), example_count
+    arrays = {name: convert_array(name, values) for name, values in trained.items()}
+    return copy_parameters(arrays), example_count
 
 
 def evaluate_copy(learner: Learner, parameters: Parameters, config: Any) -> float | None:

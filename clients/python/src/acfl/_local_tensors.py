@@ -25,47 +25,23 @@ class LocalTensors:
         # Any local tensor can be a running statistic.
         self._limit = client.cluster.get_task().max_absolute_value ** 2
         tensors = {**self._initial, **self._stored}
-        # A value beyond the limit is the application's, as in a mask, or diverged under 0.3.0.
-        self._outlier_masks: dict[str, Array] = {}
         for name in names:
-            change = self._compute_change(name, tensors[name])
-            if np.isnan(change).any():
+            if np.isnan(_compute_change(name, self._initial[name], tensors[name])).any():
                 _logger.warning("discarding the stored local tensor %r, which has a NaN", name)
                 tensors[name] = self._initial[name]
-            elif (is_outlier := np.abs(change) > self._limit).any():
-                self._outlier_masks[name] = is_outlier
         # A view is not a shared array, so the learner gets a writable copy of it.
         self.values: Parameters = {name: tensors[name].view() for name in names}
 
     def reset_values(self) -> None:
         """Make the round start from the initial values."""
-        self.values, self._outlier_masks = dict(self._initial), {}
+        self.values = {name: values.view() for name, values in self._initial.items()}
 
     def validate_values(self, model: Parameters) -> None:
         """Raise ValueError unless later rounds can start from the local tensors of model."""
-        for name in self._initial:
+        for name, start in self.values.items():
             if name not in model:
                 raise ValueError(f"the local tensor {name!r} is missing")
-            change = self._compute_change(name, model[name])
-            is_outlier = self._outlier_masks.get(name)
-            if is_outlier is not None and is_outlier.shape == change.shape:
-                change = np.where(is_outlier & ~np.isnan(change), 0, change)
-            check_change(name, change, self._limit)
-
-    def _compute_change(self, name: str, values: Array) -> Array:
-        """Return values minus the initial tensor name, with 0 wherever the limit does not apply."""
-        if not np.issubdtype(values.dtype, np.floating):
-            return np.zeros(values.shape)
-        initial = self._initial[name]
-        start = initial if values.shape == initial.shape else np.zeros_like(values)
-        # An initial value need not be finite, as in an attention mask.
-        is_checked = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
-        # Statistics have the scale of the data, and a quantization observer starts at infinity.
-        if name.endswith(("running_mean", "running_var")):
-            is_checked &= np.isnan(values)
-        is_checked &= np.isfinite(start) | ~np.isfinite(values)
-        with np.errstate(invalid="ignore"):
-            return np.where(is_checked, np.subtract(values, start, dtype=np.float64), 0)
+            check_change(name, _compute_change(name, start, model[name]), self._limit)
 
     @contextmanager
     def replace_stored(self, model: Parameters | None) -> Iterator[None]:
@@ -79,3 +55,18 @@ class LocalTensors:
         except BaseException:
             self._client._write_local_tensors(self._stored)
             raise
+
+
+def _compute_change(name: str, start: Array, values: Array) -> Array:
+    """Return values minus start, with 0 wherever the limit does not apply."""
+    if not np.issubdtype(values.dtype, np.floating):
+        return np.zeros(values.shape)
+    start = start if values.shape == start.shape else np.zeros_like(values)
+    # A value need not be finite, as in an attention mask.
+    is_checked = ~np.isclose(values, start, rtol=0, atol=0, equal_nan=True)
+    # Statistics have the scale of the data, and a quantization observer starts at infinity.
+    if name.endswith(("running_mean", "running_var")):
+        is_checked &= np.isnan(values)
+    is_checked &= np.isfinite(start) | ~np.isfinite(values)
+    with np.errstate(invalid="ignore"):
+        return np.where(is_checked, np.subtract(values, start, dtype=np.float64), 0)

@@ -1,5 +1,6 @@
 """Decoding of downloaded models, and the base that packed ones are relative to."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from urllib.parse import quote
 
@@ -10,6 +11,7 @@ from acfl._cluster import Cluster
 from acfl._compression import decompress_bytes
 from acfl._download import Download
 from acfl._encoding import Encoding, Parameters
+from acfl._errors import AcflError
 from acfl._packing import is_packed, unpack_values
 from acfl._safetensors import Array, BFloat16, decode_tensors, encode_tensors
 from acfl._signature import Reference
@@ -100,7 +102,8 @@ class ModelReader:
         if self._cache is not None:
             # An offset is a 7-bit integer times a power of two, so BF16 is exact.
             offsets = {key: BFloat16.from_float32(values) for key, values in base.offsets.items()}
-            self._cache.save_optional_body("base", encode_tensors(offsets), name)
+            with suppress(AcflError):
+                self._cache.save_body("base", encode_tensors(offsets), name)
         return base
 
     def _load_base(self) -> _Base | None:

@@ -1,7 +1,6 @@
 """The error table of docs/api.md: which replies are final, and which of those keep an update."""
 
 import json
-import re
 from email.utils import mktime_tz, parsedate_tz
 from time import time
 
@@ -12,8 +11,7 @@ from acfl._safetensors import is_truncated
 
 # These refusals concern the credentials, the URL or the cluster, so the outbox keeps the update.
 OUTBOX_PRESERVING_CODES = frozenset(
-    {"forbidden", "proxy_refused", "task_not_found", "unauthenticated"}
-    | {"method_not_allowed", "not_found"}
+    {"forbidden", "method_not_allowed", "not_found", "task_not_found", "unauthenticated"}
 )
 
 # A gateway can send problem documents too, so only these codes identify a node's.
@@ -40,12 +38,6 @@ _NODE_CODES_BY_STATUS = {
 _RETRYABLE_CODES = frozenset({"body_timeout", "rate_limited"})
 # Codes with a 5xx status which state that the request changed nothing.
 _NO_EFFECT_CODES = frozenset({"overloaded", "unavailable"})
-# The statuses with which a proxy refuses the request itself. 400 and 404 are absent, because a
-# load balancer also sends them for a broken transfer and for a missing backend.
-_CODE_BY_PROXY_STATUS = {
-    **dict.fromkeys((401, 403, 405, 407, 411, 414, 415, 431, 501, 505), "proxy_refused"),
-    413: "body_too_large",
-}
 _MAX_QUOTED_BODY_BYTES = 100
 
 
@@ -65,9 +57,10 @@ def convert_error_reply(
     status = reply.status_code
     if (refusal := _parse_node_problem(status, content)) is None:
         excerpt = content[:_MAX_QUOTED_BODY_BYTES]
-        if code := _CODE_BY_PROXY_STATUS.get(status):
+        # A retry of a body that a proxy never accepts would block the outbox permanently.
+        if status == httpx.codes.REQUEST_ENTITY_TOO_LARGE:
             detail = f"a proxy refused a request of {len(request_body)} bytes: {excerpt!r}"
-            return RefusedError(status, code, detail)
+            return RefusedError(status, "body_too_large", detail)
         return RetryableReplyError(reply, f"HTTP {status} {excerpt!r}", is_outcome_unknown=True)
     is_truncated_in_transit = refusal.code == "truncated_body" and not is_truncated(request_body)
     if (
@@ -78,15 +71,6 @@ def convert_error_reply(
         return refusal
     is_outcome_unknown = reply.is_server_error and refusal.code not in _NO_EFFECT_CODES
     return RetryableReplyError(reply, str(refusal), is_outcome_unknown)
-
-
-def check_tunnel_failure(error: Exception) -> None:
-    """Raise RefusedError if error is a proxy's final refusal of CONNECT."""
-    # httpx reports that reply only as the message "STATUS REASON".
-    match = re.match("[0-9]{3} ", str(error)) if isinstance(error, httpx.ProxyError) else None
-    if match and _CODE_BY_PROXY_STATUS.get(int(match[0])) == "proxy_refused":
-        detail = f"a proxy refused CONNECT: {error}"
-        raise RefusedError(int(match[0]), "proxy_refused", detail) from error
 
 
 def _parse_node_problem(status: int, content: bytes) -> RefusedError | None:

@@ -106,10 +106,13 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
     )
     selection = Selection(client, assignment, evaluate_all_data, local.values)
     stored_model: Parameters | None = None
-    if local_names and not _check_stored_tensors(selection, initial_model):
-        _logger.warning("discarding the stored local tensors, which double the initial loss")
-        local.reset_values()
-        stored_model = initial_model
+    if local_names:
+        stored_losses = list(selection.losses.values())
+        selection.add_candidate(Deployment("initial", INITIAL_ENTRY, initial_model))
+        if all(_is_doubled(loss, selection.losses["initial"]) for loss in stored_losses):
+            _logger.warning("discarding the stored local tensors, which double the initial loss")
+            local.reset_values()
+            stored_model = initial_model
     choice = selection.select_candidate()
     served_model = {**assignment.parameters, **local.values}
     losses: dict[ModelSource, float] = {}
@@ -148,12 +151,13 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
             )
             for model in models:
                 record_loss(model)
-            is_local_better = _is_lower(losses.get("local"), losses.get("fine_tuned"))
-            personal = models[is_local_better]
-            if _is_lower(losses.get(personal.source), losses.get(choice.source)):
-                selection.add_candidate(personal)
+            best = min((choice, *models), key=lambda model: _get_rank(losses.get(model.source)))
+            if best is not choice:
+                selection.add_candidate(best)
                 choice = selection.select_candidate()
-        if local_names and not _has_diverged(selection, served_model, trained, local_names):
+        if local_names and _has_diverged(selection, served_model, trained, local_names):
+            _logger.warning("discarding the trained local tensors, which double the served loss")
+        else:
             stored_model = trained
         if receipt is None and not assignment.next_upload_seconds:
             receipt = client.upload(
@@ -194,24 +198,12 @@ def _copy_config(client: Client) -> Any:
     return client.cluster.get_task().client_config
 
 
-def _is_lower(loss: float | None, other_loss: float | None) -> bool:
-    """Report whether loss is finite, and other_loss is higher or not finite."""
-    if loss is None or not math.isfinite(loss):
-        return False
-    return other_loss is None or not -math.inf < other_loss <= loss
+def _get_rank(loss: float | None) -> float:
+    return loss if loss is not None and math.isfinite(loss) else math.inf
 
 
 def _is_doubled(loss: float | None, base_loss: float | None) -> bool:
-    return (
-        loss is not None and base_loss is not None and _is_lower(base_loss + abs(base_loss), loss)
-    )
-
-
-def _check_stored_tensors(selection: Selection, initial_model: Parameters) -> bool:
-    """Add the candidate without stored local tensors. Return False if the rest double its loss."""
-    losses = list(selection.losses.values())
-    selection.add_candidate(Deployment("initial", INITIAL_ENTRY, initial_model))
-    return not all(_is_doubled(loss, selection.losses["initial"]) for loss in losses)
+    return loss is not None and _get_rank(loss) > _get_rank(base_loss) + abs(_get_rank(base_loss))
 
 
 def _has_diverged(
@@ -219,14 +211,9 @@ def _has_diverged(
 ) -> bool:
     """Report whether training raised the loss, and its local tensors double the served model's."""
     served_loss = selection.measure_loss(served)
-    if not _is_lower(served_loss, selection.measure_loss(trained)):
-        return False
-    loss = selection.measure_loss({**served, **{name: trained[name] for name in local_names}})
-    if has_diverged := _is_doubled(loss, served_loss):
-        _logger.warning(
-            "discarding trained local tensors with a loss of %g, not %g", loss, served_loss
-        )
-    return has_diverged
+    is_worse = _get_rank(selection.measure_loss(trained)) > _get_rank(served_loss)
+    model = {**served, **{name: trained[name] for name in local_names}}
+    return is_worse and _is_doubled(selection.measure_loss(model), served_loss)
 
 
 def _refresh_settings(client: Client, settings_version: int) -> bool:

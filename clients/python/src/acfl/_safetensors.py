@@ -85,6 +85,20 @@ class BFloat16:
         return np.asarray(np.left_shift(self.bits, 16, dtype=np.uint32)).view(np.float32)
 
 
+def convert_array(name: str, tensor: Any) -> Array:
+    """Return tensor as a NumPy array. Types of ml_dtypes, such as bfloat16, are widened exactly."""
+    try:
+        values = np.asarray(tensor)
+    except (RuntimeError, TypeError, ValueError) as error:
+        raise ValueError(f"tensor {name!r} is not convertible to an array: {error}") from error
+    if values.dtype.newbyteorder("<") in _DTYPE_NAMES:
+        return values
+    for dtype in (np.int8, np.float32):
+        if np.can_cast(values.dtype, dtype):
+            return values.astype(dtype)
+    raise ValueError(f"tensor {name!r} has the unsupported dtype {values.dtype}")
+
+
 def encode_tensors(
     tensors: Mapping[str, Array | BFloat16], metadata: Mapping[str, str] | None = None
 ) -> bytes:
@@ -142,10 +156,9 @@ def _parse_header(body: bytes) -> tuple[dict[str, Any], dict[str, str], memoryvi
 def _get_storage(name: str, tensor: Array | BFloat16) -> tuple[str, Array]:
     if isinstance(tensor, BFloat16):
         return "BF16", np.asarray(tensor.bits, order="C")
-    dtype = tensor.dtype.newbyteorder("<")
-    if dtype not in _DTYPE_NAMES:
-        raise ValueError(f"tensor {name!r} has the unsupported dtype {tensor.dtype}")
-    return _DTYPE_NAMES[dtype], np.asarray(tensor, dtype=dtype, order="C")
+    values = convert_array(name, tensor)
+    dtype = values.dtype.newbyteorder("<")
+    return _DTYPE_NAMES[dtype], np.asarray(values, dtype=dtype, order="C")
 
 
 def _decode_tensor(name: str, entry: Mapping[str, Any], data: memoryview) -> Array:

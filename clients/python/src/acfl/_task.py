@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from acfl._encoding import Encoding, Parameters, decode_values, encode_signature, encode_values
 from acfl._packing import MIN_PACKED_LENGTH, pack_unbiased
 from acfl._parameters import compute_delta
-from acfl._safetensors import Array, BFloat16, encode_tensors
+from acfl._safetensors import Array, BFloat16, convert_array, encode_tensors
 
 _SIGNATURE_SCALE_PREFIX = "__signature_scale__."
 _MIN_PACKED_PARAMETER_COUNT = 500_000
@@ -197,53 +197,36 @@ def encode_task(
     signature_scales: Parameters | None = None,
     signature_size: int | None = None,
     client_config: Any = None,
+    shared_statistics: Collection[str] = (),
 ) -> bytes:
     """Return the task file for Cluster.create_task or the command `acfl task create`.
 
     Args:
         parameters: The initial model, which is also the reference model of the signatures.
-        frozen: Names of tensors that are served verbatim and left out of updates. A tensor that
-            is not floating point, or holds a non-finite value, is frozen without being named.
+        frozen: Names of tensors that are served verbatim and left out of updates. An integer
+            tensor, or one with an infinity, is frozen without being named. A complex one must be.
         aliases: Maps the name of a tied weight to the name of the tensor that stores it.
         statistics: Maps a tensor's name to "mean", "variance" or "none". Without an entry, the
             cluster recognizes running statistics by their usual names, such as running_var.
         signature_scales: The result of compute_signature_scales. The default is all ones.
         signature_size: The number of elements in a signature. The default is the cluster's.
         client_config: Any JSON value. Operators can change it while the task runs.
+        shared_statistics: Running statistics among frozen that the cluster averages after all,
+            unless the task is private, or exists with frozen ones.
     """
-    return encode_tensors(
-        *build_task_file(
-            parameters,
-            frozen=frozen,
-            aliases=aliases,
-            statistics=statistics,
-            signature_scales=signature_scales,
-            signature_size=signature_size,
-            client_config=client_config,
-        )
-    )
-
-
-def build_task_file(
-    parameters: Mapping[str, Array | BFloat16],
-    *,
-    frozen: Collection[str],
-    aliases: Mapping[str, str] | None,
-    statistics: Mapping[str, str] | None,
-    signature_scales: Parameters | None,
-    signature_size: int | None,
-    client_config: Any,
-) -> tuple[dict[str, Array | BFloat16], dict[str, str]]:
-    """Return the tensors and the metadata of the file that encode_task returns."""
     aliases = dict(aliases or {})
     tensors: dict[str, Array | BFloat16] = {}
     for name, tensor in parameters.items():
         if name in aliases:
             continue
+        if name in frozen and str(getattr(tensor, "dtype", "")) == "bfloat16":
+            tensor = BFloat16(np.asarray(tensor).view(np.uint16))
         if isinstance(tensor, BFloat16):
             tensors[name] = tensor
             continue
-        values = np.asarray(tensor)
+        values = convert_array(name, tensor)
+        if name not in frozen and values.dtype.kind == "c":
+            raise ValueError(f"tensor {name!r} is complex; freeze it, or train its two real parts")
         if name not in frozen and values.dtype.kind == "f" and np.isfinite(values).all():
             values = values.astype(np.float32, copy=False)
             if signature_scales is not None and name in signature_scales:
@@ -258,4 +241,7 @@ def build_task_file(
         "client_config": client_config,
     }
     options = {key: value for key, value in options.items() if value is not None}
-    return tensors, {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)}
+    metadata = {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)}
+    if shared_statistics:
+        metadata["acfl_shared_statistics"] = json.dumps(sorted(shared_statistics))
+    return encode_tensors(tensors, metadata)

@@ -61,11 +61,8 @@ class _DropoutDisabler(TorchFunctionMode):
         return func(*args, **(kwargs or {}))
 
 
-def _call_mode_method(module: torch.nn.Module, is_training: bool) -> None:
-    if is_training:
-        module.train(True)
-    else:
-        module.eval()
+def _call_mode_method(module: torch.nn.Module, is_training: bool) -> object:
+    return module.train(True) if is_training else module.eval()
 
 
 def _set_mode(layer: torch.nn.Module, effect: _ModeEffect, mode: bool = True) -> torch.nn.Module:

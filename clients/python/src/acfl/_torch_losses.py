@@ -11,7 +11,6 @@ import torch
 
 from acfl._encoding import Parameters
 from acfl._torch_adapters import disable_remaining_dropout, set_mode_without_merging
-from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
 
 _MUTABLE_CONTAINER_TYPES = (dict, defaultdict, OrderedDict, Counter, list, deque, set)
 
@@ -167,3 +166,19 @@ def _use_constant_parameters(module: torch.nn.Module) -> Iterator[None]:
             tensor.data = values
         for layer, max_norm in max_norms.items():
             layer.max_norm = max_norm
+
+
+def traverse_graph(outputs: Iterable[torch.Tensor]) -> Iterator[Any]:
+    """Yield each node that a backward pass from outputs visits."""
+    pending: list[Any] = [output.grad_fn for output in outputs]
+    visited = {None}
+    while pending:
+        if (node := pending.pop()) not in visited:
+            visited.add(node)
+            pending.extend(child for child, _ in node.next_functions)
+            yield node
+
+
+def is_reentrant_checkpoint(node: object) -> bool:
+    """Report whether node builds the graph of its run_function only during the backward pass."""
+    return hasattr(node, "run_function")

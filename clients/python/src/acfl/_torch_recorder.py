@@ -13,8 +13,7 @@ from torch.overrides import TorchFunctionMode
 from acfl._encoding import Parameters
 from acfl._parameters import copy_parameters
 from acfl._safetensors import Array
-from acfl._torch_graph import is_reentrant_checkpoint, traverse_graph
-from acfl._torch_losses import LOSS_SCALES
+from acfl._torch_losses import LOSS_SCALES, is_reentrant_checkpoint, traverse_graph
 from acfl._torch_steps import observe_steps
 
 # Eight units in the last place of a float32 value.

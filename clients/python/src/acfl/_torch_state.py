@@ -13,6 +13,7 @@ from acfl._parameters import is_shared
 from acfl._safetensors import Array, BFloat16
 
 _COMPILED_MODULE_NAME = "_orig_mod"
+_WRAPPER_NAMES = (_COMPILED_MODULE_NAME, "module")
 _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 
 
@@ -21,34 +22,51 @@ def get_tensors(
 ) -> dict[str, torch.Tensor]:
     """Return the parameters and persistent buffers of module, by their names in a task."""
     state = module.state_dict(keep_vars=True)
+    for key, value in state.items():
+        if not _is_dense_tensor(value):
+            raise ValueError(
+                f"the state_dict entry {key!r} is not a dense, initialized, unquantized tensor; "
+                "convert it, or omit it with a non-persistent buffer or a state_dict hook"
+            )
     return {name: state[key] for name, key in _map_state_keys(module, task_names).items()}
 
 
-def export_task_tensor(tensor: torch.Tensor, is_frozen: bool) -> Array | BFloat16:
+def _is_dense_tensor(value: object) -> bool:
+    if not isinstance(value, torch.Tensor) or is_lazy(value):
+        return False
+    is_special = value.is_quantized or value.is_meta or value.is_nested
+    return value.layout == torch.strided and not is_special
+
+
+def export_task_tensor(name: str, tensor: torch.Tensor, is_frozen: bool) -> Array | BFloat16:
     """Convert a tensor for a task file. Frozen bfloat16 and float8 tensors are stored as BF16."""
-    if (
-        is_frozen
-        and tensor.is_floating_point()
-        and tensor.element_size() <= 2
-        and tensor.dtype != torch.float16
-    ):
-        bits = tensor.detach().to("cpu", torch.bfloat16).view(torch.int16).numpy()
-        return BFloat16(bits.view(np.uint16))
-    return _export_tensor(tensor)
+    try:
+        values = _export_tensor(tensor)
+    except (RuntimeError, TypeError) as error:
+        raise ValueError(f"tensor {name!r} of {tensor.dtype} is not supported: {error}") from error
+    if not is_frozen and not np.isfinite(values).all():
+        raise ValueError(f"tensor {name!r} has requires_grad and a value that is not finite")
+    if is_frozen and values.dtype == np.float32 and tensor.element_size() <= 2:
+        return BFloat16(np.asarray(values.view(np.uint32) >> 16, np.uint16))
+    return values
 
 
 def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
     """Copy parameters into module, in training mode. A missing or unexpected name is an error."""
     # A task's weights are unmerged, and a layer that merged its adapter in eval() now unmerges it.
     module.train()
-    keys = _map_state_keys(module, parameters)
+    tensors, keys = get_tensors(module, parameters), _map_state_keys(module, parameters)
+    # A checkpoint of Hugging Face has only one name of a tied weight.
+    aliases = find_aliases(
+        {name: tensors[name] for name in (*parameters, *tensors) if name in keys}
+    )
+    if names := (tensors.keys() - (aliases.keys() - parameters.keys())) ^ parameters.keys():
+        raise ValueError(f"the module and the task differ in the tensors {sorted(names)}")
     with warnings.catch_warnings():
         # The tensors are only read, and a copy of a large frozen base would double the memory.
         warnings.filterwarnings("ignore", "The given NumPy array is not writable")
-        state = {
-            keys.get(name, name): torch.as_tensor(values) for name, values in parameters.items()
-        }
-    module.load_state_dict(state)
+        state = {keys[name]: torch.as_tensor(values) for name, values in parameters.items()}
+    module.load_state_dict(state, strict=False)
 
 
 @contextmanager
@@ -70,35 +88,19 @@ def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
 def preserve_module(module: torch.nn.Module) -> Iterator[None]:
     """Restore the modes, parameters and persistent buffers of module if the block raises."""
     modes = _get_modes(module)
-    copies = [
-        (layer, name, tensor.detach().to("cpu", copy=True))
-        for layer in module.modules()
-        for name, tensor in (*layer.named_parameters("", False), *layer.named_buffers("", False))
-        if name not in layer._non_persistent_buffers_set
-        and not is_lazy(tensor)
-        and not tensor.is_meta
-    ]
+    keys = _map_state_keys(module, ())
+    state = {
+        keys[name]: item.detach().to("cpu", copy=True) for name, item in get_tensors(module).items()
+    }
     try:
         yield
     except BaseException:
         # The modes come first, because a layer's train method can change its weights.
         _restore_modes(modes)
-        for layer, name, original in copies:
-            # An expanded tensor cannot be written, and its error must not hide the first one.
-            with suppress(RuntimeError):
-                _restore_tensor(layer, name, original)
+        # A failure, as with an expanded buffer, must not hide the first exception.
+        with suppress(RuntimeError):
+            module.load_state_dict(state)
         raise
-
-
-def _restore_tensor(layer: torch.nn.Module, name: str, original: torch.Tensor) -> None:
-    tensor = getattr(layer, name)
-    if tensor.layout == torch.strided and torch.equal(tensor.cpu(), original):
-        return
-    if tensor.shape == original.shape and not tensor.is_inference():
-        with torch.no_grad():
-            tensor.copy_(original)
-    elif not isinstance(tensor, torch.nn.Parameter):
-        setattr(layer, name, original.to(tensor.device))
 
 
 def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
@@ -129,7 +131,7 @@ def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> P
     tensors = get_tensors(module, initial)
     trained = dict(initial)
     for name, tensor in tensors.items():
-        if is_shared(initial[name]):
+        if name not in initial or is_shared(initial[name]):
             continue
         trained[name] = _export_tensor(tensor)
         if tensor.is_floating_point() and tensor.element_size() < initial[name].itemsize:
@@ -161,14 +163,14 @@ def _export_tensor(tensor: torch.Tensor) -> Array:
     dtype = tensor.dtype
     if dtype.is_floating_point and dtype not in (torch.float16, torch.float64):
         dtype = torch.float32
-    return tensor.detach().to("cpu", dtype, copy=True).numpy()
+    return tensor.detach().to("cpu", dtype, copy=True).numpy(force=True)
 
 
 def _map_state_keys(module: torch.nn.Module, task_names: Collection[str]) -> dict[str, str]:
     """Map tensor names to the keys of module.state_dict().
 
     A name is its key without the components that torch.compile and the parallel wrappers add at any
-    depth, unless task_names has the key itself, as in a task made from a wrapped module's file.
+    depth. A task that was made from a wrapped module's file has those of its own wrappers.
     """
     children = dict(module.named_modules(remove_duplicate=False))
     keys = {}
@@ -181,4 +183,12 @@ def _map_state_keys(module: torch.nn.Module, task_names: Collection[str]) -> dic
             and not isinstance(children.get(".".join(components[:index])), _PARALLEL_WRAPPERS)
         )
         keys[key if key in task_names else unwrapped_name] = key
-    return keys
+    unmatched = {_remove_wrappers(name): name for name in task_names if name not in keys}
+    return {
+        name if name in task_names else unmatched.pop(_remove_wrappers(name), name): key
+        for name, key in keys.items()
+    }
+
+
+def _remove_wrappers(name: str) -> tuple[str, ...]:
+    return tuple(component for component in name.split(".") if component not in _WRAPPER_NAMES)

@@ -83,10 +83,8 @@ class _FlowerAdapter(BlackBoxLearner):
     _loaded_model: acfl.Parameters | None = None
 
     def load_model(self, parameters: acfl.Parameters) -> None:
-        if (
-            self.evaluate(parameters, {} if self._last_config is None else self._last_config)
-            is None
-        ):
+        config = {} if self._last_config is None else self._last_config
+        if self.evaluate(parameters, config) is None:
             self._set_parameters(parameters)
         self._loaded_model = parameters
 
@@ -163,17 +161,13 @@ class FlowerLearner(_FlowerAdapter):
                 owner.set_parameters(_convert_to_arrays(parameters))
         except Exception as error:
             # The method can expect another type, such as a state_dict.
-            _logger.warning(
-                "set_parameters raised %r for a list of arrays; load result.parameters instead",
-                error,
-            )
+            _logger.warning("set_parameters(arrays) raised %r; load result.parameters", error)
 
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         client = _adapt_client(self._create_client()) if self._is_isolated else self._numpy_client
+        arrays = _convert_to_arrays(parameters)
         with _prepare_torch_optimizers():
-            arrays, example_count, _ = client.fit(
-                _convert_to_arrays(parameters), copy.deepcopy(config)
-            )
+            arrays, example_count, _ = client.fit(arrays, copy.deepcopy(config))
         if example_count == 0:
             return parameters, 0
         if len(arrays) != len(parameters):

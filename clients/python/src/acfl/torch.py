@@ -1,7 +1,6 @@
 """PyTorch support: a task from a torch.nn.Module, and a Learner that trains one."""
 
 import hashlib
-import json
 import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -16,8 +15,6 @@ import torch
 import acfl
 from acfl._autocast import disable_autocast_cache
 from acfl._round import match_names
-from acfl._safetensors import encode_tensors
-from acfl._task import build_task_file
 from acfl._torch_adam import prepare_optimizer
 from acfl._torch_losses import (
     LossFunction,
@@ -82,10 +79,15 @@ def encode_task(
             for buffer in (layer.running_mean, layer.running_var)
         }
         frozen = {aliases.get(name, name) for name in match_names(state, local_tensors)}
-        buffers = {name for name, tensor in state.items() if not tensor.requires_grad}
+        buffers = {
+            name for name, tensor in state.items() if not (tensor.requires_grad and tensor.numel())
+        }
         shared = {name for name in buffers if state[name] in statistics} - frozen - aliases.keys()
         frozen |= buffers
-        tensors = {name: export_task_tensor(state[name], name in frozen) for name in state}
+        tensors = {
+            name: export_task_tensor(name, state[name], aliases.get(name, name) in frozen)
+            for name in state
+        }
         signature_scales = None
         if public_batches is not None and loss_function is not None:
             names = sorted(state.keys() - aliases.keys() - frozen)
@@ -95,19 +97,15 @@ def encode_task(
                 for batch in public_batches
             )
             signature_scales = acfl.compute_signature_scales(filter(None, gradients))
-    file_tensors, metadata = build_task_file(
+    return acfl.encode_task(
         tensors,
         frozen=frozen,
         aliases=aliases,
-        statistics=None,
         signature_scales=signature_scales,
         signature_size=signature_size,
         client_config=client_config,
+        shared_statistics=shared,
     )
-    # Only the cluster knows whether the task is private, or exists with frozen statistics.
-    if shared:
-        metadata["acfl_shared_statistics"] = json.dumps(sorted(shared))
-    return encode_tensors(file_tensors, metadata)
 
 
 class TorchLearner(acfl.Learner):
