@@ -17,8 +17,7 @@ const oldDeltaSum, oldSquareSums, oldSlotSums = "buffer", "squares", "slots"
 const (
 	initialDamping = 5
 	// inactiveAge is the age from which a recent update has no weight.
-	inactiveAge     = 300
-	maxSegmentCount = 64
+	inactiveAge = 300
 )
 
 // raiseFormat2Seed converts a seed of format 1 or 2, which has no AggregatorState. state is the decoded record.State.
@@ -46,7 +45,7 @@ func (c *conversion) raiseFormat2Seed(record *format4pb.Seed, state *format4pb.S
 	}
 	completeAggregator(state.Aggregator, record)
 	record.BufferedUpdateCount, record.ReleasedUpdateCount = buffer.UpdateCount, state.Aggregator.ReleasedUpdateCount
-	return c.estimateSlotSums(record, buffer)
+	return nil
 }
 
 // bufferUnservedSum moves the updates that format 1 had applied but not served from the working model to the buffer.
@@ -110,29 +109,4 @@ func completeAggregator(state *format4pb.AggregatorState, record *format4pb.Seed
 	// It also counted the updates whose payloads were discarded.
 	buffer.UpdateCount = min(buffer.UpdateCount, record.AppliedUpdateCount)
 	state.ReleasedUpdateCount = record.AppliedUpdateCount - buffer.UpdateCount
-}
-
-// estimateSlotSums gives every slot the distribution of the buffer's rows, since format 2 did not record which client uses which.
-func (c *conversion) estimateSlotSums(record *format4pb.Seed, buffer *format4pb.Buffer) error {
-	if len(buffer.Slots) == 0 {
-		return nil
-	}
-	buffer.HasEstimatedSlots = true
-	squares, err := c.readVector(findVector(record, oldSquareSums))
-	if errors.Is(err, errLost) {
-		setVector(record, oldSlotSums, findVector(record, oldSquareSums))
-		return nil
-	} else if err != nil {
-		return err
-	}
-	sums, total := make([]float32, min(len(buffer.Slots), maxSegmentCount)*len(squares)), math.SmallestNonzeroFloat32
-	for _, square := range squares {
-		total += float64(square)
-	}
-	for index, slot := range buffer.Slots {
-		for row, square := range squares {
-			sums[index%maxSegmentCount*len(squares)+row] += float32((slot.Norm*slot.Norm + slot.OtherSquaredNorms) / total * float64(square))
-		}
-	}
-	return c.replaceVector(record, oldSlotSums, sums)
 }

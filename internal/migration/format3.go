@@ -28,6 +28,9 @@ func (c *conversion) raiseSeed(seed *seedConversion) error {
 			return err
 		}
 	}
+	if err := c.completeRowSums(record, state); err != nil {
+		return err
+	}
 	// Release 0.3.0 could store a step size that had overflowed. The next release estimates a new one.
 	if !(state.Optimizer.GetStepSize() <= maxStepSize) {
 		state.Optimizer.StepSize, state.Optimizer.StepSizeEvidence = 0, 0

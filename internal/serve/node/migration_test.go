@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -139,15 +138,14 @@ func TestMigrationResumesAfterPowerLoss(t *testing.T) {
 	}
 }
 
-// readOldView returns the stored state of a task of the stopped cluster, which must not be migrated.
-func (c *testCluster) readOldView(name string) *replay.View {
+// readOldView returns the stored state of the default task of the stopped cluster, which must not be migrated.
+func (c *testCluster) readOldView() *replay.View {
 	c.startNode(1)
 	defer c.stopNode(1)
 	time.Sleep(startupDuration)
 	snapshot := require.Value(c.nodes[1].ledger.Replica.NewSnapshot())
 	defer snapshot.Close()
-	list, _ := c.nodes[1].ledger.GetTaskList()
-	return require.Value(replay.LoadOldState(snapshot)).GetLedger(ledger.FindTask(list, name).GetNumber()).GetView()
+	return require.Value(replay.LoadOldState(snapshot)).GetLedger(replay.DefaultTaskNumber).GetView()
 }
 
 func TestMigrationWaitsForVoterThatMayHaveMissingBlob(t *testing.T) {
@@ -174,20 +172,27 @@ func TestMigrationWaitsForVoterThatMayHaveMissingBlob(t *testing.T) {
 	})
 }
 
+// startWithoutVector starts the fixture of release after the loss of a vector of the group that has a buffered update.
+func startWithoutVector(t *testing.T, release, name string) (_ *testCluster, group uint64) {
+	c, group, isLost := newFixtureCluster(t, release), readManifest(release).PublishedReceipts[20].Group, false
+	for _, seed := range c.readOldView().Catalog.Seeds {
+		for _, vector := range seed.Vectors {
+			if seed.Id == group && vector.Name == name {
+				c.corruptDispersedBlob(vector.Digest)
+				isLost = true
+			}
+		}
+	}
+	require.True(t, isLost, "group %d of release %s has no vector %q", group, release, name)
+	c.startNodes()
+	c.task = require.Value(c.getCoordinator(1).GetTask(c.ctx))
+	return c, group
+}
+
 func TestTaskWithLostBufferRecoversAfterMigration(t *testing.T) {
 	for _, release := range []string{"0.2.0", "0.3.1"} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newFixtureCluster(t, release)
-			group := readManifest(release).PublishedReceipts[20].Group
-			for _, seed := range c.readOldView(api.DefaultTaskName).Catalog.Seeds {
-				for _, vector := range seed.Vectors {
-					if seed.Id == group && vector.Name == "buffer" {
-						c.corruptDispersedBlob(vector.Digest)
-					}
-				}
-			}
-			c.startNodes()
-			c.task = require.Value(c.getCoordinator(1).GetTask(c.ctx))
+			c, group := startWithoutVector(t, release, "buffer")
 			require.True(c, c.tryFlush(api.FlushRequest{}) != nil, "%s: an epoch was published without the buffer", release)
 			require.NoError(c, c.discardNextEpoch())
 			c.contributeUpdate(1, 1, 21)
@@ -195,6 +200,17 @@ func TestTaskWithLostBufferRecoversAfterMigration(t *testing.T) {
 			require.NoError(c, c.tryBackup())
 			removedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).RemovedUpdateCount
 			require.True(c, removedCount == 1, "%s: the group has %d removed updates, expected the one of its buffer", release, removedCount)
+		})
+	}
+}
+
+func TestMigrationKeepsBufferWhoseRowSumsAreLost(t *testing.T) {
+	for _, name := range []string{"squares", "slots"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, group := startWithoutVector(t, "0.3.1", name)
+			require.NoError(c, c.tryFlush(api.FlushRequest{}))
+			require.NoError(c, c.tryBackup())
+			require.True(c, c.readWorkingModel(group)[20] > 0, "without %q, the buffered update is missing", name)
 		})
 	}
 }
