@@ -81,7 +81,7 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
 		return
 	}
-	reviewer := newBackgroundReviewer(func(state *catalog.State) int { return r.Capacity.LoadPlan(ctx, state).CountMaxGroups() })
+	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) })
 	d := &driver{Runner: r, reviewer: reviewer, links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now()}
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })

@@ -28,8 +28,8 @@ const (
 // backgroundReviewer runs reviews beside the epochs. A review starts only once the intents of the
 // previous one are published, so it never proposes a change twice.
 type backgroundReviewer struct {
-	// countMaxGroups returns the number of groups that the disks carry.
-	countMaxGroups func(*catalog.State) int
+	// getGroupLimits is capacity.Monitor.GetGroupLimits.
+	getGroupLimits func(*catalog.State) (maxAddedCount, maxKeptCount int)
 
 	mutex sync.Mutex
 	// reviewer is guarded by mutex, which a review holds throughout.
@@ -54,8 +54,8 @@ type backgroundReviewer struct {
 	reviewedPool *grouping.Pool
 }
 
-func newBackgroundReviewer(countMaxGroups func(*catalog.State) int) *backgroundReviewer {
-	return &backgroundReviewer{countMaxGroups: countMaxGroups, reviewer: review.New(rand.Uint64())}
+func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int)) *backgroundReviewer {
+	return &backgroundReviewer{getGroupLimits: getGroupLimits, reviewer: review.New(rand.Uint64())}
 }
 
 // startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
@@ -91,22 +91,18 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 			b.reviewer.Forget(client)
 		}
 		b.reviewer.Observe(queued, state.GetTaskTime())
-		if !state.Settings.ReviewerPaused {
+		if state.Settings.ReviewerPaused {
+			return
+		}
+		maxAddedCount, maxKeptCount := b.getGroupLimits(state)
+		intents := retireExcessGroups(state.State, maxKeptCount)
+		if len(intents) == 0 {
 			b.reviewer.CheckFold = state.CheckFold
 			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
-			result <- b.reviewer.Review(b.limitGroupCount(state), state.GetTaskTime())
+			intents = b.reviewer.Review(limitGroupCount(state.Pool, maxAddedCount), state.GetTaskTime())
 		}
+		result <- intents
 	})
-}
-
-// limitGroupCount returns the pool of state with max_groups lowered to what the disks carry, so that a split replaces a weaker group.
-func (b *backgroundReviewer) limitGroupCount(state *catalog.State) *grouping.Pool {
-	config, maxCount := state.Pool.GetConfig(), b.countMaxGroups(state)
-	if maxCount >= config.MaxGroups {
-		return state.Pool
-	}
-	config.MaxGroups = max(1, maxCount)
-	return grouping.NewPool(config, state.Pool.ListSeeds())
 }
 
 // getModelEditLimit returns how many merges, splits and retirements the epoch carries out. Each writes about as much as

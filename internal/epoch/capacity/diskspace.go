@@ -1,10 +1,12 @@
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 
+	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -30,6 +32,34 @@ func (m *Monitor) LoadPlan(ctx context.Context, state *catalog.State) Plan {
 		m.pollVoters(ctx)
 	}
 	return m.GetPlan(state)
+}
+
+// GetGroupLimits returns the number of groups up to which the task may add one, and the number that it may keep.
+//
+// The second is a limit only while the task lacks its reserve on most disks, and follows from their whole size.
+// So neither another program's files nor the plan's estimate alone removes a group.
+func (m *Monitor) GetGroupLimits(ctx context.Context, state *catalog.State) (maxAddedCount, maxKeptCount int) {
+	plan, voters := m.LoadPlan(ctx, state), m.Ledger.GetView().Control.Voters
+	maxAddedCount = plan.CountMaxGroups()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// Negation selects the size that a majority has at most.
+	plan.DiskBytes = -selectMajorityValue(voters, m.reports, func(report *capacitypb.Report) int64 {
+		return -cmp.Or(report.GetExclusiveDiskBytes(), math.MaxInt64)
+	}, -math.MaxInt64)
+	return maxAddedCount, max(1, plan.CountMaxGroups())
+}
+
+// measureExclusiveBytes returns Report.ExclusiveDiskBytes.
+func (m *Monitor) measureExclusiveBytes() int64 {
+	state, space, ledgerBytes := m.Catalog.GetLoaded(), m.Payloads.GetSpace(), m.Reserve.disk.sumLedgerBytes()
+	if state == nil || space.TotalBytes == 0 {
+		return 0
+	}
+	if space.AvailableBytes+space.FileBytes-ledgerBytes >= plannedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
+		return 0
+	}
+	return max(1, space.TotalBytes-ledgerBytes)
 }
 
 func (m *Monitor) getDiskBytes() int64 {

@@ -144,11 +144,12 @@ func selectMajorityValue[Value cmp.Ordered](voters []uint64, reports map[uint64]
 func (m *Monitor) handleGetReport(_ context.Context, _ uint64, _ *emptypb.Empty) (*capacitypb.Report, error) {
 	health := m.Ledger.Replica.GetHealth()
 	report := &capacitypb.Report{
-		IsCurrent:      health.State == consensus.StateServing && !health.IsLagging,
-		CanStoreBlobs:  m.Blobs.CheckWritable() == nil,
-		UpdateCapacity: max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
-		LastAttempt:    m.GetLastAttempt(),
-		DiskBytes:      m.countFileBytes() + m.Reserve.countUnclaimedBytes(m.Payloads.GetSpace().AvailableBytes),
+		IsCurrent:          health.State == consensus.StateServing && !health.IsLagging,
+		CanStoreBlobs:      m.Blobs.CheckWritable() == nil,
+		UpdateCapacity:     max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
+		LastAttempt:        m.GetLastAttempt(),
+		DiskBytes:          m.countFileBytes() + m.Reserve.countUnclaimedBytes(m.Payloads.GetSpace().AvailableBytes),
+		ExclusiveDiskBytes: m.measureExclusiveBytes(),
 	}
 	return report, nil
 }

@@ -111,7 +111,7 @@ func (e *Epoch) loadRegistry(ctx context.Context) (registry.Registry, error) {
 	return loaded, err
 }
 
-// dropObsoleteEntries ends the step of group. All groups together keep about max_groups former entries at most.
+// dropObsoleteEntries ends the step of group. All groups together keep about MaxFormerEntryCount former entries at most.
 func (e *Epoch) dropObsoleteEntries(ctx context.Context, group *Group) {
 	if len(group.FormerEntries) == 0 {
 		return
@@ -127,7 +127,7 @@ func (e *Epoch) dropObsoleteEntries(ctx context.Context, group *Group) {
 	for _, other := range e.previous.Groups {
 		heads = append(heads, other.Head.ID)
 	}
-	excess := current.ListExcess(heads, e.previous.Pool.GetConfig().MaxGroups)
+	excess := current.ListExcess(heads, e.MaxFormerEntryCount)
 	group.FormerEntries = slices.DeleteFunc(group.FormerEntries, func(entry *registry.Entry) bool {
 		return current.IsObsolete(entry.ID) || slices.Contains(excess, entry.ID)
 	})

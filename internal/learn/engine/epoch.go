@@ -12,6 +12,9 @@ import (
 
 // Epoch is the plan that leads from one State to the next. It is immutable, so any of its steps may be repeated.
 type Epoch struct {
+	// MaxFormerEntryCount is max_groups, unless a driver lowers it before the steps.
+	MaxFormerEntryCount int
+
 	previous     *State
 	version      uint64
 	taskTime     float64
@@ -37,7 +40,8 @@ type Epoch struct {
 func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, taskTime float64) *Epoch {
 	epoch := &Epoch{
 		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates,
-		traffic: s.measureTraffic(), reports: map[uint64][]check.Report{},
+		MaxFormerEntryCount: s.Pool.GetConfig().MaxGroups,
+		traffic:             s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
 	}

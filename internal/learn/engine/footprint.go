@@ -2,8 +2,8 @@ package engine
 
 // These count the model-sized vectors that a group stores once its history is complete.
 const (
-	// Clients download these, so every node stores them whole.
-	downloadableVectorCount = 4
+	// Clients download these, so every node stores them whole. One is the group's share of the former entries.
+	downloadableVectorCount = 5
 	// Only the group's owner reads these: the optimizer's state.
 	ownedVectorCount = 4
 	// These are snapshots and checkpoints.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/epoch/capacity"
@@ -123,23 +125,60 @@ func TestNoSplitExceedsTheDisks(t *testing.T) {
 	})
 }
 
-// An earlier release let the groups grow until the reserve for an update in every one of them exceeded the free space.
-func TestTaskWithTooManyGroupsKeepsAcceptingUpdates(t *testing.T) {
-	const parameterCount, groupCount = 100_000, 400
+// createTaskBeyondPlan returns a task whose groups need more than all of the disks, as an earlier release could grow one.
+// Its reserve for an update in every group exceeds the free space.
+func (c *smallDiskCluster) createTaskBeyondPlan(parameterCount, groupCount int) *testCluster {
+	c.nodes[1].options.Grouping.InitialSeeds = groupCount
+	large := c.selectTask("large")
+	require.NoError(c, large.tryCreateDenseTask(parameterCount))
+	large.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+	fullBytes := 2 * large.getCoordinator(1).Catalog.GetLoaded().GetFootprint().BoundEpochBytes(groupCount, groupCount)
+	for id := range c.nodes {
+		c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+fullBytes*9/10)
+	}
+	return large
+}
+
+func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
+	const parameterCount, groupCount = 100_000, 200
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
-		c.nodes[1].options.Grouping.InitialSeeds = groupCount
-		large := c.selectTask("large")
-		require.NoError(c, large.tryCreateDenseTask(parameterCount))
-		time.Sleep(2 * time.Second)
-		fullBytes := 2 * large.getCoordinator(1).Catalog.GetLoaded().GetFootprint().BoundEpochBytes(groupCount, groupCount)
-		for id := range c.nodes {
-			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+fullBytes*9/10)
-		}
-		for marker := range 4 {
-			large.contributeDenseUpdate(marker, parameterCount)
-			large.flushEpoch(1)
-		}
+		large := c.createTaskBeyondPlan(parameterCount, groupCount)
+		large.contributeDenseUpdate(0, parameterCount)
+		large.flushEpoch(1)
 		status := large.getCoordinator(1).GetStatus()
-		require.True(c, status.DiskGroupLimit != nil && *status.DiskGroupLimit < status.GroupCount, "the status has the limit %v", status.DiskGroupLimit)
+		require.True(c, status.DiskGroupLimit != nil && *status.DiskGroupLimit < groupCount, "the status has the limit %v", status.DiskGroupLimit)
+		require.True(c, status.GroupCount == groupCount, "the paused reviewer has left %d groups", status.GroupCount)
+
+		large.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
+		for previousCount := 0; previousCount != status.GroupCount; {
+			large.flushEpoch(1)
+			time.Sleep(2 * time.Second)
+			large.flushEpoch(1)
+			previousCount, status = status.GroupCount, large.getCoordinator(1).GetStatus()
+		}
+		coordinator := large.getCoordinator(1)
+		reservedBytes, availableBytes := coordinator.Capacity.Reserve.ReserveForPayloads(2*groupCount), coordinator.Payloads.GetSpace().AvailableBytes
+		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free", status.GroupCount, reservedBytes, availableBytes)
+		require.True(c, status.GroupCount > *status.DiskGroupLimit, "%d groups remain, although they had room", status.GroupCount)
+		require.True(c, status.AppliedUpdateCount == 1, "%d updates are applied, expected 1", status.AppliedUpdateCount)
+	})
+}
+
+func TestDiskThatAnotherProgramFillsRemovesNoGroup(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		const otherFileBytes = 16 << 20
+		for id, options := range c.options {
+			file := require.Value(options.FS.Create("/other", vfs.WriteCategoryUnspecified))
+			require.Value(file.Write(make([]byte, otherFileBytes)))
+			require.NoError(c, file.Close())
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+64<<10)
+		}
+		expectedCount := c.getCoordinator(1).GetStatus().GroupCount
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
+		for range 4 {
+			c.flushEpoch(1)
+		}
+		status := c.getCoordinator(1).GetStatus()
+		require.True(c, status.GroupCount == expectedCount && *status.DiskGroupLimit < expectedCount, "%d of %d groups remain", status.GroupCount, expectedCount)
 	})
 }

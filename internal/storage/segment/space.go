@@ -21,6 +21,8 @@ var ErrNoSpace = errors.New("disk is nearly full")
 type Space struct {
 	// AvailableBytes are free on the file system. The store leaves ReservedBytes of them to other writers.
 	AvailableBytes, ReservedBytes int64
+	// TotalBytes is the size of the file system, or 0 if that is unknown.
+	TotalBytes int64
 	// GarbageBytes are collected records that are still on disk.
 	LiveBytes, GarbageBytes int64
 	// FileBytes is the size of all files of the store.
@@ -34,7 +36,7 @@ func (s *Store) GetSpace() Space {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	space := Space{ReservedBytes: s.options.GetReservedBytes(len(s.index) + 1)}
-	space.AvailableBytes, space.MeanRecordBytes = s.availableBytes, s.meanRecordBytes
+	space.AvailableBytes, space.TotalBytes, space.MeanRecordBytes = s.availableBytes, s.totalBytes, s.meanRecordBytes
 	for g := range s.segments {
 		space.FileBytes += g.fileBytes
 		space.LiveBytes += g.liveBytes
@@ -74,7 +76,7 @@ func (s *Store) refreshAvailableBytes() {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.availableBytes = int64(min(usage.AvailBytes, unknownAvailableBytes))
+	s.availableBytes, s.totalBytes = int64(min(usage.AvailBytes, unknownAvailableBytes)), int64(min(usage.TotalBytes, unknownAvailableBytes))
 	if s.lacksDirectory.Load() {
 		s.availableBytes = 0
 	} else if err != nil || usage.TotalBytes == 0 {

@@ -139,8 +139,8 @@ type Store struct {
 	// writeError is the result of the latest batch.
 	writeError error
 	// refusedBytes is the size of the last put that was refused for lack of space, until it would fit.
-	availableBytes, refusedBytes         int64
-	meanRecordBytes, observedRecordCount float64
+	availableBytes, totalBytes, refusedBytes int64
+	meanRecordBytes, observedRecordCount     float64
 	// syncDuration is the mean duration of about the last syncHistoryLength batches.
 	syncDuration time.Duration
 }

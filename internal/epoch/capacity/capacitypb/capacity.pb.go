@@ -32,9 +32,11 @@ type Report struct {
 	// The latest that the node knows, from its own leadership or from a peer's report.
 	LastAttempt *SuccessfulAttempt `protobuf:"bytes,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
 	// The size that the task's files may reach, beside the ledger and the plans of the other tasks.
-	DiskBytes     int64 `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskBytes int64 `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// 0 unless the task lacks the space for three epochs: the size that its files could reach if the disk held nothing else but the ledger.
+	ExclusiveDiskBytes int64 `protobuf:"varint,7,opt,name=exclusive_disk_bytes,json=exclusiveDiskBytes,proto3" json:"exclusive_disk_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -98,6 +100,13 @@ func (x *Report) GetLastAttempt() *SuccessfulAttempt {
 func (x *Report) GetDiskBytes() int64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Report) GetExclusiveDiskBytes() int64 {
+	if x != nil {
+		return x.ExclusiveDiskBytes
 	}
 	return 0
 }
@@ -220,7 +229,7 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xe2\x01\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\x94\x02\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
@@ -228,7 +237,8 @@ const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\x0fupdate_capacity\x18\x03 \x01(\x01R\x0eupdateCapacity\x12C\n" +
 	"\flast_attempt\x18\x05 \x01(\v2 .acfl.capacity.SuccessfulAttemptR\vlastAttempt\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytesJ\x04\b\x04\x10\x05\"^\n" +
+	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x120\n" +
+	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytesJ\x04\b\x04\x10\x05\"^\n" +
 	"\x11SuccessfulAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"b\n" +
