@@ -49,8 +49,9 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) *ledger.View {
 	for {
 		view, dueTime := d.Ledger.GetView(), intervalEnd
-		if duration, isRequested := view.GetRequestedDuration(); isRequested {
-			if requestedTime := d.Ledger.GetOpenTime().Add(max(duration, d.getMinEpochDuration())); requestedTime.Before(dueTime) {
+		if milliseconds, isRequested := view.GetRequestedMilliseconds(); isRequested {
+			duration := max(time.Duration(milliseconds)*time.Millisecond, d.getMinEpochDuration())
+			if requestedTime := d.Ledger.GetOpenTime().Add(duration); requestedTime.Before(dueTime) {
 				dueTime = requestedTime
 			}
 		}

@@ -78,6 +78,9 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint6
 		err = nil
 	}
 	if err == nil {
+		// The disk plan counts one former entry for each group that the task has or may add.
+		maxGroupCount := max(len(state.Groups), r.Capacity.LoadPlan(ctx, state).CountMaxGroups())
+		sealed.plan.MaxFormerEntryCount = min(sealed.plan.MaxFormerEntryCount, maxGroupCount)
 		sealed.discards, r.sealed = discards, sealed
 		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -11,13 +10,13 @@ import (
 
 // Only the leader proposes Seal. A flush, an operation or a backup leaves a request in the ledger, which outlasts a leader change.
 
-// GetRequestedDuration returns how long the open epoch should last at most, if anything waits for its seal.
-func (v *View) GetRequestedDuration() (_ time.Duration, isRequested bool) {
+// GetRequestedMilliseconds returns how long the open epoch should last at most, if anything waits for its seal.
+func (v *View) GetRequestedMilliseconds() (_ uint64, isRequested bool) {
 	control := v.Control
 	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 || slices.ContainsFunc(control.Retentions, isAwaitingSeal) {
 		return 0, true
 	}
-	return time.Duration(control.SealRequest.GetDurationMilliseconds()) * time.Millisecond, control.SealRequest != nil
+	return control.SealRequest.GetDurationMilliseconds(), control.SealRequest != nil
 }
 
 func isAwaitingSeal(retention *ledgerpb.Retention) bool {
