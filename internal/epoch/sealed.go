@@ -116,7 +116,8 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
 		update.IsProtected, update.WasErased = view.IsPrivate() && !record.CohortMember, record.WasErased
-		update.IsBaseDiscarded = !engine.IsInitialMass(update.BaseMass) && view.IsVersionDiscarded(update.BaseVersion)
+		update.IsBaseInitial = record.BaseInitial
+		update.IsBaseDiscarded = !update.IsBaseInitial && view.IsVersionDiscarded(update.BaseVersion)
 		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	for _, erasure := range view.ListSealedErasures() {

@@ -25,14 +25,11 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 	if !deployment.OffersHead() {
 		assignment.TrainingModel = group.Head.Model
 	}
-	if assignment.Base.IsEvaluator = !applicant.OnlyTrains; !applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic)) {
-		return assignment
+	isSampled := applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic))
+	if isSampled && assignment.Base.IsLagging {
+		assignment.TrainingModel, assignment.Base = group.Vectors[CandidateModel], s.getCandidateBase(id)
 	}
-	if assignment.Base.IsLagging {
-		assignment.TrainingModel, assignment.Base.IsLagging = group.Vectors[CandidateModel], false
-		assignment.Base.Mass = s.getCandidateMass(id)
-	}
-	if applicant.OnlyTrains {
+	if assignment.Base.IsEvaluator = !applicant.OnlyTrains; applicant.OnlyTrains || !isSampled {
 		return assignment
 	}
 	request := group.Check.BuildRequest(id, applicant.Client, s.TaskTime)

@@ -47,9 +47,9 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 	if update.BaseGroup == seed.ID && update.BaseMass > 0 {
 		staleness = max(staleness-update.BaseMass, 0)
 	}
-	isBaseInitial := update.BaseMass == initialModelMass && (update.BaseGroup != seed.ID || !update.IsBaseLagging)
-	// The step takes the candidate as the base of every update from a substitute, whatever the lag of the substitute's group.
-	isBaseLagging := update.IsBaseLagging && update.BaseMass != substituteMass
+	isBaseInitial := update.IsBaseInitial && (update.BaseGroup != seed.ID || !update.IsBaseLagging)
+	// The step takes the candidate as the base of an update from another group's model, unless that can be the parent's before the split.
+	isBaseLagging := update.IsBaseLagging && (update.BaseGroup == seed.ID || update.BaseVersion < e.previous.Groups[seed.ID].CreatedVersion)
 	return aggregator.Update{
 		Client: update.Client.GetContributorID(), Balance: update.GetWeight(), Norm: float64(update.DeltaNorm), ExampleCount: float64(max(update.ExampleCount, 1)),
 		Staleness: staleness, BaseVersion: update.BaseVersion, IsBaseLagging: isBaseLagging, IsMisaligned: e.plan.IsMisaligned(update),

@@ -2,57 +2,42 @@ package engine
 
 import "github.com/acfl/acfl/internal/learn/grouping"
 
-// initialModelMass is the Base.Mass of the initial model. The child of a split has the mass 0, although its model is trained.
-const initialModelMass = -1
-
-// substituteMass is the Base.Mass of a substitute. An update from it is maximally stale in every group.
-const substituteMass = -2
-
-// IsInitialMass reports whether a Base with that Mass is the initial model.
-func IsInitialMass(mass float64) bool { return mass == initialModelMass }
-
 // Base identifies the model that a client trains from. It travels in the client's ticket.
 type Base struct {
 	Group, Version uint64
 	// Mass is the absorbed mass that the model holds, from which staleness is counted.
 	Mass float64
-	// IsLagging is set for a served or a pinned model that differs from the candidate of Group. Any other base is the candidate.
+	// IsLagging is set for a head that differs from the candidate of Group. Any other base is the candidate.
 	IsLagging bool
+	// IsInitial is set for the task's initial model. The child of a split also has the Mass 0, although its model is trained.
+	IsInitial bool
 	// IsEvaluator is set if the client offered to evaluate.
 	IsEvaluator bool
 }
 
-// GetBase returns the Base of the model that the live group serves.
-func (s *State) GetBase(group uint64) Base {
-	if lag := s.Groups[group].Check.Lag; lag != nil {
-		return Base{Group: group, Version: s.Version, Mass: selectBaseMass(lag.ServedMass, s.Groups[group].ReleasedVersion), IsLagging: true}
+// GetBase returns the Base of the head of the live group id.
+func (s *State) GetBase(id uint64) Base {
+	group := s.Groups[id]
+	if lag := group.Check.Lag; lag != nil {
+		return Base{Group: id, Version: s.Version, Mass: lag.ServedMass, IsLagging: true, IsInitial: group.ReleasedVersion == 0}
 	}
-	return Base{Group: group, Version: s.Version, Mass: s.getCandidateMass(group)}
+	return s.getCandidateBase(id)
 }
 
-// GetFirstVersion returns a version since which the model of base, which s assigns to a client of group, has not changed.
-func (s *State) GetFirstVersion(group uint64, base Base) uint64 {
+func (s *State) getCandidateBase(id uint64) Base {
+	return Base{Group: id, Version: s.Version, Mass: s.Pool.GetSeed(id).GetReleasedMass(), IsInitial: s.Groups[id].Check.CandidateVersion == 0}
+}
+
+// GetFirstVersion returns a version since which the model of base, which s has assigned, has not changed.
+func (s *State) GetFirstVersion(base Base) uint64 {
 	switch source := s.Groups[base.Group]; {
 	case source == nil:
 		return base.Version
-	// A substitute is a served model, even if it lags.
-	case base.IsLagging || base.Group != group:
+	case base.IsLagging:
 		return source.ReleasedVersion
 	default:
 		return source.Check.CandidateVersion
 	}
-}
-
-func (s *State) getCandidateMass(group uint64) float64 {
-	return selectBaseMass(s.Pool.GetSeed(group).GetReleasedMass(), s.Groups[group].Check.CandidateVersion)
-}
-
-// selectBaseMass returns the Base.Mass of a model that holds mass, and last changed at changedVersion.
-func selectBaseMass(mass float64, changedVersion uint64) float64 {
-	if mass == 0 && changedVersion == 0 {
-		return initialModelMass
-	}
-	return mass
 }
 
 // Upload is a validated update, without its delta.
@@ -77,6 +62,7 @@ func (s *State) EvaluateUpdate(upload Upload, outcome grouping.Outcome) grouping
 		BaseVersion:      upload.Base.Version,
 		BaseMass:         upload.Base.Mass,
 		IsBaseLagging:    upload.Base.IsLagging,
+		IsBaseInitial:    upload.Base.IsInitial,
 		IsEvaluator:      upload.Base.IsEvaluator,
 		StalenessSeconds: float32(max(upload.StalenessSeconds, 0)),
 		DeltaNorm:        upload.DeltaNorm,

@@ -21,7 +21,7 @@ func (s *State) getTrainedMass(id uint64) float64 {
 // win the new clients of its community from the nearest competing one, while its served model lacks most of its own training.
 func (s *State) mustStayAnchored(refit grouping.Intent) bool {
 	seed := s.Pool.GetSeed(refit.Group)
-	if seed == nil || 2*s.GetBase(seed.ID).Mass >= seed.GetReleasedMass() {
+	if seed == nil || !s.GetBase(seed.ID).IsInitial && 2*s.GetBase(seed.ID).Mass >= seed.GetReleasedMass() {
 		return false
 	}
 	centroid := seed.GetCentroid()

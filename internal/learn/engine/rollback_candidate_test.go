@@ -12,7 +12,7 @@ func TestRollbackDiscardsTheCandidatesAheadOfTheCheckpoint(t *testing.T) {
 		keptBase := c.GetBase(1)
 		c.applyOperation(api.Operation{Type: api.EventPause, Group: 1})
 		c.runEpoch(c.newUpdates(20, 1, keptBase, Values{1}))
-		servedBase, candidateBase := c.GetBase(1), Base{Group: 1, Version: c.Version, Mass: c.getCandidateMass(1)}
+		servedBase, candidateBase := c.GetBase(1), Base{Group: 1, Version: c.Version, Mass: c.getCandidateBase(1).Mass}
 		c.applyOperation(release)
 		c.runEpoch(nil)
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: c.Groups[1].Checkpoints[0].Version})

@@ -83,11 +83,11 @@ func (r *Router) SelectModel(id uint64, client registry.Client) Deployment {
 	case client.Decides:
 		deployment.TrainingModel = deployment.Head.Model
 	case deployment.Offer.ID.IsInitial():
-		deployment.Base = Base{Version: s.Version, Mass: initialModelMass}
+		deployment.Base = Base{Version: s.Version, IsInitial: true}
+	case s.Groups[publisher] != nil && s.Groups[publisher].Head.ID == deployment.Offer.ID:
+		deployment.Base = s.GetBase(publisher)
 	default:
-		// The update can still be assigned to the publisher, whose running statistics count only deltas from its candidate.
-		isLagging := s.Groups[publisher] != nil && s.Groups[publisher].Check.Lag != nil
-		deployment.Base = Base{Group: publisher, Version: s.Version, Mass: substituteMass, IsLagging: isLagging}
+		deployment.Base = Base{Group: publisher, Version: s.Version, IsLagging: true}
 	}
 	return deployment
 }

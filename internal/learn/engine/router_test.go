@@ -96,7 +96,7 @@ func TestGroupWhoseClientsASpareWinsServesItsModel(t *testing.T) {
 func TestRoutedClientTrainsFromTheModelOfItsTicket(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
 	c.ClientCount, c.Groups[1].Check.UpdatesPerSecond = 1e6, 1000
-	if base := c.selectModel(1, registry.Client{Signature: []float32{-10, 0}}).Base; base.Group != 0 || base.Mass != initialModelMass {
+	if base := c.selectModel(1, registry.Client{Signature: []float32{-10, 0}}).Base; base.Group != 0 || !base.IsInitial {
 		t.Errorf("the base of an uncovered client is %+v, expected the initial model", base)
 	}
 	client := registry.Client{Signature: c.communities[1].signature}

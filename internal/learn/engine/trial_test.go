@@ -50,7 +50,7 @@ func (c *checkedTraining) offerEvaluation(update *testUpdate) {
 	router := require.Value(c.NewRouter(c.t.Context()))
 	assignment := router.AssignApplicant(router.SelectModel(group, registry.Client{}), check.Applicant{Client: update.Client.GetContributorID(), Draw: c.random.Float64(), Balance: 1})
 	update.BaseMass, update.IsBaseLagging, update.IsEvaluator = assignment.Base.Mass, assignment.Base.IsLagging, assignment.Base.IsEvaluator
-	if assignment.TrainingModel != nil {
+	if update.IsBaseInitial = assignment.Base.IsInitial; assignment.TrainingModel != nil {
 		tensor.Axpy(c.clientRate, c.readVector(group, ServedModel), update.delta.(Values))
 		tensor.Axpy(-c.clientRate, assignment.TrainingModel.(Values), update.delta.(Values))
 		update.scaleDelta(1)

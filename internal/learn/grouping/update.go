@@ -61,8 +61,8 @@ type Update struct {
 	BaseMass  float64
 	// BaseVersion is the version of the check-in, or 0 if the ingress did not record it.
 	BaseVersion uint64
-	// IsBaseLagging and IsEvaluator are the flags of the engine.Base.
-	IsBaseLagging, IsEvaluator bool
+	// IsBaseLagging, IsBaseInitial and IsEvaluator are the flags of the engine.Base.
+	IsBaseLagging, IsBaseInitial, IsEvaluator bool
 	// IsBaseDiscarded is set if the model that the client trained from was discarded: by the caller for a restore, and by PlanEpoch for a rollback.
 	IsBaseDiscarded  bool
 	StalenessSeconds float32

@@ -79,7 +79,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL); err != nil {
 		return api.CheckInReply{}, err
 	}
-	reply.Ticket, err = c.issueTicket(state, deployment.Group, assignment.Base, request.ClientID)
+	reply.Ticket, err = c.issueTicket(state, assignment.Base, request.ClientID)
 	if locale != "" {
 		reply.Ticket += ticketLocaleSeparator + locale
 	}
@@ -127,11 +127,11 @@ func (c *Coordinator) computeCost() uint64 {
 	return uint64(cost.Microseconds())
 }
 
-func (c *Coordinator) issueTicket(state *catalog.State, group uint64, base engine.Base, clientID string) (string, error) {
+func (c *Coordinator) issueTicket(state *catalog.State, base engine.Base, clientID string) (string, error) {
 	var modelAge uint64
 	// A private task refuses every ticket of a version that a restore discarded.
 	if state.Privacy == nil {
-		modelAge = base.Version - state.GetFirstVersion(group, base)
+		modelAge = base.Version - state.GetFirstVersion(base)
 	}
 	return c.TicketKeys.Sign(ticket.Ticket{
 		Base:                 base,

@@ -140,7 +140,7 @@ func (c *Coordinator) evaluateUpload(ctx context.Context, state *catalog.State, 
 	}, assignClient(state, client, parsed.Signature))
 	update.Group, update.Statistics = evaluated.Group, evaluated.MarshalStatistics()
 	update.Alignment, update.BaseVersion = evaluated.Alignment, evaluated.BaseVersion
-	update.BaseLagging, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsEvaluator
+	update.BaseLagging, update.BaseInitial, update.Evaluator = evaluated.IsBaseLagging, evaluated.IsBaseInitial, evaluated.IsEvaluator
 	upload.version, upload.needsEvaluation, upload.isPacked = state.GetVersion(), state.NeedsEvaluation(&evaluated), parsed.IsPacked
 	return nil
 }

@@ -21,12 +21,12 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 )
 
-// The first byte of a signed message is its kind. That of an upload ticket also holds two flags.
+// The first byte of a signed message is its kind. That of an upload ticket also holds three flags.
 const (
-	uploadKind, evaluationKind, drawKind = 1, 2, 3
-	agedUploadKind                       = 4
-	laggingFlag, evaluatorFlag           = 1 << 7, 1 << 6
-	tagLength                            = 16
+	uploadKind, evaluationKind, drawKind    = 1, 2, 3
+	agedUploadKind                          = 4
+	laggingFlag, evaluatorFlag, initialFlag = 1 << 7, 1 << 6, 1 << 5
+	tagLength                               = 16
 )
 
 // ErrInvalid means that no key signed the ticket for this task and client.
@@ -75,6 +75,9 @@ func (k Keys) Sign(ticket Ticket, taskID, clientID string) (string, error) {
 	if ticket.IsLagging {
 		flags |= laggingFlag
 	}
+	if ticket.IsInitial {
+		flags |= initialFlag
+	}
 	if ticket.IsEvaluator {
 		flags |= evaluatorFlag
 	}
@@ -93,7 +96,10 @@ func (k Keys) Verify(text, taskID, clientID string) (Ticket, error) {
 	if err != nil {
 		header, err = k.verifyFields(text, agedUploadKind, &aged, taskID, clientID)
 	}
-	base := engine.Base{Group: fields.Group, Version: fields.Version, Mass: fields.Mass, IsLagging: header&laggingFlag != 0, IsEvaluator: header&evaluatorFlag != 0}
+	base := engine.Base{
+		Group: fields.Group, Version: fields.Version, Mass: fields.Mass,
+		IsLagging: header&laggingFlag != 0, IsInitial: header&initialFlag != 0, IsEvaluator: header&evaluatorFlag != 0,
+	}
 	return Ticket{base, fields.TaskTimeMilliseconds, fields.IssueTimeUnixSeconds, aged.ModelAge}, err
 }
 
@@ -126,7 +132,7 @@ func (k Keys) signFields(header byte, fields any, taskID, clientID string) (stri
 func (k Keys) verifyFields(text string, kind byte, fields any, taskID, clientID string) (header byte, _ error) {
 	messageLength := 1 + binary.Size(fields)
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || len(data) != messageLength+tagLength || data[0]&^(laggingFlag|evaluatorFlag) != kind {
+	if err != nil || len(data) != messageLength+tagLength || data[0]&^(laggingFlag|evaluatorFlag|initialFlag) != kind {
 		return 0, ErrInvalid
 	}
 	message, tag := data[:messageLength], data[messageLength:]

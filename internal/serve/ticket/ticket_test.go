@@ -40,7 +40,7 @@ func checkVerification(t *testing.T, modelAge uint64) {
 }
 
 func TestKindsAreNotInterchangeable(t *testing.T) {
-	keys, upload := Keys{[]byte("key")}, Ticket{Base: engine.Base{Group: 7, IsLagging: true, IsEvaluator: true}}
+	keys, upload := Keys{[]byte("key")}, Ticket{Base: engine.Base{Group: 7, IsLagging: true, IsInitial: true, IsEvaluator: true}}
 	evaluation := Evaluation{Request: check.Request{Group: 7, Trial: 9, RunnerUp: 2, IncludesHead: true, TaskTime: 1.5}, IssueTimeUnixSeconds: 13}
 	uploadText, evaluationText := require.Value(keys.Sign(upload, "task", "client")), require.Value(keys.SignEvaluation(evaluation, "task", "client"))
 	if require.Value(keys.Verify(uploadText, "task", "client")) != upload || require.Value(keys.VerifyEvaluation(evaluationText, "task", "client")) != evaluation {

@@ -100,7 +100,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
-// and a body that was replaced returns only if clients have reported it as better since. The load requests no rollback.
+// and a body that was replaced never returns. The load requests no rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
 		group uint64
@@ -110,9 +110,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 		model
 		digest uint64
 	}
-	latest, reportedDigests := map[model]Read{}, history.indexReportedDigests()
-	// lastVersions holds the last version at which each replaced body was read.
-	lastVersions := map[modelBody]uint64{}
+	latest, isReplaced := map[model]Read{}, map[modelBody]bool{}
 	byVersion := slices.Clone(history.Reads)
 	slices.SortStableFunc(byVersion, func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
@@ -122,17 +120,16 @@ func checkModelBodies(history *History, result *CheckResult) {
 		}
 		key := model{read.getModelGroup(), read.Kind}
 		previous, found := latest[key]
-		lastVersion, isReplaced := lastVersions[modelBody{key, read.BodyDigest}]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:
 			latest[key] = read
 		case read.Version == previous.Version:
 			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
 				previous.EndpointIndex, read.EndpointIndex, key.group, read.Version)
-		case isReplaced && !history.isReturnRequested(cmp.Or(reportedDigests[read.BodyDigest], read.BodyDigest), lastVersion, read):
+		case isReplaced[modelBody{key, read.BodyDigest}]:
 			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, key.group, read.Version)
 		default:
-			lastVersions[modelBody{key, previous.BodyDigest}] = previous.Version
+			isReplaced[modelBody{key, previous.BodyDigest}] = true
 			latest[key] = read
 		}
 	}

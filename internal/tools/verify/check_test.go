@@ -303,31 +303,16 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 	}
 }
 
-func TestReplacedModelReturnsOnlyAfterAReportOfItsGroup(t *testing.T) {
-	for origin, isViolation := range map[groupEpoch]bool{{1, 2}: false, {1, 1}: true, {1, 3}: true, {2, 2}: true} {
-		history := &History{
-			Reads:       []Read{{Group: 1, Version: 1, BodyDigest: 21}, {Group: 1, Version: 2, BodyDigest: 24}, {Group: 1, Version: 3, BodyDigest: 21}},
-			LossReports: map[uint64][]groupEpoch{21: {origin}},
-		}
-		var result CheckResult
-		if checkModelBodies(history, &result); result.ViolationCount > 0 != isViolation {
-			t.Errorf("a report from %+v gives %+v; a violation is expected: %t", origin, result, isViolation)
-		}
-	}
-}
-
 // The group serves the body 21 until version 4, then 24, and 21 again at version 8. The F32 bodies of those models are 31 and 34.
-func TestReplacedModelReturnsOnlyAfterReportsOfItsGroup(t *testing.T) {
-	for origin, expectedCount := range map[groupEpoch]int{{1, 6}: 0, {2, 6}: 2, {1, 2}: 2, {1, 8}: 2} {
-		history := &History{LossReports: map[uint64][]groupEpoch{21: {origin}}}
-		for version, digest := range map[uint64]uint64{4: 21, 5: 24, 8: 21} {
-			history.Reads = append(history.Reads,
-				Read{Group: 1, Version: version, BodyDigest: digest}, Read{Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10})
-		}
-		var result CheckResult
-		if checkModelBodies(history, &result); result.ViolationCount != expectedCount {
-			t.Errorf("report %+v: got %+v, expected %d violations", origin, result, expectedCount)
-		}
+func TestReplacedModelNeverReturns(t *testing.T) {
+	history := &History{LossReports: map[uint64][]groupEpoch{21: {{1, 6}}}}
+	for version, digest := range map[uint64]uint64{4: 21, 5: 24, 8: 21} {
+		history.Reads = append(history.Reads,
+			Read{Group: 1, Version: version, BodyDigest: digest}, Read{Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10})
+	}
+	var result CheckResult
+	if checkModelBodies(history, &result); result.ViolationCount != 2 {
+		t.Errorf("got %+v, expected 2 violations", result)
 	}
 }
 

@@ -74,13 +74,6 @@ func isChecked(group api.Group) bool {
 	return hasUnservedCandidate(group) || group.Release.State == api.ReleaseCurrent
 }
 
-// isReturnRequested reports whether the clients of a group chose the model with digest, which it had served until lastVersion and serves again in read.
-func (h *History) isReturnRequested(digest, lastVersion uint64, read Read) bool {
-	return isBetterModel(digest) && slices.ContainsFunc(h.LossReports[digest], func(origin groupEpoch) bool {
-		return origin.group == read.getModelGroup() && origin.epoch > lastVersion && origin.epoch < read.Version
-	})
-}
-
 // indexServedDigests returns the body digest of each group's served model, at each version at which it was read.
 func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 	digests := map[groupEpoch]uint64{}
@@ -90,17 +83,6 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 		}
 	}
 	return digests
-}
-
-// indexReportedDigests maps the body digest of a served model, in either encoding, to the digest under which clients report its loss.
-func (h *History) indexReportedDigests() map[uint64]uint64 {
-	servedDigests, reportedDigests := h.indexServedDigests(), map[uint64]uint64{}
-	for _, read := range h.Reads {
-		if digest, isRead := servedDigests[groupEpoch{read.getModelGroup(), read.Version}]; isRead && (read.Kind == ModelServed || read.Kind == ModelExact) {
-			reportedDigests[read.BodyDigest] = digest
-		}
-	}
-	return reportedDigests
 }
 
 // checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.

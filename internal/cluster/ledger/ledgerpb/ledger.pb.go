@@ -1431,8 +1431,9 @@ type Update struct {
 	Alignment *int32 `protobuf:"zigzag32,15,opt,name=alignment,proto3,oneof" json:"alignment,omitempty"`
 	// Opaque to the ledger: grouping.Update.BaseVersion.
 	BaseVersion uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// Opaque to the ledger: grouping.Update.IsBaseLagging and IsEvaluator.
+	// Opaque to the ledger: grouping.Update.IsBaseLagging, IsBaseInitial and IsEvaluator.
 	BaseLagging bool `protobuf:"varint,13,opt,name=base_lagging,json=baseLagging,proto3" json:"base_lagging,omitempty"`
+	BaseInitial bool `protobuf:"varint,17,opt,name=base_initial,json=baseInitial,proto3" json:"base_initial,omitempty"`
 	Evaluator   bool `protobuf:"varint,14,opt,name=evaluator,proto3" json:"evaluator,omitempty"`
 	// Opaque to the ledger: grouping.Update.Locale.
 	Locale string `protobuf:"bytes,12,opt,name=locale,proto3" json:"locale,omitempty"`
@@ -1549,6 +1550,13 @@ func (x *Update) GetBaseVersion() uint64 {
 func (x *Update) GetBaseLagging() bool {
 	if x != nil {
 		return x.BaseLagging
+	}
+	return false
+}
+
+func (x *Update) GetBaseInitial() bool {
+	if x != nil {
+		return x.BaseInitial
 	}
 	return false
 }
@@ -4188,7 +4196,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\runblock_count\x18\x06 \x01(\x04R\funblockCount\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xef\x03\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x92\x04\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -4203,7 +4211,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\abalance\x18\b \x01(\rR\abalance\x12!\n" +
 	"\talignment\x18\x0f \x01(\x11H\x00R\talignment\x88\x01\x01\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12!\n" +
-	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12\x1c\n" +
+	"\fbase_lagging\x18\r \x01(\bR\vbaseLagging\x12!\n" +
+	"\fbase_initial\x18\x11 \x01(\bR\vbaseInitial\x12\x1c\n" +
 	"\tevaluator\x18\x0e \x01(\bR\tevaluator\x12\x16\n" +
 	"\x06locale\x18\f \x01(\tR\x06locale\x12#\n" +
 	"\rcohort_member\x182 \x01(\bR\fcohortMember\x12\x1d\n" +
