@@ -57,7 +57,7 @@ func TestSimulateReportsGapsToCentralLosses(t *testing.T) {
 }
 
 func TestWrongMergesRaiseNoDeployedLoss(t *testing.T) {
-	report, output := runSmallSimulation(t, "--in-process", "--wrong-merges", 1, "--unchecked-share", 1, "--community-divergence", 0.8)
+	report, output := runSmallSimulation(t, "--nodes", 1, "--wrong-merges", 1, "--unchecked-share", 1, "--community-divergence", 0.8)
 	mergeCount := 0
 	for _, event := range report.Events {
 		if event.Source == "operator" {

@@ -45,8 +45,9 @@ type Intent struct {
 	Estimate, ChildEstimate *Estimate
 	// ChildShare is the share of Group's support that moves to the child.
 	ChildShare float64
-	// Result, if set in a refit, is added to Group's results.
-	Result *SplitResult
+	// Result, if set in a refit, is Group's. The group that it was measured against, ResultNeighbor, stores it.
+	Result         *SplitResult
+	ResultNeighbor uint64
 }
 
 // Fit is a boundary that passed the review, with the number of sampled clients on each side.
@@ -103,7 +104,7 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
 		}
 		if intent.Result != nil {
-			next.state.addSplitResults(intent.Result)
+			p = p.addSplitResult(intent.ResultNeighbor, intent.Result)
 		}
 		if next.state.Transition != nil {
 			next.state.Transition.Anchored = false

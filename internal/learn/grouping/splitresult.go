@@ -8,28 +8,22 @@ import (
 // maxSplitResults is the most results that one group stores.
 const maxSplitResults = 64
 
-// addSplitResults keeps the latest results, and one for each group.
+// addSplitResults keeps the latest results.
 func (s *SeedState) addSplitResults(results ...*SplitResult) {
-	all := listLatestResults(slices.Concat(s.SplitResults, results))
+	all := slices.Concat(s.SplitResults, results)
+	slices.SortStableFunc(all, func(a, b *SplitResult) int { return cmp.Compare(b.MeasuredAt, a.MeasuredAt) })
+	// A rollback recreates a merged group with results that its successor has kept.
+	all = slices.CompactFunc(all, func(a, b *SplitResult) bool { return a.Group == b.Group && a.MeasuredAt == b.MeasuredAt })
 	s.SplitResults = all[:min(len(all), maxSplitResults)]
 }
 
-// ListSplitResults returns the latest result of each group that has one, live or merged, newest first.
-func (p *Pool) ListSplitResults() (results []*SplitResult) {
-	for _, seed := range p.seeds {
-		results = append(results, seed.state.SplitResults...)
+// addSplitResult returns the pool with result stored in the group neighborID, if that is live.
+func (p *Pool) addSplitResult(neighborID uint64, result *SplitResult) *Pool {
+	neighbor := p.GetSeed(neighborID)
+	if neighbor == nil {
+		return p
 	}
-	return listLatestResults(results)
-}
-
-func listLatestResults(results []*SplitResult) []*SplitResult {
-	slices.SortFunc(results, func(a, b *SplitResult) int {
-		return cmp.Or(cmp.Compare(b.MeasuredAt, a.MeasuredAt), cmp.Compare(a.Group, b.Group))
-	})
-	isListed := map[uint64]bool{}
-	return slices.DeleteFunc(results, func(result *SplitResult) bool {
-		isRepeated := isListed[result.Group]
-		isListed[result.Group] = true
-		return isRepeated
-	})
+	next := neighbor.clone()
+	next.state.addSplitResults(result)
+	return p.replaceSeeds(0, next)
 }

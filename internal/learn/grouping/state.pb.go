@@ -70,7 +70,7 @@ type SeedState struct {
 	StatisticsRound *StatisticsRound `protobuf:"bytes,61,opt,name=statistics_round,json=statisticsRound,proto3" json:"statistics_round,omitempty"`
 	// Set by the engine, in a task whose clients report losses.
 	NeighborComparison *NeighborComparison `protobuf:"bytes,70,opt,name=neighbor_comparison,json=neighborComparison,proto3" json:"neighbor_comparison,omitempty"`
-	// The results of the group and of the groups that it took over, newest first.
+	// The results that were measured against the group, or against one that it took over, newest first.
 	SplitResults []*SplitResult `protobuf:"bytes,71,rep,name=split_results,json=splitResults,proto3" json:"split_results,omitempty"`
 	// The locale hints since the group's last split.
 	Locales []*LocaleCount `protobuf:"bytes,62,rep,name=locales,proto3" json:"locales,omitempty"`

@@ -9,7 +9,8 @@ import (
 )
 
 // A group is a hypothesis: signatures predict a loss gain, and its clients later measure one. One young group's
-// measurement is too noisy to refute its prediction, but the results of several groups calibrate the task's predictions.
+// measurement is too noisy to refute its prediction, but the results of several calibrate the predictions for their
+// common neighbor. They say nothing about another community, whose faint dialects also begin without a gain.
 // Each result is taken at the same early stage, since any set of clients gains from a model that has memorized their data.
 const (
 	// A group gives its result after resultHalfLives of support_half_life_s, and once it has released
@@ -26,22 +27,23 @@ const (
 	resultGainMultiple, resultClientMultiple = 2, 4
 )
 
-// listCurrentResults returns the results that have not expired, in ascending order of their predicted loss gain.
-func listCurrentResults(pool *grouping.Pool, now float64) []*grouping.SplitResult {
-	results := slices.DeleteFunc(pool.ListSplitResults(), func(result *grouping.SplitResult) bool {
-		return now-result.MeasuredAt > resultExpiryMultiple*pool.GetConfig().RetireAfterSeconds
+// listResults returns the results against neighbor that have not expired, in ascending order of their predicted loss gain.
+func (r *round) listResults(neighbor *grouping.Seed) []*grouping.SplitResult {
+	results := slices.DeleteFunc(slices.Clone(neighbor.GetState().SplitResults), func(result *grouping.SplitResult) bool {
+		return r.now-result.MeasuredAt > resultExpiryMultiple*r.config.RetireAfterSeconds
 	})
 	slices.SortStableFunc(results, func(a, b *grouping.SplitResult) int { return cmp.Compare(a.PredictedGain, b.PredictedGain) })
 	return results
 }
 
-// isResultDue reports whether group has no result, and a measurement that can be one.
+// isResultDue reports whether group has a measurement that can be a result, and none yet against that neighbor.
 // Losses without any spread show that the two models are still the same.
 func (r *round) isResultDue(group *grouping.Seed) bool {
 	measurement, requiredMass := r.getMeasurement(group), min(resultMass, len(r.getSample(group.ID).members))
-	return measurement.GetStandardError() > 0 && group.GetReleasedMass() >= float64(requiredMass) &&
+	neighbor := r.pool.GetSeed(measurement.GetNeighbor())
+	return neighbor != nil && measurement.StandardError > 0 && group.GetReleasedMass() >= float64(requiredMass) &&
 		measurement.StartedAt-group.GetState().CreatedAt >= resultHalfLives*r.config.SupportHalfLifeSeconds &&
-		!slices.ContainsFunc(r.results, func(result *grouping.SplitResult) bool { return result.Group == group.ID })
+		!slices.ContainsFunc(r.listResults(neighbor), func(result *grouping.SplitResult) bool { return result.Group == group.ID })
 }
 
 // makeResult returns nil unless a result of group is due, and one of comparisons has predicted it.
@@ -59,15 +61,17 @@ func (r *round) makeResult(group *grouping.Seed, comparisons []comparison) *grou
 }
 
 // isRefutedByResults reports whether groups of about clientCount clients or more, and with about lossGain or more
-// as their prediction, have saved their clients nothing. It adds the results in ascending order of their prediction,
-// so those of distinct communities cannot outweigh those of faint candidates.
-func (r *round) isRefutedByResults(lossGain float64, clientCount int) bool {
+// as their prediction, have saved their clients nothing against neighbor. It adds the results in ascending order
+// of their prediction, so those of distinct communities cannot outweigh those of faint candidates.
+func (r *round) isRefutedByResults(neighbor *grouping.Seed, lossGain float64, clientCount int) bool {
+	cost := mergeCostShare * r.config.GroupCost
 	var count, gainingCount, sum, squareSum, squaredErrorSum float64
-	for _, result := range r.results {
+	for _, result := range r.listResults(neighbor) {
 		if resultGainMultiple*result.PredictedGain < lossGain || resultClientMultiple*int(result.ClientCount) < clientCount {
 			continue
 		}
-		gain, standardError := result.MeasuredGain, result.StandardError
+		// A group whose head lags far behind the neighbor's must not dominate the mean or the variance.
+		gain, standardError := max(result.MeasuredGain, -cost), result.StandardError
 		count, sum, squareSum, squaredErrorSum = count+1, sum+gain, squareSum+gain*gain, squaredErrorSum+standardError*standardError
 		// In a task that learns slowly, a true gain is still small, but already significant.
 		if gain > confidenceErrors*standardError {
@@ -78,7 +82,7 @@ func (r *round) isRefutedByResults(lossGain float64, clientCount int) bool {
 		}
 		mean := sum / count
 		variance := max((squareSum-sum*mean)/(count-1), squaredErrorSum/count)
-		if mean+refutationErrors*math.Sqrt(variance/count) < mergeCostShare*r.config.GroupCost {
+		if mean+refutationErrors*math.Sqrt(variance/count) < cost {
 			return true
 		}
 	}
@@ -90,7 +94,7 @@ func (r *round) findRefutedComparison(group *grouping.Seed, comparisons []compar
 	var refuted *comparison
 	for index, c := range comparisons {
 		if (refuted == nil || c.PredictedLossGain < refuted.PredictedLossGain) &&
-			r.isRefutedByResults(c.PredictedLossGain, len(r.getSample(group.ID).members)) {
+			r.isRefutedByResults(c.neighbor, c.PredictedLossGain, len(r.getSample(group.ID).members)) {
 			refuted = &comparisons[index]
 		}
 	}

@@ -38,11 +38,12 @@ func TestResultsRefuteOnlySimilarPredictions(t *testing.T) {
 		"slow learning":           {makeResults(6, 0.12, 0.004, 0.001), 0.12, 40, false},
 		"beside communities":      {slices.Concat(refuting, makeResults(20, 0.6, 0.5, 0.03)), 0.12, 40, true},
 		"a community beside them": {slices.Concat(refuting, makeResults(20, 0.6, 0.5, 0.03)), 0.5, 40, false},
+		"one lagging head":        {slices.Concat(makeResults(1, 0.1, -0.4, 0.01), refuting), 0.12, 40, true},
 		"later confirmations":     {slices.Concat(refuting, makeResults(3, 0.11, 0.08, 0.01)), 0.12, 40, false},
 	} {
 		pool := newSingleGroupPool(testSignatureSize)
 		pool.GetSeed(1).GetState().SplitResults = test.results
-		if actual := New(1).newRound(pool, 0).isRefutedByResults(test.lossGain, test.clientCount); actual != test.expected {
+		if actual := New(1).newRound(pool, 0).isRefutedByResults(pool.GetSeed(1), test.lossGain, test.clientCount); actual != test.expected {
 			t.Errorf("%s: the prediction is refuted: %t; expected %t", name, actual, test.expected)
 		}
 	}
@@ -61,12 +62,14 @@ func TestGroupGivesOneResultOnceItHasTrained(t *testing.T) {
 		state.NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.gain, StandardError: test.standardError, StartedAt: test.age}
 		r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 		r = r.applyIntents(t)
-		require.True(t, len(r.results) == test.expectedCount, "the results are %v after %+v", r.results, test)
+		results := r.listResults(r.pool.GetSeed(1))
+		require.True(t, len(results) == test.expectedCount, "the results are %v after %+v", results, test)
 	}
-	r.intents = []grouping.Intent{{Type: api.EventMerge, Group: 2, Successor: 1}}
+	r.intents = []grouping.Intent{{Type: api.EventMerge, Group: 1, Successor: 2}}
 	r = r.applyIntents(t)
-	require.True(t, len(r.results) == 1 && r.results[0].MeasuredGain == 0.07 && r.results[0].PredictedGain > r.config.GroupCost,
-		"the results are %v after the merge; expected the first measurement of the trained group", r.results)
+	results := r.listResults(r.pool.GetSeed(2))
+	require.True(t, len(results) == 1 && results[0].MeasuredGain == 0.07 && results[0].PredictedGain > r.config.GroupCost,
+		"the results are %v after the merge; expected the first measurement of the trained group", results)
 }
 
 func TestRefutedPredictionKeepsOnlyGroupWithMeasuredGain(t *testing.T) {
@@ -93,6 +96,16 @@ func TestRefutedPredictionKeepsOnlyGroupWithMeasuredGain(t *testing.T) {
 	}
 	require.True(t, !isSplit(1), "the refuted split is repeated")
 	require.True(t, isSplit(resultExpiryMultiple*r.config.RetireAfterSeconds+1), "the split is not tried again after the results have expired")
+}
+
+func TestResultsAgainstAnotherCommunityRefuteNothing(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(30, 0.3), g.drawCommunity(90, 3))
+	r.testGroup(r.pool.GetSeed(2))
+	r.pool.GetSeed(3).GetState().SplitResults = makeResults(6, r.getSample(2).mergeOption.PredictedLossGain, 0, 0.01)
+	r = r.applyIntents(t)
+	r.testGroup(r.pool.GetSeed(2))
+	requireIntents(t, r, grouping.IntentRefit)
 }
 
 func TestOnlyDuplicateIsMergedIntoPinnedGroup(t *testing.T) {

@@ -71,7 +71,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 	}
 	sample.mergeOption = findMergeOption(group.ID, comparisons)
 	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Fits: makeFits(comparisons, group.GetState().Support)}
-	intent.Result = r.makeResult(group, comparisons)
+	intent.Result, intent.ResultNeighbor = r.makeResult(group, comparisons), r.getMeasurement(group).GetNeighbor()
 	if failed == nil && len(comparisons) > 0 && len(sample.members) <= quickTestClients && comparisons[0].ClientCount >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
 		intent.Estimate = estimateMembers(comparisons[0].listInside())

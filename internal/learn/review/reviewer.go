@@ -105,8 +105,6 @@ type round struct {
 	isRemoved, isChanged map[uint64]bool
 	work                 float64
 	largestGroup         *grouping.Seed
-	// results are those of listCurrentResults.
-	results []*grouping.SplitResult
 }
 
 func (r *round) canFold(group, successor uint64) bool {
@@ -137,7 +135,7 @@ func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
 	}
 	return &round{
 		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
-		largestGroup: pool.GetSeed(pool.GetDefaultGroup()), results: listCurrentResults(pool, now),
+		largestGroup: pool.GetSeed(pool.GetDefaultGroup()),
 	}
 }
 

@@ -58,7 +58,7 @@ func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) floa
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
 	intent, lossGain := r.makeSplit(parent, found, childShare), found.LossGainBound
-	if r.isRefuted(intent, lossGain) || r.isRefutedByResults(lossGain, found.ClientCount) {
+	if r.isRefuted(intent, lossGain) || r.isRefutedByResults(parent, lossGain, found.ClientCount) {
 		return false
 	}
 	if anchored := r.pool.FindAnchoredGroup(intent.ChildEstimate.Centroid); anchored != nil && r.isChildsCommunity(anchored, intent) {

@@ -36,6 +36,10 @@ type CheckIn struct {
 	// Decides is set if the client applies the device rule. Incumbent is then the entry of its deployed model, if it has one.
 	Decides   bool
 	Incumbent string
+	// ComputeLoss returns a model's loss on all of the client's data. It is set if Decides is, and the client has data.
+	ComputeLoss func(parameters []float32) float32
+	// IsProbe marks the copy of a client that measures a loss history. It has a deployed model of its own.
+	IsProbe bool
 	// Received is the client's last Assignment.Received that was not empty.
 	Received string
 }
@@ -54,6 +58,8 @@ type Assignment struct {
 	IsIncumbentWithdrawn bool
 	// Received, unless empty, replaces the token that the client echoes.
 	Received string
+	// Deployed is nil unless the backend's client library has applied the device rule. It then keeps the incumbent itself.
+	Deployed []float32
 	// TrainingParameters, unless nil, replace Parameters as the model to train from. They are shared in the same way.
 	TrainingParameters []float32
 	// Ticket is the backend's own state, handed back in the Upload.

@@ -30,6 +30,8 @@ type ClusterBackend struct {
 	clients  []*client.Client
 	// lastSequences holds the sequence number of each client's last update.
 	lastSequences []uint64
+	// getProbeClients return a second handle of each client, for CheckIn.IsProbe.
+	getProbeClients []func() (*client.Client, error)
 	// flattened maps the first element of each shared model of the current epoch to its func() []float32.
 	flattened sync.Map
 	// flushes map versions to simulated time. The cluster's task time also counts wall time.
@@ -89,12 +91,16 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 		if options.IsCohortMember != nil && options.IsCohortMember(index) {
 			issueToken = options.Credentials.IssueCohortToken
 		}
-		handle, err := b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID)})
+		newClient := func() (*client.Client, error) {
+			return b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID)})
+		}
+		handle, err := newClient()
 		if err != nil {
 			b.Close()
 			return nil, err
 		}
 		b.clients, b.lastSequences = append(b.clients, handle), append(b.lastSequences, 0)
+		b.getProbeClients = append(b.getProbeClients, sync.OnceValues(newClient))
 	}
 	return b, nil
 }
@@ -128,21 +134,42 @@ func (b *ClusterBackend) Close() {
 	b.admin.Close()
 }
 
-// CheckIn implements Backend.
-func (b *ClusterBackend) CheckIn(ctx context.Context, checkIn CheckIn) (Assignment, error) {
-	var evaluate client.EvaluateFunc
-	if checkIn.Evaluate != nil {
-		evaluate = func(parameters client.Parameters) (float32, error) {
-			return checkIn.Evaluate(b.flattenParameters(parameters)), nil
+// CheckIn implements Backend. The client library applies the device rule.
+func (b *ClusterBackend) CheckIn(ctx context.Context, checkIn CheckIn) (reply Assignment, err error) {
+	handle, evaluate := b.clients[checkIn.Client], b.adaptLossFunction(checkIn.Evaluate)
+	if checkIn.IsProbe {
+		if handle, err = b.getProbeClients[checkIn.Client](); err != nil {
+			return Assignment{}, err
 		}
 	}
-	assignment, err := b.clients[checkIn.Client].CheckInAndEvaluate(ctx, checkIn.Signature, evaluate)
+	var assignment *client.Assignment
+	var decision client.Decision
+	if checkIn.ComputeLoss == nil {
+		assignment, err = handle.CheckInAndEvaluate(ctx, checkIn.Signature, evaluate)
+	} else {
+		assignment, decision, err = handle.CheckInAndDecide(ctx, checkIn.Signature, b.adaptLossFunction(checkIn.ComputeLoss), evaluate)
+	}
 	if err != nil {
 		return Assignment{}, err
 	}
-	return Assignment{
-		Group: assignment.Group, Parameters: b.flattenParameters(assignment.Parameters), TrainingParameters: b.flattenParameters(assignment.TrainingParameters), Ticket: assignment,
-	}, nil
+	reply = Assignment{
+		Group: assignment.Group, Parameters: b.flattenParameters(assignment.Parameters),
+		TrainingParameters: b.flattenParameters(assignment.TrainingParameters), Ticket: assignment,
+	}
+	if decision.Best != nil {
+		reply.Deployed = b.flattenParameters(decision.Best)
+	}
+	return reply, nil
+}
+
+// adaptLossFunction returns nil if computeLoss is nil.
+func (b *ClusterBackend) adaptLossFunction(computeLoss func([]float32) float32) client.EvaluateFunc {
+	if computeLoss == nil {
+		return nil
+	}
+	return func(parameters client.Parameters) (float32, error) {
+		return computeLoss(b.flattenParameters(parameters)), nil
+	}
 }
 
 func (b *ClusterBackend) flattenParameters(parameters client.Parameters) []float32 {

@@ -29,21 +29,24 @@ type deployer struct {
 	deploysOffers bool
 }
 
-// checkInAndDeploy sends checkIn, and replaces deployed by the model that the device then deploys.
-func (d deployer) checkInAndDeploy(ctx context.Context, checkIn CheckIn, deployed *deployment) (Assignment, error) {
+// checkInAndDeploy sends checkIn, and returns the reply with Assignment.Deployed set. state is the device's, and is updated.
+func (d deployer) checkInAndDeploy(ctx context.Context, checkIn CheckIn, state *deployment) (Assignment, error) {
+	device := d.population.getDevice(checkIn.Client, checkIn.AtSeconds)
 	if !d.deploysOffers {
-		checkIn.Decides, checkIn.Incumbent, checkIn.Received = true, deployed.entry, deployed.received
+		checkIn.Decides, checkIn.Incumbent, checkIn.Received = true, state.entry, state.received
+		if device.data.CountExamples() > 0 {
+			checkIn.ComputeLoss = func(parameters []float32) float32 { return float32(device.data.ComputeLoss(parameters)) }
+		}
 	}
 	assignment, err := d.backend.CheckIn(ctx, checkIn)
-	if err != nil {
-		return Assignment{}, err
+	if err != nil || assignment.Deployed != nil {
+		return assignment, err
 	}
-	if device := d.population.getDevice(checkIn.Client, checkIn.AtSeconds); d.deploysOffers || device.data.CountExamples() == 0 {
-		*deployed = deployment{parameters: assignment.Parameters}
-	} else {
-		*deployed = device.selectDeployment(assignment, *deployed, d.population.Workload.InitialParameters)
+	if assignment.Deployed = assignment.Parameters; checkIn.ComputeLoss != nil {
+		*state = device.selectDeployment(assignment, *state, d.population.Workload.InitialParameters)
+		assignment.Deployed = state.parameters
 	}
-	deployed.received = cmp.Or(assignment.Received, checkIn.Received)
+	state.received = cmp.Or(assignment.Received, checkIn.Received)
 	return assignment, nil
 }
 

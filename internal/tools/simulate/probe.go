@@ -82,11 +82,12 @@ func (p *lossProbe) measureLosses(ctx context.Context, progress Progress) error 
 	clients := slices.Concat(p.clients...)
 	losses, groups := make([]float64, len(clients)), make([]uint64, len(clients))
 	err := runInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, index int) error {
-		deployed := &p.deployments[index]
-		assignment, err := p.checkInAndDeploy(ctx, p.population.NewCheckIn(clients[index], progress.DurationSeconds), deployed)
+		checkIn := p.population.NewCheckIn(clients[index], progress.DurationSeconds)
+		checkIn.IsProbe = true
+		assignment, err := p.checkInAndDeploy(ctx, checkIn, &p.deployments[index])
 		if err == nil {
 			groups[index] = assignment.Group
-			losses[index] = computeTestLoss(p.population.Workload, clients[index], progress.DurationSeconds, deployed.parameters)
+			losses[index] = computeTestLoss(p.population.Workload, clients[index], progress.DurationSeconds, assignment.Deployed)
 		}
 		return err
 	})

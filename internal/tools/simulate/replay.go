@@ -274,7 +274,7 @@ func (r *replay) evaluateClients(ctx context.Context, run *Run) error {
 			return fmt.Errorf("final check-in of client %q: %w", w.Clients[client].ID, err)
 		}
 		run.FinalGroups[client] = assignment.Group
-		run.Scores[client] = computeScore(r.deployments[client].parameters, w.Clients[client].GetPhase(duration).Test)
+		run.Scores[client] = computeScore(assignment.Deployed, w.Clients[client].GetPhase(duration).Test)
 		return nil
 	})
 }
