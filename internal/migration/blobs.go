@@ -49,11 +49,9 @@ func (b clusterBlobs) confirmLoss(ctx context.Context, readError error) error {
 	return errLost
 }
 
+// writeVector stores only fragments, since the leader's disk need not hold a copy of every group's vectors.
 func (b clusterBlobs) writeVector(ctx context.Context, values []float32) ([]byte, error) {
 	var batch catalog.Batch
-	digest, err := batch.AddVector(values)
-	if err != nil {
-		return nil, err
-	}
+	digest := batch.AddArchivedVector(values)
 	return digest, b.store.Replicate(ctx, &batch, b.stamp, b.voters)
 }

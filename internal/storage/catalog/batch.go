@@ -28,6 +28,11 @@ func (b *Batch) AddArchived(data []byte) []byte {
 	return b.addPlacedBlob(data, blob.PlacementFragments)
 }
 
+// AddArchivedVector is AddArchived for values, which need not be finite.
+func (b *Batch) AddArchivedVector(values []float32) []byte {
+	return b.AddArchived(encodeVector(vectorHeader, values))
+}
+
 func (b *Batch) addBlob(data []byte) []byte { return b.addPlacedBlob(data, blob.PlacementLocalCopy) }
 
 func (b *Batch) addPlacedBlob(data []byte, placement blob.Placement) []byte {
