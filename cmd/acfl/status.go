@@ -146,7 +146,7 @@ func checkMembers(statuses []endpointStatus) error {
 	return nil
 }
 
-// describeUnavailability returns "" for a member that serves. An endpoint of release 0.3.0 reports no UnavailableReason.
+// describeUnavailability returns "" for a member that serves.
 func describeUnavailability(member api.Member) string {
 	switch {
 	case member.UnavailableReason != "":

@@ -30,7 +30,7 @@ type Checkpoint struct {
 type Fold struct {
 	Seed  SavedSeed
 	Entry *registry.Entry
-	// Successor is the seed of the checkpoint's group before the fold. It is nil if release 0.1.x stored the checkpoint.
+	// Successor is the seed of the checkpoint's group before the fold. It is nil if that is unknown.
 	Successor *SavedSeed
 }
 

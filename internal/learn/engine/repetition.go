@@ -34,7 +34,7 @@ func selectTrackedPart(signature []float32) []float32 {
 	return first
 }
 
-// recordSignatureNorms skips the updates that were discarded, or that a node of release 0.3.0 has summed.
+// recordSignatureNorms skips the updates that were discarded.
 func (e *Epoch) recordSignatureNorms(id uint64, group *Group, sums Sums) {
 	for position, norm := range sums[signatureNorms] {
 		if norm > 0 {

@@ -146,7 +146,7 @@ func (e *Editor) eraseStatistics(client grouping.ClientKey) {
 	}
 }
 
-// ResetNegativeVariances sets each negative variance of model to 1, and reports whether there was one. Release 0.1.x stored such models.
+// ResetNegativeVariances sets each negative variance of model to 1, and reports whether there was one.
 func (l Layout) ResetNegativeVariances(model []float32) (isChanged bool) {
 	for _, statistic := range l.Statistics {
 		for index := statistic.Begin; statistic.IsVariance && index < statistic.End; index++ {

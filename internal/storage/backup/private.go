@@ -42,8 +42,8 @@ func encodePrivateState(state *ledgerpb.CreateTask, countedTime time.Time) (*led
 // skipLostWindows prepares the state of a private task for a restore at now.
 //
 // The original task may have run until now, and accepted updates in every window since, so those windows count as used by every client.
-// It may also have released the sums in the backup. Release 0.3.0 kept no budget for a second release, so the sums of
-// its backups are removed as by a rollback.
+// It may also have released the sums in the backup. Without backup noise a sum has no budget for a second release,
+// so it is removed as by a rollback.
 func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time) (removedUpdateCount uint64, _ error) {
 	if originalName := cmp.Or(state.Task.Name, api.DefaultTaskName); taskName != originalName {
 		return 0, api.NewProblem(api.CodeOperationRejected,
