@@ -15,7 +15,11 @@ and another group could copy a lost model during the discard.
 | Find the lost blobs by reading all of them, as before | Not built: one node now does it within one request. The voters' inventories select the few to read. A corrupt copy that nobody has read is missed until the scrub, and needs a second discard |
 
 The buffer became one blob in the catalog's encoder, as ranges with their old names, and not in the engine. An erasure or a merge deletes the
-statistics without reading anything, and the encoder then writes the remainder anew. Sketches stay outside: backups omit them.
+statistics without reading anything, and the encoder then writes the remainder anew.
+
+Sketches are in that blob too, so backups now hold them, and an erasure sets one client's to zero. The slot keeps two numbers: a norm that bounds its own
+share, and an estimate of its part of the total. With the bound for both, three erasures gave another client 41% to 46% of a release. With the estimate,
+a dominant client that was erased three times kept its full weight and blocked the release, until the slot with the largest bound lost its exemption from the reduced weight.
 
 ## Costs
 

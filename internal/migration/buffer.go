@@ -8,7 +8,9 @@ import (
 )
 
 // oldBufferParts are the vectors of a buffer, in order of name. Format 4 stored each as a blob.
-var oldBufferParts = []string{oldDeltaSum, "closed_window", "open_window", "parallel", oldSlotSums, oldSquareSums, "statistics_slots"}
+var oldBufferParts = []string{oldDeltaSum, "closed_window", "open_window", "parallel", oldSketches, oldSlotSums, oldSquareSums, "statistics_slots"}
+
+const oldSketches = "sketches"
 
 // joinBuffers stores the parts of each group's buffer as ranges of one blob.
 func joinBuffers(c *conversion) error {
@@ -17,11 +19,7 @@ func joinBuffers(c *conversion) error {
 		if err != nil {
 			return err
 		}
-		isReplaced := func(vector *ledgerpb.NamedVector) bool {
-			// In a rolling upgrade, a node of release 0.3.0 kept the sketches of a buffer that it had released.
-			isStale := vector.Name == "sketches" && seed.oldState.GetAggregator().GetBuffer().GetUpdateCount() == 0
-			return isStale || slices.Contains(oldBufferParts, vector.Name)
-		}
+		isReplaced := func(vector *ledgerpb.NamedVector) bool { return slices.Contains(oldBufferParts, vector.Name) }
 		seed.record.Vectors = append(parts, slices.DeleteFunc(seed.record.Vectors, isReplaced)...)
 	}
 	return nil
@@ -33,6 +31,10 @@ func (c *conversion) joinBuffer(seed *seedConversion) (parts []*ledgerpb.NamedVe
 	var digest []byte
 	for _, name := range oldBufferParts {
 		values, err := c.readVector(findVector(seed.oldRecord, name))
+		// A release needs no sketches. In a rolling upgrade, a node of release 0.3.0 kept those of a buffer that it had released.
+		if name == oldSketches && (errors.Is(err, errLost) || seed.oldState.GetAggregator().GetBuffer().GetUpdateCount() == 0) {
+			continue
+		}
 		if errors.Is(err, errLost) {
 			values, digest = []float32{0}, findVector(seed.oldRecord, name)
 		} else if err != nil {

@@ -4,9 +4,9 @@ import (
 	"slices"
 )
 
-// IsBufferSum reports whether the vector with that name is one of the sums that a release needs.
+// IsBufferSum reports whether the vector with that name belongs to the buffer of any Aggregator.
 func IsBufferSum(name string) bool {
-	return slices.Contains([]string{DeltaSum, SquareSums, SlotSums, ParallelSums, OpenSum, ClosedSum}, name)
+	return slices.Contains(Robust{}.ListVectorNames(), name) || slices.Contains(Private{}.ListVectorNames(), name)
 }
 
 // EmptyBuffer counts the buffered updates as removed, and returns their number. The caller drops the buffer's vectors.

@@ -52,7 +52,7 @@ func (r Robust) needsSketches(planned *State) bool {
 
 func (b *Buffer) hasCompleteSketches() bool { return b.SketchedUpdateCount == b.UpdateCount }
 
-// restartInvalidSketches calls ZeroSketches if SlotSketches lacks an update, or an erasure or a restore has removed it from vectors.
+// restartInvalidSketches calls ZeroSketches if SlotSketches lacks an update or is absent.
 func (b *Buffer) restartInvalidSketches(vectors Sums, modelLength int) {
 	if !b.hasCompleteSketches() || vectors[SlotSketches] == nil {
 		b.ZeroSketches(vectors, modelLength)
@@ -70,8 +70,18 @@ func (b *Buffer) ZeroSketches(vectors Sums, modelLength int) {
 	b.SketchedUpdateCount = b.UpdateCount
 }
 
-// HasSlot reports whether a segment of SlotSketches can hold the contribution of client alone.
-func (b *Buffer) HasSlot(client uint64) bool { return b.findSlot(client) >= 0 }
+// EraseSketch returns the range of SlotSketches that can hold the contribution of client alone, which is empty if it has no slot.
+// The caller sets those values to zero. The slot keeps the norm that they measured, and no other slot changes.
+func (b *Buffer) EraseSketch(client uint64, modelLength int) (begin, end int) {
+	index, length := b.findSlot(client), getSketchLength(modelLength)
+	if index < 0 {
+		return 0, 0
+	}
+	slot := b.Slots[index]
+	slot.UnsketchedNorm, slot.UnsketchedSquaredNorm = math.Sqrt(slot.getMeasuredSquaredNorm()), b.estimateSquaredNorm(slot)
+	begin = index % maxSegmentCount * length
+	return begin, begin + length
+}
 
 // measureSlots sets each slot's OverstatedSquaredNorm from sketches, if those are complete.
 // It counts the sketched and the unsketched contributions as parallel.
@@ -112,7 +122,9 @@ func (r Robust) isDominantOnlyAsMeasured(buffer *Buffer, client uint64) bool {
 	}
 	slot := buffer.Slots[index]
 	// With unsketched contributions, every client can exceed the limit. The smaller ones must then still grow.
-	if _, total := buffer.summarizeSlots(buffer.estimateSquaredNorm); float64(r.MinReleaseClients)*buffer.estimateSquaredNorm(slot) <= sketchMargin*total {
+	largest, _ := buffer.summarizeSlots((*Slot).getMeasuredSquaredNorm)
+	_, total := buffer.summarizeSlots(buffer.estimateSquaredNorm)
+	if slot.getMeasuredSquaredNorm() < largest && float64(r.MinReleaseClients)*buffer.estimateSquaredNorm(slot) <= sketchMargin*total {
 		return false
 	}
 	return r.isDominantAsMeasured(buffer, slot) && slot.getSquaredNorm() <= r.getMaxShare()*buffer.sumSquaredNorms()

@@ -82,7 +82,7 @@ func TestParallelDeltasDelayAReleaseUntilTheirShareIsWithinTheLimit(t *testing.T
 	}
 }
 
-// addRoundsWithSketchLosses removes SlotSketches before each element of roundCounts, as an erasure or a restore does. It returns g, or its successor if isMerged.
+// addRoundsWithSketchLosses removes SlotSketches before each element of roundCounts. The restore of a backup of format 4 does that once. It returns g, or its successor if isMerged.
 func (g *testGroup) addRoundsWithSketchLosses(random *rand.Rand, contributions []Sums, roundCounts []int, parallelCount int, isMerged bool) *testGroup {
 	for _, roundCount := range roundCounts {
 		if delete(g.vectors, SlotSketches); isMerged {
@@ -114,7 +114,6 @@ func TestParallelDeltasAfterSketchLossDoNotDominateRelease(t *testing.T) {
 					maxEpochCount = 60
 				}
 				g.addRoundsUntilReleasable(t, random, contributions, test.parallelCount, maxEpochCount)
-				// TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease has the remaining case.
 				if lossCount := len(roundCounts) - 1; lossCount == 1 || !hasDominantClient {
 					g.requireBoundedShare(t, contributions[0])
 				}
@@ -139,11 +138,23 @@ func TestRepeatedSketchLossesDoNotStallRelease(t *testing.T) {
 	}
 }
 
-func TestParallelDeltasAfterRepeatedSketchLossesDoNotDominateRelease(t *testing.T) {
-	random, contributions := rand.New(rand.NewPCG(1, 1)), newContributions(9)
-	g := newTestGroup(5).addRoundsWithSketchLosses(random, contributions, []int{3, 3, 3, 3}, 1, false)
-	g.addRoundsUntilReleasable(t, random, contributions, 1, 60)
-	g.requireBoundedShare(xfail.Mark(t), contributions[0])
+// Each erased client returns. Client 0 has the parallel deltas.
+func TestParallelDeltasAfterRepeatedErasuresDoNotDominateRelease(t *testing.T) {
+	for _, erasedClients := range [][]uint64{{1, 2, 3}, {1, 1, 1}, {0, 0, 0}, {0, 1, 0}} {
+		t.Run(fmt.Sprint(erasedClients), func(t *testing.T) {
+			g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(9)
+			g.addRandomRounds(random, contributions, 3, 1)
+			for _, client := range erasedClients {
+				if g.vectors[SlotSketches] != nil {
+					begin, end := g.state.Buffer.EraseSketch(client, g.Geometry.Length)
+					clear(g.vectors[SlotSketches][begin:end])
+				}
+				g.addRandomRounds(random, contributions, 3, 1)
+			}
+			g.addRoundsUntilReleasable(t, random, contributions, 1, 60)
+			g.requireBoundedShare(t, contributions[0])
+		})
+	}
 }
 
 func TestParallelDeltasOfLegacyBufferDoNotDominateRelease(t *testing.T) {

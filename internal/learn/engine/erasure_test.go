@@ -26,16 +26,17 @@ func TestErasureRemovesTheSketchOfABufferedUpdate(t *testing.T) {
 	updates := c.trainClients(3, 1)
 	c.runEpoch(updates)
 	require.True(t, c.readVector(1, aggregator.SlotSketches) != nil, "the buffer has no sketches before the erasure")
-	editor := NewEditor(c.State)
+	expected, editor := c.readVector(1, aggregator.SlotSketches), NewEditor(c.State)
 	editor.EraseClient(updates[0].Client)
 	c.State = editor.GetState()
-	require.True(t, c.readVector(1, aggregator.SlotSketches) == nil, "the buffer has sketches after the erasure")
+	clear(expected[:len(expected)/len(updates)])
+	c.expectVector(1, aggregator.SlotSketches, expected...)
 	c.runEpoch(updates[1:2])
 	sketches := c.readVector(1, aggregator.SlotSketches)
 	erasedSketch := sketches[:len(sketches)/len(updates)]
-	require.True(t, tensor.Dot(erasedSketch, erasedSketch) == 0 && tensor.Dot(sketches, sketches) > 0, "the sketches are %v, expected only that of the later update", sketches)
+	require.True(t, tensor.Dot(erasedSketch, erasedSketch) == 0 && tensor.Dot(sketches, sketches) > 0, "the sketches are %v, expected only those of the other clients", sketches)
 	c.runEpoch(c.trainClients(8, 1))
-	require.True(t, c.Groups[1].ReleasedVersion > 0, "the buffer was not released without its sketches")
+	require.True(t, c.Groups[1].ReleasedVersion > 0, "the buffer was not released after the erasure")
 }
 
 // A retired group's slots lose their clients, so an erasure could not find their sketches.

@@ -147,7 +147,6 @@ func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vect
 	if hasLost(UnitBuffer) {
 		recovery.RemovedUpdateCount = state.Aggregator.EmptyBuffer()
 		group.deleteVectors(UnitBuffer)
-		delete(group.Vectors, aggregator.SlotSketches) // An erasure could not find them without their slots.
 	}
 	if hasLost(UnitWorkingModel) {
 		group.Vectors[ReleasedSum] = group.Vectors[CandidateModel]

@@ -15,13 +15,10 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
-	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -64,7 +61,6 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
-	view = omitSketches(view)
 	counters, err := ledger.ReadCounters(atSeal)
 	if err != nil {
 		return err
@@ -92,16 +88,6 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 		}
 	}
 	return writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_State{State: state}})
-}
-
-// omitSketches returns view without the buffers' sketches, each segment of which can describe an individual update.
-func omitSketches(view *ledger.View) *ledger.View {
-	next := *view
-	next.Catalog = proto.CloneOf(view.Catalog)
-	for _, record := range next.Catalog.Seeds {
-		record.Vectors = slices.DeleteFunc(record.Vectors, func(vector *ledgerpb.NamedVector) bool { return vector.Name == aggregator.SlotSketches })
-	}
-	return &next
 }
 
 // entryWriter groups clients and events into records.
