@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/migration/format4pb"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -51,4 +53,19 @@ func TestCheckpointsAndTheirEntriesAreInOrderOfVersion(t *testing.T) {
 	}
 	require.True(t, first.Version == 8 && second.Merged.Head.Id.Group == 2 && precedes(first.Entry.Id, second.Entry.Id) && precedes(second.Entry.Id, converted.Head.Id),
 		"the checkpoints are %v and the head is %v", converted.Checkpoints, converted.Head)
+}
+
+func TestNegativeVariancesOfHeadAndCheckpointsAreReset(t *testing.T) {
+	blobs := testBlobs{}
+	model := blobs.addVector(testParameterCount, -0.35, -2)
+	old := &format4pb.Seed{Id: 1, ServedModel: model, ReleasedVersion: 2, Checkpoints: []*format4pb.Checkpoint{{Version: 1, ServedModel: model}}}
+	seed := &seedConversion{oldRecord: old, oldState: &format4pb.SeedState{}, oldCheck: &format4pb.CheckState{}, record: format4pb.Transcode[ledgerpb.Seed](old)}
+	require.NoError(t, convertToEntries(&conversion{
+		ctx: t.Context(), blobs: blobs, definition: &task.Task{}, catalog: &ledgerpb.Catalog{}, seeds: []*seedConversion{seed},
+		layout: engine.Layout{Statistics: []task.StatisticRange{{End: 1, IsVariance: true}}},
+	}))
+	for _, digest := range [][]byte{seed.record.ServedModel, seed.record.Checkpoints[0].ServedModel} {
+		actual := blobs[string(digest)]
+		require.True(t, actual[0] == 1 && actual[1] == -2, "the model begins with %v, expected the variance 1 and the parameter -2", actual[:2])
+	}
 }

@@ -99,3 +99,16 @@ func TestDiscardedBaseIsRecognizedAfterSplitsAndMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackKeepsLiveCentroidIfSavedOneIsErased(t *testing.T) {
+	c, client := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10}), grouping.ComputeClientKey("erased")
+	c.Pool.GetSeed(1).GetState().CentroidClient = &grouping.MainClient{Client: client.GetContributorID(), Share: 1}
+	undoMerge := c.mergeGroups(2, 1)
+	editor := NewEditor(c.State)
+	editor.EraseClient(client)
+	c.State = editor.GetState()
+	c.applyAndReassign(undoMerge)
+	require.True(t, c.Pool.GetSeed(1).GetState().CentroidMass > 0, "group 1 has no centroid after the rollback")
+	c.expectModelOf(c.communities[0], 1)
+	c.expectModelOf(c.communities[1], 2)
+}

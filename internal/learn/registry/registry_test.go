@@ -83,3 +83,12 @@ func TestTokensFitTheirHeaders(t *testing.T) {
 	require.True(t, client.Incumbent == received[0] && len(client.Received) > 0 && slices.Equal(client.Received, received[:len(client.Received)]),
 		"the client is %+v, expected the most recent of %v", client, received)
 }
+
+func TestNoiseOfACentroidDoesNotUncoverItsClients(t *testing.T) {
+	for noise, isExpected := range map[float64]bool{0: false, 100: true} {
+		// The second element is the estimation noise.
+		head := &Entry{ID: ID{Group: 1, Version: 1}, IsChecked: true, Coverage: NewCoverage(Centroid{Values: []float32{8, 10}, Noise: noise}, nil)}
+		offer := newRegistry(t, head).SelectOffer(head.ID, Client{Signature: []float32{8, 0}})
+		require.True(t, (offer == head) == isExpected, "with the noise %v the offer is %+v; the head is expected: %t", noise, offer, isExpected)
+	}
+}
