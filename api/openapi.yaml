@@ -412,6 +412,11 @@ paths:
       tags: [operators]
       summary: Remove a member
       security: [admin: []]
+      parameters:
+        - name: lost
+          in: query
+          description: Give up the disk of a stopped node, without waiting for a stalled task or a repair
+          schema: {type: boolean, default: false}
       responses: *emptyResponses
   /v1/tasks/{name}:
     delete:

@@ -194,6 +194,9 @@ type FlushReply struct {
 	Version uint64 `json:"version"`
 }
 
+// LostParameter is the boolean query parameter of DELETE /v1/members/{id} that gives up a stopped node's disk.
+const LostParameter = "lost"
+
 // StateRepairing is the Status.State of a restarted voter that answers clients, but may still lack payloads or blobs.
 const StateRepairing = "repairing"
 

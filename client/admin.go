@@ -165,6 +165,11 @@ func (a *Admin) ReplaceMember(ctx context.Context, member api.Member) error {
 	return a.sendJSONOnce(ctx, http.MethodPut, formatMemberPath(member.NodeID), member, nil)
 }
 
+// RemoveLostMember removes a stopped node without waiting until no data depends on its disk, so it works while a task is stalled.
+func (a *Admin) RemoveLostMember(ctx context.Context, nodeID uint64) error {
+	return a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID)+"?"+api.LostParameter+"=true", ""), nil)
+}
+
 // RemoveMember removes a node. That node refuses the request, so the endpoints must include another one.
 func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) (err error) {
 	for range a.sender.pool.endpoints {

@@ -43,21 +43,28 @@ A node that keeps its address needs no command: with an empty data directory it 
 	}, "replaced", func(call operatorCall, nodeID uint64) error {
 		return call.admin.ReplaceMember(call.ctx, api.Member{NodeID: nodeID, PeerAddress: call.arguments[1]})
 	})
+	var isLost bool
 	remove := defineMemberChange(&cobra.Command{
 		Use:   "remove NODE_ID",
 		Short: "Remove a node permanently",
 		Long:  "Remove a node permanently from the cluster, and from the inventory of the operator directory.",
-	}, "removed", removeMember)
+	}, "removed", func(call operatorCall, nodeID uint64) error { return removeMember(call, nodeID, isLost) })
+	remove.Flags().BoolVar(&isLost, "lost", false,
+		"give up the disk of a stopped node, without waiting for a stalled task or a repair; data that only it holds is lost")
 	return newParentCommand("member", "List or change the nodes of the cluster", list, add, replace, remove)
 }
 
-func removeMember(call operatorCall, nodeID uint64) error {
+func removeMember(call operatorCall, nodeID uint64, isLost bool) error {
 	// With --endpoints, the operator directory may describe another cluster than the one that answers.
 	status, err := call.admin.GetStatus(call.ctx)
 	if err != nil {
 		return err
 	}
-	err = call.admin.RemoveMember(call.ctx, nodeID)
+	remove := call.admin.RemoveMember
+	if isLost {
+		remove = call.admin.RemoveLostMember
+	}
+	err = remove(call.ctx, nodeID)
 	if call.target.OperatorDirectory == "" {
 		return err
 	}

@@ -187,3 +187,15 @@ type processCluster struct{ *localcluster.Cluster }
 func (c processCluster) GetDataDirectory(nodeID uint64) (vfs.FS, string) {
 	return vfs.Default, c.GetNodes()[nodeID-1].DataDirectory
 }
+
+func describeMember(node localcluster.Node, err error) (api.Member, error) {
+	return api.Member{NodeID: node.ID, PeerAddress: node.PeerAddress}, err
+}
+
+func (c processCluster) StartNewNode() (api.Member, error) {
+	return describeMember(c.AddNode(uint64(len(c.GetNodes()) + 1)))
+}
+
+func (c processCluster) ReplaceNode(nodeID uint64) (api.Member, error) {
+	return describeMember(c.Cluster.ReplaceNode(nodeID))
+}

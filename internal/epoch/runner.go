@@ -35,7 +35,6 @@ var (
 	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true, HasLargeReply: true}
 	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true, HasLargeReply: true}
 	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true, HasLargeReply: true}
-	methodForgetSteps       = transport.Method{Name: "epoch.v4.ForgetSteps"}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
 	methodIsRetentionOpen   = transport.Method{Name: "epoch.v1.IsRetentionOpen"}
@@ -66,7 +65,6 @@ type Runner struct {
 	payloadEncoder *zstd.Encoder
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
-	diskFence     diskFence
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -107,7 +105,6 @@ func NewRunner(options Options) *Runner {
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)
-	options.Transport.Handle(methodForgetSteps, runner.handleForgetSteps)
 	transport.HandleProto(options.Transport, methodIsRetentionOpen, runner.handleIsRetentionOpen)
 	options.Transport.Handle(methodEvictRetentions, runner.handleEvictRetentions)
 	options.Transport.Handle(methodEcho, handleEcho)

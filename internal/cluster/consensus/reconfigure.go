@@ -23,11 +23,14 @@ const (
 )
 
 var (
+	// ErrCannotPrepare, if PrepareToReconfigure wraps it, rejects the change instead of retrying it.
+	ErrCannotPrepare = errors.New("the data cannot be prepared for other voters")
+
 	errNotLeader     = errors.New("this node is not the leader")
 	errNoQuorumAfter = errors.New("the reachable voters would not be a majority")
 )
 
-// computeRetryDelay backs off, because PrepareToVote and PrepareToReconfigure write to every node's disk in each attempt.
+// computeRetryDelay backs off, because PrepareToReconfigure writes to every node's disk in each attempt.
 func (t timeouts) computeRetryDelay(startTime time.Time) time.Duration {
 	return min(max(t.heartbeatInterval, time.Since(startTime)/retryDelayDivisor), maxRetryDelay)
 }
@@ -43,6 +46,15 @@ func (r *Replica) AddMember(ctx context.Context, nodeID uint64, peerAddress stri
 // not be a majority. A node that removes itself loses its connections, and so
 // cannot wait for the PrepareToReconfigure that follows the change.
 func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
+	return r.removeMember(ctx, nodeID, false)
+}
+
+// RemoveLostMember is RemoveMember without PrepareToReconfigure, for a node that the leader cannot reach.
+func (r *Replica) RemoveLostMember(ctx context.Context, nodeID uint64) error {
+	return r.removeMember(ctx, nodeID, true)
+}
+
+func (r *Replica) removeMember(ctx context.Context, nodeID uint64, isLost bool) error {
 	if err := r.WaitForRead(ctx); err != nil {
 		return err
 	}
@@ -50,7 +62,7 @@ func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
 	if r.view.Load().membership.FindMember(nodeID) == nil {
 		return fmt.Errorf("%w: %w", ErrRejected, newNonMemberError(nodeID))
 	}
-	return r.changeMembership(ctx, &wire.ChangeRequest{Type: wire.ChangeRequest_REMOVE, NodeId: nodeID})
+	return r.changeMembership(ctx, &wire.ChangeRequest{Type: wire.ChangeRequest_REMOVE, NodeId: nodeID, IsLost: isLost})
 }
 
 // ReplaceMember moves a node ID to peerAddress. The machine there may have the
@@ -136,7 +148,7 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 			// needs the previous quorum. The commit index is stored only along
 			// with entries, so one more entry makes the change final.
 			_, err := c.submitProposal(ctx, &wire.Command{IsBarrier: true}, false)
-			if err == nil && request.Type == wire.ChangeRequest_REMOVE && c.options.PrepareToReconfigure != nil {
+			if err == nil && request.Type == wire.ChangeRequest_REMOVE && !request.IsLost && c.options.PrepareToReconfigure != nil {
 				// Data that was written since the preparation may have counted the removed node as a storage node.
 				err = c.options.PrepareToReconfigure(ctx)
 			}
@@ -145,6 +157,9 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 		// This follows the case above, because the sender can be removed after its change took effect.
 		if err == nil && current.FindMember(fromNodeID) == nil {
 			err = fmt.Errorf("node %d is not a member", fromNodeID)
+		}
+		if err == nil && request.IsLost && c.options.Transport.IsReachable(request.NodeId) {
+			err = fmt.Errorf("node %d is running, so it is not lost; stop it first", request.NodeId)
 		}
 		if err != nil {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
@@ -156,7 +171,7 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 			// The preparation can take minutes, in which a voter may have failed.
 			err = c.checkQuorumAfter(ctx, current, next, request)
 		}
-		if errors.Is(err, errNoQuorumAfter) {
+		if errors.Is(err, errNoQuorumAfter) || errors.Is(err, ErrCannotPrepare) {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
 		} else if err != nil {
 			return nil, err
@@ -217,7 +232,7 @@ func (c *reconfigurer) prepareChange(ctx context.Context, current, next *wire.Me
 			return fmt.Errorf("node %d has Raft ID %x, expected %x", request.NodeId, reply.RaftId, request.RaftId)
 		}
 	}
-	if c.options.PrepareToReconfigure != nil && !slices.Equal(current.ListVoterNodes(), next.ListVoterNodes()) {
+	if c.options.PrepareToReconfigure != nil && !request.IsLost && !slices.Equal(current.ListVoterNodes(), next.ListVoterNodes()) {
 		return c.options.PrepareToReconfigure(ctx)
 	}
 	return nil

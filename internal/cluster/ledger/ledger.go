@@ -133,8 +133,6 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
 		err = l.changeClient(store, kind.ChangeClient)
-	case *ledgerpb.Command_EndGeneration:
-		l.updateControl(store, func(control *ledgerpb.Control) { control.Generation++ })
 	case *ledgerpb.Command_MigrationPart:
 		err = newRejection("the ledger is already migrated")
 	default:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // The discard waits for the voter, so the voter's removal must wait neither for the stalled epoch nor for the lost blob.
@@ -24,7 +23,9 @@ func TestDeadVoterCanBeRemovedBeforeDiscard(t *testing.T) {
 				c.expectCode(c.discardNextEpoch(), api.CodeOperationRejected)
 				ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
 				defer cancel()
-				require.NoError(xfail.Mark(c.T), c.getCoordinator(1).RemoveMember(ctx, 3))
+				require.NoError(c, c.getCoordinator(1).RemoveLostMember(ctx, 3))
+				require.NoError(c, c.discardNextEpoch())
+				c.flushEpoch(1)
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -16,15 +17,10 @@ var (
 	methodRecodeBlobs = transport.Method{Name: "node.v1.RecodeBlobs"}
 )
 
-// prepareToVote returns once the cluster no longer depends on anything that this node's previous disk held.
+// prepareToVote waits for no data, so that no task can keep a voter from the others. repairAfterStart restores the data.
 func (n *Node) prepareToVote(ctx context.Context) error {
-	if err := n.verifyAuthRules(ctx); err != nil {
-		return err
-	}
-	if err := n.runOnAllTasks(ctx, (*runningTask).publishOrCopyEarlierPayloads); err != nil {
-		return err
-	}
-	return n.ensureBlobs(ctx, blob.GoalOwnShare)
+	n.hasNewDisk.Store(true)
+	return n.verifyAuthRules(ctx)
 }
 
 // publishEarlierPayloads returns once every payload that was replicated before the call is published or fenced.
@@ -48,11 +44,20 @@ func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
 
 // prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership:
 // all earlier payloads are published, and every blob survives the loss of half the present voters.
-// So it survives that of any minority after one more change.
+// So it survives that of any minority after one more change. A repairing node counts only once it has its blobs.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
+	for _, task := range n.listOpenTasks() {
+		if _, isStalled := task.coordinator.Epochs.CheckProgress(); isStalled {
+			return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost", consensus.ErrCannotPrepare, task.Name)
+		}
+	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
 		return err
 	}
+	return n.ensureBlobMargin(ctx)
+}
+
+func (n *Node) ensureBlobMargin(ctx context.Context) error {
 	n.recodeBlobs(ctx)
 	if err := n.callMajority(ctx, methodEnsureBlobs); err != nil {
 		return fmt.Errorf("no majority holds every blob: %w", err)

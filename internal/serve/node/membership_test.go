@@ -28,7 +28,8 @@ func TestFailingMembershipChangesPublishFewEpochs(t *testing.T) {
 			require.NoError(c, options.FS.RemoveAll(options.DataDirectory))
 			c.startNode(failing)
 			time.Sleep(duration)
-			c.expectCode(c.nodes[failing].CheckReady(), api.CodeUnavailable)
+			state := c.getCoordinator(failing).GetStatus().State
+			require.True(c, state == api.StateRepairing, "the node without its blobs is %s, expected repairing", state)
 		},
 		"removal": func(c *smallDiskCluster, leader, _, other uint64) {
 			c.stopNode(other)

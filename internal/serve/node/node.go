@@ -124,6 +124,8 @@ type Node struct {
 	deletedTaskNumbers map[uint64]bool
 	// repaired is closed by repairAfterStart.
 	repaired chan struct{}
+	// hasNewDisk is set before this process votes under a new Raft ID.
+	hasNewDisk atomic.Bool
 	// startTime is the monotonic time at which Start was called.
 	startTime time.Time
 }
@@ -182,7 +184,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart)
+	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart, n.repairAfterRemovals)
 	n.runInBackground(migration.Leader{Ledger: n.ledger, OpenStore: n.openCatalog, Logger: o.Logger}.Run)
 	return nil
 }

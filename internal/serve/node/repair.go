@@ -4,24 +4,96 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
 )
 
-const repairRetryInterval = 250 * time.Millisecond
+const (
+	repairRetryInterval = 250 * time.Millisecond
+	stallPollInterval   = 5 * time.Second
+)
 
 // repairAfterStart closes n.repaired once the cluster depends on nothing that this disk may have lost before the start.
 // An older image that no peer contradicts looks like an intact disk that has missed some writes.
 func (n *Node) repairAfterStart(ctx context.Context) {
-	for n.IsJoining() || n.runOnAllTasks(ctx, (*runningTask).waitForAcceptedUpdates) != nil || n.ensureBlobs(ctx, blob.GoalOwnShare) != nil {
-		if !syncutil.Sleep(ctx, repairRetryInterval) {
+	for n.ledger.Replica.GetHealth().State != consensus.StateServing && syncutil.Sleep(ctx, catchUpPollInterval) {
+		continue
+	}
+	repairPayloads := (*runningTask).waitForAcceptedUpdates
+	if n.hasNewDisk.Load() {
+		repairPayloads = (*runningTask).replaceLostPayloads
+	}
+	if repeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.runOnAllTasks(ctx, repairPayloads) }) &&
+		repeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.ensureBlobs(ctx, blob.GoalOwnShare) }) {
+		close(n.repaired)
+	}
+}
+
+// repairAfterRemovals restores the redundancy of the blobs after the voters have become fewer, once this node leads.
+// Only the removal of a lost node leaves work.
+func (n *Node) repairAfterRemovals(ctx context.Context) {
+	for voterCount := 0; ; {
+		view, err := n.ledger.WaitForView(ctx, func(view *ledger.View) bool { return len(view.Control.Voters) != voterCount })
+		if err != nil {
 			return
 		}
+		if len(view.Control.Voters) < voterCount {
+			repeatUntilSuccess(ctx, stallPollInterval, func() error {
+				if _, err := n.ledger.Replica.WaitForLeadership(ctx); err != nil {
+					return err
+				}
+				return n.ensureBlobMargin(ctx)
+			})
+		}
+		voterCount = len(view.Control.Voters)
 	}
-	close(n.repaired)
+}
+
+// repeatUntilSuccess returns false if ctx ends first.
+func repeatUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) bool {
+	for attempt() != nil {
+		if !syncutil.Sleep(ctx, interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// replaceLostPayloads is publishEarlierPayloads. A stall can last until an operator acts, so the node meanwhile copies the waiting payloads.
+func (t *runningTask) replaceLostPayloads(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	defer cancel()
+	copying.Go(func() {
+		for syncutil.Sleep(ctx, stallPollInterval) {
+			if _, isStalled := t.coordinator.Epochs.CheckProgress(); isStalled && t.copyUnpublishedPayloads(ctx) == nil {
+				return
+			}
+		}
+	})
+	return t.publishEarlierPayloads(ctx)
+}
+
+func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
+	snapshot, err := t.ledger.ReadSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	var keys []payload.Key
+	err = ledger.ScanUnpublishedUpdates(snapshot, func(_ uint64, update *ledgerpb.Update) { keys = append(keys, catalog.GetPayloadKey(update)) })
+	if err := errors.Join(err, snapshot.Close()); err != nil {
+		return err
+	}
+	return t.coordinator.Payloads.StoreCopies(ctx, keys, t.ledger.GetView().Control.Voters)
 }
 
 // waitForAcceptedUpdates returns once every update that was accepted before the call is published or discarded. It seals no epoch.

@@ -31,15 +31,16 @@ func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
 		require.NoError(c, c.serveUpload(1, c.prepareUpload(1, 0, 1)))
 		c.flushEpoch(2)
 
-		// A node with an empty disk waits for every task, until it has observed the stall itself or the task is deleted.
+		// A node with an empty disk serves at once, and is repairing until the stall ends.
 		c.stopNode(3)
 		require.NoError(c, c.options[3].FS.RemoveAll(c.options[3].DataDirectory))
 		c.startNode(3)
 		time.Sleep(startupDuration)
-		c.expectCode(c.nodes[3].CheckReady(), api.CodeUnavailable)
+		require.NoError(c, c.nodes[3].CheckReady())
+		require.ErrorContains(c, c.nodes[1].probeMember(c.ctx, 3), "not published")
 		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "stalled"))
 		time.Sleep(startupDuration)
-		require.NoError(c, c.nodes[3].CheckReady())
+		require.NoError(c, c.nodes[1].probeMember(c.ctx, 3))
 	})
 }
 

@@ -171,6 +171,13 @@ func (s *Server) removeMember(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	isLost, err := e.parseQueryBoolean(api.LostParameter)
+	if err != nil {
+		return err
+	}
+	if isLost {
+		return e.writeNoContent(e.coordinator.RemoveLostMember(e.ctx, nodeID))
+	}
 	return e.writeNoContent(e.coordinator.RemoveMember(e.ctx, nodeID))
 }
 

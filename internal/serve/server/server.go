@@ -93,6 +93,7 @@ type Coordinator interface {
 	AddMember(ctx context.Context, member api.Member) error
 	ReplaceMember(ctx context.Context, member api.Member) error
 	RemoveMember(ctx context.Context, nodeID uint64) error
+	RemoveLostMember(ctx context.Context, nodeID uint64) error
 	WriteBackup(ctx context.Context, writer io.Writer) error
 }
 

@@ -40,14 +40,25 @@ type machine struct {
 	cluster     *cluster
 	nodeID      uint64
 	peerAddress string
-	logger      *slog.Logger
-	random      *rand.Rand
+	// isCopy gives the machine another host and HTTP address than its node's.
+	isCopy bool
+	logger *slog.Logger
+	random *rand.Rand
 	// disk is replaced at each power loss.
 	disk          *vfs.MemFS
 	diskCondition atomic.Int32
 	diskBytes     atomic.Int64
 	clockOffset   atomic.Int64
 	process       atomic.Pointer[process]
+}
+
+// getHostNumber is the argument of formatHost and formatHTTPAddress.
+func (m *machine) getHostNumber() uint64 {
+	const firstCopyNumber = 200
+	if m.isCopy {
+		return firstCopyNumber + m.nodeID
+	}
+	return m.nodeID
 }
 
 func (m *machine) buildOptions() node.Options {
@@ -200,4 +211,30 @@ func (c *cluster) IsRunning(nodeID uint64) bool {
 
 func (c *cluster) GetDataDirectory(nodeID uint64) (vfs.FS, string) {
 	return c.machines[nodeID].disk, dataDirectory
+}
+
+func (m *machine) startAsMember() (api.Member, error) {
+	return api.Member{NodeID: m.nodeID, PeerAddress: m.peerAddress}, m.startProcess()
+}
+
+func (c *cluster) StartNewNode() (api.Member, error) { return c.addMachine().startAsMember() }
+
+func (c *cluster) ReplaceNode(nodeID uint64) (api.Member, error) {
+	m := c.machines[nodeID]
+	c.stopMachine(nodeID)
+	m.disk, m.peerAddress = vfs.NewCrashableMem(), c.allocatePeerAddress()
+	return m.startAsMember()
+}
+
+func (c *cluster) StartCopy(nodeID uint64) (stop func() error, _ error) {
+	duplicate := &machine{
+		cluster: c, nodeID: nodeID, peerAddress: c.allocatePeerAddress(), isCopy: true, logger: c.logger.With("copy", nodeID),
+		random: rand.New(rand.NewPCG(c.seed, nodeID)), disk: c.machines[nodeID].disk.CrashClone(vfs.CrashCloneCfg{}),
+	}
+	return func() error {
+		p := duplicate.process.Load()
+		p.cutPower()
+		<-p.stopped
+		return nil
+	}, duplicate.startProcess()
 }

@@ -13,11 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/tools/verify"
 )
 
@@ -57,7 +54,7 @@ func runSchedules(t *testing.T, privacyWindowSeconds uint64) {
 
 func (c *cluster) listFaults() []verify.FaultKind {
 	selectSome, selectLeader := (*verify.Injector).SelectSome, (*verify.Injector).SelectLeader
-	selectOne, selectMinority := (*verify.Injector).SelectOne, (*verify.Injector).SelectMinority
+	selectMinority := (*verify.Injector).SelectMinority
 	kinds := append(verify.ListProcessFaults(), []verify.FaultKind{
 		{Name: "partition", SelectNodes: selectSome, Inject: c.partitionNodes},
 		{Name: "partition-leader", SelectNodes: selectLeader, Inject: c.partitionNodes},
@@ -68,12 +65,9 @@ func (c *cluster) listFaults() []verify.FaultKind {
 		{Name: "slow-disk", SelectNodes: selectSome, Inject: c.degradeDisks(diskSlow)},
 		{Name: "full-disk", SelectNodes: selectSome, Inject: c.degradeDisks(diskFull)},
 		{Name: "failing-disk", SelectNodes: selectSome, Inject: c.degradeDisks(diskFailing)},
-		{Name: "add-and-remove", SelectNodes: selectOne, Inject: c.addAndRemoveMembers},
-		{Name: "replace", SelectNodes: selectOne, Inject: c.replaceMember},
 	}...)
-	// A rollback or a bit flip is left out: it is tolerated only while the peers can contradict it.
 	for _, kind := range kinds {
-		if slices.Contains([]string{"kill-leader-in-merge", "kill-minority", "wipe", "full-disk", "add-and-remove", "replace"}, kind.Name) {
+		if slices.Contains([]string{"kill-leader-in-merge", "kill-minority", "wipe", "full-disk", "add-and-remove", "replace", "rollback", "bit-flip", "copy"}, kind.Name) {
 			kinds = append(kinds, c.combineWithFlapping(kind))
 		}
 	}
@@ -171,66 +165,4 @@ func (c *cluster) degradeDisks(condition diskCondition) func(context.Context, *v
 		injector.HoldFault(ctx)
 		return nil
 	}
-}
-
-// changeMembers repeats change, as an operator would, until every founder's member list satisfies isDone.
-// One list is not enough: a node that lags may not yet know of a member that is being removed.
-func (c *cluster) changeMembers(change func(context.Context) error, isDone func([]api.Member) bool) error {
-	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-	defer cancel()
-	isPending := func(founder *machine) bool {
-		status := founder.process.Load().node.Coordinator.GetStatus()
-		return status.State != "serving" && status.State != api.StateRepairing || !isDone(status.Members)
-	}
-	for {
-		err := change(ctx)
-		if !slices.ContainsFunc(c.founders, isPending) {
-			return nil
-		}
-		if !syncutil.Sleep(ctx, 100*time.Millisecond) {
-			return errors.Join(errors.New("the change did not reach every founder"), err)
-		}
-	}
-}
-
-func (m *machine) isVoterIn(members []api.Member) bool {
-	return slices.ContainsFunc(members, func(member api.Member) bool {
-		return member.NodeID == m.nodeID && member.PeerAddress == m.peerAddress && member.Voter
-	})
-}
-
-// addAndRemoveMembers adds two nodes, restarts nodeIDs, and removes the two again.
-func (c *cluster) addAndRemoveMembers(ctx context.Context, injector *verify.Injector, nodeIDs []uint64) error {
-	added := []*machine{c.addMachine(), c.addMachine()}
-	for _, m := range added {
-		add := func(ctx context.Context) error {
-			return c.admin.AddMember(ctx, api.Member{NodeID: m.nodeID, PeerAddress: m.peerAddress})
-		}
-		if err := errors.Join(m.startProcess(), c.changeMembers(add, m.isVoterIn)); err != nil {
-			return fmt.Errorf("add node %d: %w", m.nodeID, err)
-		}
-	}
-	injector.HoldFault(ctx)
-	if err := verify.ApplyToNodes(nodeIDs, c.Restart); err != nil {
-		return err
-	}
-	for _, m := range added {
-		remove := func(ctx context.Context) error { return c.admin.RemoveMember(ctx, m.nodeID) }
-		if err := c.changeMembers(remove, func(members []api.Member) bool { return !m.isVoterIn(members) }); err != nil {
-			return fmt.Errorf("remove node %d: %w", m.nodeID, err)
-		}
-		c.stopMachine(m.nodeID)
-	}
-	return nil
-}
-
-// replaceMember destroys a node, and gives its ID to a machine with another peer address and an empty disk.
-func (c *cluster) replaceMember(_ context.Context, _ *verify.Injector, nodeIDs []uint64) error {
-	m := c.machines[nodeIDs[0]]
-	c.stopMachine(m.nodeID)
-	m.disk, m.peerAddress = vfs.NewCrashableMem(), c.allocatePeerAddress()
-	replace := func(ctx context.Context) error {
-		return c.admin.ReplaceMember(ctx, api.Member{NodeID: m.nodeID, PeerAddress: m.peerAddress})
-	}
-	return errors.Join(m.startProcess(), c.changeMembers(replace, m.isVoterIn))
 }

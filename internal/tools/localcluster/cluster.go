@@ -212,7 +212,10 @@ func (c *Cluster) AddNode(nodeID uint64) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
-	node := provision.Node{ID: nodeID, Host: loopbackHost, HTTPPort: port, PeerPort: port + 1}
+	return c.provisionNode(provision.Node{ID: nodeID, Host: loopbackHost, HTTPPort: port, PeerPort: port + 1})
+}
+
+func (c *Cluster) provisionNode(node provision.Node) (Node, error) {
 	inventory, err := provision.AddNode(c.Directory, node, c.options.Configure)
 	if err != nil {
 		return Node{}, err
@@ -220,7 +223,7 @@ func (c *Cluster) AddNode(nodeID uint64) (Node, error) {
 	if err := c.addProcess(inventory, node); err != nil {
 		return Node{}, err
 	}
-	started, err := c.findProcess(nodeID)
+	started, err := c.findProcess(node.ID)
 	return started.Node, err
 }
 

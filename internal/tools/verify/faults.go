@@ -18,6 +18,7 @@ import (
 const (
 	maxFaultDuration = 5 * time.Second
 	maxFaultInterval = 3 * time.Second
+	stateServing     = "serving"
 )
 
 // Cluster controls the nodes under test. Node n serves Options.Endpoints[n-1].
@@ -31,6 +32,12 @@ type Cluster interface {
 	Restart(nodeID uint64) error
 	IsRunning(nodeID uint64) bool
 	GetDataDirectory(nodeID uint64) (vfs.FS, string)
+	// StartNewNode starts a node with an unused ID and an empty disk. ReplaceNode destroys a node, and starts
+	// one with its ID and endpoint, an empty disk and another peer address.
+	StartNewNode() (api.Member, error)
+	ReplaceNode(nodeID uint64) (api.Member, error)
+	// StartCopy starts a second process for a running node, at other addresses and on a copy of its disk.
+	StartCopy(nodeID uint64) (stop func() error, _ error)
 }
 
 // Fault records an injected fault.
@@ -61,6 +68,10 @@ func ListProcessFaults() []FaultKind {
 		{"wipe", (*Injector).SelectMinority, wipeNodes},
 		{"rollback", (*Injector).SelectOne, rollBackNodes},
 		{"bit-flip", (*Injector).SelectOne, corruptNodes},
+		{"rollback-with-silent-peers", (*Injector).SelectOne, rollBackNodeWithSilentPeers},
+		{"copy", (*Injector).SelectSome, runCopies},
+		{"add-and-remove", (*Injector).SelectOne, addAndRemoveMembers},
+		{"replace", (*Injector).SelectOne, replaceMember},
 	}
 }
 
@@ -73,15 +84,17 @@ type Injector struct {
 	cluster Cluster
 	// mayExit holds the nodes whose disk was damaged. They may stop by themselves, and are then restarted.
 	mayExit map[uint64]bool
+	// needsRepair holds the nodes that have lost data in the current fault. They count as lost until they are serving.
+	needsRepair map[uint64]bool
 }
 
 // NewInjector returns an injector whose choices follow from the run's seed. otherRuns load other tasks of the cluster.
 func NewInjector(run *Run, cluster Cluster, otherRuns ...*Run) *Injector {
-	return &Injector{rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, append(otherRuns, run), cluster, map[uint64]bool{}}
+	return &Injector{rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, append(otherRuns, run), cluster, map[uint64]bool{}, map[uint64]bool{}}
 }
 
 // InjectFaults injects kinds in shuffled rounds until the load's duration has passed or a fault fails.
-// All nodes are voters again before each next fault, which keeps disk loss within the tolerated minority.
+// All nodes are voters again, and those that lost data repaired, before each next fault, which keeps disk loss within the tolerated minority.
 // A failure is a violation of the recovery check.
 func (i *Injector) InjectFaults(kinds []FaultKind) {
 	ctx, cancel := context.WithDeadline(i.run.runContext, i.run.startTime.Add(i.run.options.Duration))
@@ -103,6 +116,7 @@ func (i *Injector) InjectFault(ctx context.Context, kind FaultKind) bool {
 	if err == nil {
 		err = i.WaitForVoters(i.SelectAll())
 	}
+	clear(i.needsRepair)
 	for _, run := range i.allRuns {
 		run.recordHistory(func(history *History) {
 			history.Faults = append(history.Faults, fault)
@@ -118,6 +132,12 @@ func (i *Injector) InjectFault(ctx context.Context, kind FaultKind) bool {
 func (i *Injector) AllowExit(nodeIDs []uint64) {
 	for _, nodeID := range nodeIDs {
 		i.mayExit[nodeID] = true
+	}
+}
+
+func (i *Injector) expectRepair(nodeIDs []uint64) {
+	for _, nodeID := range nodeIDs {
+		i.needsRepair[nodeID] = true
 	}
 }
 
@@ -146,7 +166,7 @@ func (i *Injector) checkVoter(ctx context.Context, nodeID uint64) error {
 	eventsErr := i.run.readEvents(ctx, int(nodeID-1))
 	status, err := i.run.readStatus(ctx, int(nodeID-1))
 	isVoter := slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.NodeID == nodeID && member.Voter })
-	if err == nil && (eventsErr != nil || !isVoter) {
+	if err == nil && (eventsErr != nil || !isVoter || i.needsRepair[nodeID] && status.State != stateServing) {
 		return errors.Join(fmt.Errorf("is in state %q with members %+v and alarms %q", status.State, status.Members, status.Alarms), eventsErr)
 	}
 	return err

@@ -26,14 +26,15 @@ func (i *Injector) modifyDisks(nodeIDs []uint64, modify func(fs vfs.FS, director
 }
 
 func wipeNodes(_ context.Context, i *Injector, nodeIDs []uint64) error {
+	i.expectRepair(nodeIDs)
 	return i.modifyStoppedNodes(nodeIDs, func() error { return i.modifyDisks(nodeIDs, vfs.FS.RemoveAll) })
 }
 
-// rollBackNodes copies each data directory, lets the node take part for a while, and restores the copy.
-// The hardest case to detect is drawn a quarter of the time: the copy is of the running process,
-// and all nodes restart, so that no leader remembers what the node acknowledged.
-func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
-	const copySuffix, signalDelay = ".before-rollback", 50 * time.Millisecond
+const imageSuffix = ".before-rollback"
+
+// saveImages copies each data directory, half of the time that of the running process.
+func (i *Injector) saveImages(nodeIDs []uint64) error {
+	const signalDelay = 50 * time.Millisecond
 	stop, resume := i.cluster.Kill, i.cluster.Restart
 	if i.Random.IntN(2) == 0 {
 		stop, resume = i.cluster.Pause, i.cluster.Resume
@@ -41,10 +42,23 @@ func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
 	stopErr := ApplyToNodes(nodeIDs, stop)
 	time.Sleep(signalDelay)
 	copyErr := i.modifyDisks(nodeIDs, func(fs vfs.FS, directory string) error {
-		_, err := vfs.Clone(fs, fs, directory, directory+copySuffix, vfs.CloneSync)
+		_, err := vfs.Clone(fs, fs, directory, directory+imageSuffix, vfs.CloneSync)
 		return err
 	})
-	if err := errors.Join(stopErr, copyErr, ApplyToNodes(nodeIDs, resume), i.WaitForVoters(nodeIDs)); err != nil {
+	return errors.Join(stopErr, copyErr, ApplyToNodes(nodeIDs, resume), i.WaitForVoters(nodeIDs))
+}
+
+func (i *Injector) restoreImages(nodeIDs []uint64) error {
+	i.expectRepair(nodeIDs)
+	return i.modifyDisks(nodeIDs, func(fs vfs.FS, directory string) error {
+		return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+imageSuffix, directory))
+	})
+}
+
+// rollBackNodes lets the nodes take part for a while after saveImages, and then restores the images.
+// Half of the time all nodes restart, so that no leader remembers what the node acknowledged.
+func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
+	if err := i.saveImages(nodeIDs); err != nil {
 		return err
 	}
 	i.HoldFault(ctx)
@@ -52,16 +66,30 @@ func rollBackNodes(ctx context.Context, i *Injector, nodeIDs []uint64) error {
 	if i.Random.IntN(2) == 0 {
 		restarted = i.SelectAll()
 	}
-	return i.modifyStoppedNodes(restarted, func() error {
-		return i.modifyDisks(nodeIDs, func(fs vfs.FS, directory string) error {
-			return errors.Join(fs.RemoveAll(directory), fs.Rename(directory+copySuffix, directory))
-		})
-	})
+	return i.modifyStoppedNodes(restarted, func() error { return i.restoreImages(nodeIDs) })
+}
+
+// rollBackNodeWithSilentPeers leaves recent data on a bare majority, and rolls back one node of it. The cluster then restarts
+// as a bare majority with that node, the nodes that missed the data, and as few of the others as possible.
+func rollBackNodeWithSilentPeers(ctx context.Context, i *Injector, nodeIDs []uint64) error {
+	const maxSilence = 20 * time.Second
+	others := slices.DeleteFunc(i.SelectAll(), func(nodeID uint64) bool { return nodeID == nodeIDs[0] })
+	minorityCount := len(others) / 2
+	stale, silent := others[:minorityCount], others[len(others)-minorityCount:]
+	if err := errors.Join(i.saveImages(nodeIDs), ApplyToNodes(stale, i.cluster.Kill)); err != nil {
+		return err
+	}
+	i.HoldFault(ctx)
+	err := errors.Join(ApplyToNodes(i.SelectAll(), i.cluster.Kill), i.restoreImages(nodeIDs),
+		ApplyToNodes(slices.Concat(nodeIDs, others[:len(others)-minorityCount]), i.cluster.Restart))
+	i.SleepUpTo(ctx, maxSilence)
+	return errors.Join(err, ApplyToNodes(silent, i.cluster.Restart))
 }
 
 // corruptNodes flips one bit in one random file, or in about half of the files.
 func corruptNodes(_ context.Context, i *Injector, nodeIDs []uint64) error {
 	i.AllowExit(nodeIDs)
+	i.expectRepair(nodeIDs)
 	flipBits := func(fs vfs.FS, directory string) error {
 		paths, err := listNonEmptyFiles(fs, directory)
 		if err != nil || len(paths) == 0 {

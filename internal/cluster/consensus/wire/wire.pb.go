@@ -1020,11 +1020,13 @@ func (x *ProbeReply) GetStateHash() uint64 {
 
 // ChangeRequest asks the leader for a membership change.
 type ChangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          ChangeRequest_Type     `protobuf:"varint,1,opt,name=type,proto3,enum=acfl.consensus.ChangeRequest_Type" json:"type,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	RaftId        uint64                 `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Type        ChangeRequest_Type     `protobuf:"varint,1,opt,name=type,proto3,enum=acfl.consensus.ChangeRequest_Type" json:"type,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	PeerAddress string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	RaftId      uint64                 `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// With REMOVE: the node is stopped for good, and no preparation waits for data.
+	IsLost        bool `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1087,13 @@ func (x *ChangeRequest) GetRaftId() uint64 {
 		return x.RaftId
 	}
 	return 0
+}
+
+func (x *ChangeRequest) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 type ChangeReply struct {
@@ -1424,12 +1433,13 @@ const file_wire_proto_rawDesc = "" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\"\n" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\x06H\x00R\tstateHash\x88\x01\x01B\r\n" +
-	"\v_state_hashJ\x04\b\x03\x10\x04\"\xee\x01\n" +
+	"\v_state_hashJ\x04\b\x03\x10\x04\"\x87\x02\n" +
 	"\rChangeRequest\x126\n" +
 	"\x04type\x18\x01 \x01(\x0e2\".acfl.consensus.ChangeRequest.TypeR\x04type\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x17\n" +
-	"\araft_id\x18\x04 \x01(\x04R\x06raftId\"P\n" +
+	"\araft_id\x18\x04 \x01(\x04R\x06raftId\x12\x17\n" +
+	"\ais_lost\x18\x05 \x01(\bR\x06isLost\"P\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03ADD\x10\x01\x12\n" +

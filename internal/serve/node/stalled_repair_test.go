@@ -1,13 +1,13 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) restartWithEmptyDisk(id uint64) {
@@ -38,11 +38,10 @@ func TestIntactUpdatesOfStalledEpochSurviveLossOfEachDiskInTurn(t *testing.T) {
 	for _, nodeCount := range []uint64{3, 5} {
 		runWithLostPayload(t, nodeCount, intactCount, func(c *testCluster) {
 			for id := uint64(1); id <= nodeCount; id++ {
-				expected := c.nodes[id].ledger.GetView().Control.Generation + 1
 				c.restartWithEmptyDisk(id)
 				require.NoError(c, c.nodes[id].CheckReady())
-				generation, state := c.nodes[id].ledger.GetView().Control.Generation, c.getCoordinator(id).GetStatus().State
-				require.True(c, generation == expected && state == api.StateRepairing, "node %d is %s in generation %d, expected repairing in %d", id, state, generation, expected)
+				state := c.getCoordinator(id).GetStatus().State
+				require.True(c, state == api.StateRepairing, "node %d is %s, expected repairing", id, state)
 			}
 			c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch})
 			counters := c.nodes[1].ledger.GetView().Counters
@@ -55,23 +54,42 @@ func TestStalledTaskDoesNotKeepEmptyNodeFromVotingWhileVoterIsDown(t *testing.T)
 	runWithLostPayload(t, 5, 0, func(c *testCluster) {
 		c.stopNode(5)
 		c.restartWithEmptyDisk(3)
-		require.NoError(xfail.Mark(c), c.nodes[3].CheckReady())
+		require.NoError(c, c.nodes[3].CheckReady())
 	})
 }
 
-func TestFenceOfDiskWaitsUntilEveryVoterForgetsItsSteps(t *testing.T) {
-	for _, stoppedID := range []uint64{2, 3} {
-		runWithCluster(t, func(c *testCluster) {
-			c.createTask("w")
-			c.stopNode(stoppedID)
+func TestOnlyLostMemberCanBeRemovedWhileTaskIsStalled(t *testing.T) {
+	const intactCount = 3
+	runWithLostPayload(t, 5, intactCount, func(c *testCluster) {
+		c.restartWithEmptyDisk(4)
+		admin := c.getCoordinator(1)
+		require.ErrorContains(c, admin.RemoveLostMember(c.ctx, 5), "stop it first")
+		c.stopNode(5)
+		time.Sleep(startupDuration)
+		require.ErrorContains(c, admin.RemoveMember(c.ctx, 5), "--lost")
+		require.NoError(c, admin.RemoveLostMember(c.ctx, 5))
+		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: admin.GetStatus().StalledEpoch})
+		time.Sleep(startupDuration)
+		counters, state := c.nodes[1].ledger.GetView().Counters, c.getCoordinator(4).GetStatus().State
+		require.True(c, counters.Applied == intactCount && state == "serving", "the counters are %+v, and node 4 is %s", counters, state)
+	})
+}
+
+func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovalsOfLostMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		group := c.releaseModel()
+		expected := c.readServedModel(group)
+		c.releaseModel()
+		checkpoint := c.archiveCheckpoints(group)[1]
+		for id := uint64(8); id > 3; id-- {
+			c.stopNode(id)
 			time.Sleep(startupDuration)
-			epochs, expected := c.getCoordinator(1).Epochs, c.nodes[1].ledger.GetView().Control.Generation
-			require.ErrorContains(c, epochs.FencePreviousDisk(c.ctx), "ForgetSteps")
-			generation := c.nodes[1].ledger.GetView().Control.Generation
-			require.True(c, generation == expected, "the generation is %d while node %d is down, expected %d", generation, stoppedID, expected)
-			c.startNode(stoppedID)
+			require.NoError(t, c.getCoordinator(1).RemoveLostMember(c.ctx, id))
 			time.Sleep(startupDuration)
-			require.NoError(c, epochs.FencePreviousDisk(c.ctx))
-		})
-	}
+		}
+		c.restartWithEmptyDisk(3)
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoint.Version})
+		require.True(t, slices.Equal(c.readServedModel(group), expected), "the rollback serves other values than the checkpoint's")
+	})
 }
