@@ -43,6 +43,8 @@ type Recovery struct {
 	// RemovedUpdateCount counts the updates of the buffer, and DroppedUpdateCount those that only the candidate held.
 	RemovedUpdateCount uint64 `json:"removed_update_count,omitempty"`
 	DroppedUpdateCount uint64 `json:"dropped_update_count,omitempty"`
+	// RestoredEntry is the new head, if the former one was lost. No count has the updates that were served after it.
+	RestoredEntry string `json:"restored_entry,omitempty"`
 }
 
 // NewEvent returns the event of the recovery of group.
@@ -129,6 +131,9 @@ func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vect
 	}
 	hasLost := func(unit Unit) bool { return slices.Contains(recovery.Units, unit) }
 	isHeadLost := s.withdrawLostEntries(seed, group, isLost)
+	if isHeadLost {
+		recovery.RestoredEntry = group.Head.ID.String()
+	}
 	group.Checkpoints = slices.DeleteFunc(group.Checkpoints, func(checkpoint *Checkpoint) bool {
 		return slices.ContainsFunc(checkpoint.listVectors(), isLost)
 	})

@@ -41,6 +41,7 @@ type eventEvidence struct {
 	DroppedUpdateCount   int           `json:"dropped_update_count"`
 	GroupCount           int           `json:"group_count"`
 	IsCentroidReset      bool          `json:"centroid_reset"`
+	RestoredEntry        string        `json:"restored_entry"`
 	LostUnits            []string      `json:"lost_units"`
 	LostVectors          []string      `json:"lost_vectors"`
 	IsForced             bool          `json:"force"`
@@ -127,6 +128,11 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 			subject = strings.Replace(subject, "The reviewer", "The cluster", 1)
 			action = fmt.Sprintf("replaced the lost state of group %s (%s), without %s", group, strings.Join(evidence.LostUnits, ", "),
 				formatCount(int(evidence.RemovedUpdateCount)+evidence.DroppedUpdateCount, "unserved update"))
+		}
+		if evidence.RestoredEntry == api.InitialEntry {
+			action += ", and returned it to the initial model"
+		} else if evidence.RestoredEntry != "" {
+			action += ", and returned it to its earlier entry " + evidence.RestoredEntry
 		}
 	case api.EventInherit:
 		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)

@@ -64,8 +64,8 @@ func TestOperatorEventsStateTheirEffect(t *testing.T) {
 		{api.EventDiscard, `{"discarded_update_count":3}`, "An operator discarded 3 unrecoverable updates to publish a stalled epoch."},
 		{api.EventDiscard, `{"lost_vectors":["prior","slots"]}`, "An operator discarded the lost vectors of group 1 (Scots): prior, slots."},
 		{
-			api.EventDiscard, `{"lost_units":["candidate","buffer"],"removed_update_count":2,"dropped_update_count":3}`,
-			"An operator replaced the lost state of group 1 (Scots) (candidate, buffer), without 5 unserved updates.",
+			api.EventDiscard, `{"lost_units":["candidate","buffer"],"removed_update_count":2,"dropped_update_count":3,"restored_entry":"0"}`,
+			"An operator replaced the lost state of group 1 (Scots) (candidate, buffer), without 5 unserved updates, and returned it to the initial model.",
 		},
 		{api.EventDiscard, `{"centroid_reset":true}`, "An operator reset the lost centroid of group 1 (Scots)."},
 		{api.EventDiscard, `{"removed_update_count":2}`, "An operator discarded the lost buffer of group 1 (Scots), with 2 unreleased updates."},
