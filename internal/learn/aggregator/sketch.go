@@ -61,7 +61,14 @@ func (b *Buffer) restartInvalidSketches(vectors Sums, modelLength int) {
 
 // ZeroSketches gives every slot a sketch of zeros in vectors, even if it had none. Each slot keeps the norm of its contributions so far.
 func (b *Buffer) ZeroSketches(vectors Sums, modelLength int) {
+	_, orthogonalTotal := b.summarizeSlots((*Slot).getOrthogonalSquaredNorm)
 	for _, slot := range b.Slots {
+		if b.SketchedUpdateCount == 0 && b.SquaredNorm > 0 {
+			// No slot was ever measured, so any one of them can hold all that the sum has beyond orthogonal deltas.
+			slot.UnsketchedSquaredNorm = slot.getOrthogonalSquaredNorm()
+			slot.UnsketchedNorm = math.Sqrt(min(slot.UnsketchedSquaredNorm+max(b.SquaredNorm-orthogonalTotal, 0), slot.getSquaredNorm()))
+			continue
+		}
 		// At the first restart the estimate is the measured norm. An upper bound would grow with each further one, and block the release.
 		slot.UnsketchedSquaredNorm = b.estimateSquaredNorm(slot)
 		slot.UnsketchedNorm = math.Sqrt(slot.UnsketchedSquaredNorm)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 type denseDelta []float32
@@ -157,16 +156,23 @@ func TestParallelDeltasAfterRepeatedErasuresDoNotDominateRelease(t *testing.T) {
 	}
 }
 
+// Any client can be the one with parallel deltas, so that case waits until the bounds of all clients are within the limit.
 func TestParallelDeltasOfLegacyBufferDoNotDominateRelease(t *testing.T) {
-	g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(9)
-	g.addRandomRounds(random, contributions, 12, 1)
-	// A buffer of release 0.3.0 has neither sketches nor measured norms.
-	delete(g.vectors, SlotSketches)
-	g.state.Buffer.SketchedUpdateCount = 0
-	for _, slot := range g.state.Buffer.Slots {
-		slot.OverstatedSquaredNorm = 0
+	for _, test := range []struct{ clientCount, roundCount, parallelCount, maxEpochCount int }{
+		{9, 12, 1, 120}, {5, 12, 1, 60}, {9, 12, 2, 60}, {9, 12, 9, 0}, {5, 12, 0, 0}, {5, 100, 0, 0},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			g, random, contributions := newTestGroup(5), rand.New(rand.NewPCG(1, 1)), newContributions(test.clientCount)
+			g.addRandomRounds(random, contributions, test.roundCount, test.parallelCount)
+			// A buffer of release 0.3.0 has neither sketches nor measured norms.
+			delete(g.vectors, SlotSketches)
+			g.state.Buffer.SketchedUpdateCount = 0
+			for _, slot := range g.state.Buffer.Slots {
+				slot.OverstatedSquaredNorm = 0
+			}
+			g.addRandomRounds(random, contributions, 1, test.parallelCount)
+			g.addRoundsUntilReleasable(t, random, contributions, test.parallelCount, test.maxEpochCount)
+			g.requireBoundedShare(t, contributions[0])
+		})
 	}
-	g.addRandomRounds(random, contributions, 1, 1)
-	g.addRoundsUntilReleasable(t, random, contributions, 1, 60)
-	g.requireBoundedShare(xfail.Mark(t), contributions[0])
 }
